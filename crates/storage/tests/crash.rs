@@ -1,8 +1,6 @@
 //! A process is killed at any moment: while it writes, checkpoints, recycles a file, or recovers from the last kill.
 //! Then its unsynced sectors are torn. What it finds next must be a prefix of its batches, with all that were synced.
 
-mod noise;
-
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
@@ -13,9 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use std::{env, fs, thread};
 
+use crate::noise::noise;
 use bytes::Bytes;
 use fastrand::Rng;
-use noise::noise;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};

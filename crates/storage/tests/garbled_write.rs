@@ -1,13 +1,10 @@
 //! A drive may garble any block that it is writing when the power fails. Whichever write of whichever file that is,
 //! the store must open with every batch that it had synced.
 
-mod noise;
-mod power_cut;
-
 use std::path::Path;
 
+use crate::noise::noise;
 use bytes::Bytes;
-use noise::noise;
 use torc_protocol::store::{Change, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
@@ -40,7 +37,7 @@ fn batches_held(store: &DiskStore) -> usize {
 }
 
 fn garble_each_write_to(files: &str) {
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         let mut store = open(&path);
         for batch in EARLIER..VALUE_BYTES.len() {
             write_and_sync(&mut store, batch);
@@ -55,7 +52,7 @@ fn garble_each_write_to(files: &str) {
     }
     drop(store);
 
-    let writes = power_cut::during_each_write(original.path(), files, |path, output| {
+    let writes = crate::power_cut::during_each_write(original.path(), files, |path, output| {
         let synced = EARLIER + output.matches("synced").count();
         let mut store = open(path);
         let held = batches_held(&store);
@@ -95,7 +92,7 @@ fn nor_does_one_to_a_numbered_file() {
 /// RocksDB appends to its manifest while it creates the tables, so this store may be set aside. It held nothing.
 #[test]
 fn a_garbled_write_during_the_first_start_does_not_prevent_the_second() {
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         open(&path);
         return;
     }
@@ -103,7 +100,7 @@ fn a_garbled_write_during_the_first_start_does_not_prevent_the_second() {
     drop(Folder::claim(original.path()).unwrap());
     std::fs::create_dir(original.path().join("store")).unwrap();
     let check = |path: &Path, _: &str| assert!(open(path).is_blank());
-    assert!(power_cut::during_each_write(original.path(), "/store/", check) > 0);
+    assert!(crate::power_cut::during_each_write(original.path(), "/store/", check) > 0);
 }
 
 #[test]

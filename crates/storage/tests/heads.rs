@@ -1,16 +1,13 @@
 //! The head of a large value is read, and the value passes into history, without reading the value.
 
-mod noise;
-mod power_cut;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
+use crate::noise::noise;
 use bytes::Bytes;
 use fastrand::Rng;
-use noise::noise;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, HEAD_BYTES, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
@@ -189,7 +186,7 @@ fn a_power_cut_in_the_wal_or_a_checkpoint_loses_no_retired_value() {
             Change::DeleteRange { table: Table::Current, start: vec![second], end },
         ]
     };
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         let sizes = Sizes { cache: 0, wal_file: 1 << 10 };
         let mut store = DiskStore::open_with(Folder::claim(&path).unwrap(), sizes).unwrap();
         for number in 0..BATCHES {
@@ -222,6 +219,6 @@ fn a_power_cut_in_the_wal_or_a_checkpoint_loses_no_retired_value() {
         assert!((synced..=BATCHES).any(|batches| after(batches) == found), "{synced} batches were synced");
     };
     for files in ["/store/changes-", "/store/MANIFEST-"] {
-        assert!(power_cut::during_each_write(dir.path(), files, check) > 0);
+        assert!(crate::power_cut::during_each_write(dir.path(), files, check) > 0);
     }
 }

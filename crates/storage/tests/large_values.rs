@@ -1,8 +1,5 @@
 //! Large values lie in files of their own. They are written once, are found again, and their files go when they do.
 
-mod noise;
-mod power_cut;
-
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -10,9 +7,9 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{env, fs, thread};
 
+use crate::noise::noise;
 use bytes::Bytes;
 use fastrand::Rng;
-use noise::noise;
 use torc_protocol::keys::Direction;
 use torc_protocol::store::{Change, Extent, Miss, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
@@ -221,7 +218,7 @@ fn versions(store: &DiskStore) -> Versions {
 
 #[test]
 fn a_power_cut_during_any_write_of_a_checkpoint_loses_no_value() {
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         open(&path);
         return;
     }
@@ -230,14 +227,14 @@ fn a_power_cut_during_any_write_of_a_checkpoint_loses_no_value() {
         assert!(versions(&open(path)) == expected);
         assert_eq!(value_files(path).len(), 2);
     };
-    assert!(power_cut::during_each_write(dir.path(), ".values", check) > 0);
-    assert!(power_cut::during_each_write(dir.path(), "/store/", check) > 0);
+    assert!(crate::power_cut::during_each_write(dir.path(), ".values", check) > 0);
+    assert!(crate::power_cut::during_each_write(dir.path(), "/store/", check) > 0);
 }
 
 /// Unlike a restart, a running store flushes what has expired by itself, and removes files after each flush.
 #[test]
 fn nor_does_one_during_the_checkpoint_of_a_running_store() {
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         let mut store = open(&path);
         move_values(&mut store);
         store.syncer().sync();
@@ -257,8 +254,8 @@ fn nor_does_one_during_the_checkpoint_of_a_running_store() {
         }
     };
     let dir = with_history();
-    assert!(power_cut::during_each_write(dir.path(), ".values", check) > 0);
-    assert!(power_cut::during_each_write(dir.path(), "/store/", check) > 0);
+    assert!(crate::power_cut::during_each_write(dir.path(), ".values", check) > 0);
+    assert!(crate::power_cut::during_each_write(dir.path(), "/store/", check) > 0);
 }
 
 #[test]

@@ -1,13 +1,10 @@
 //! Values that are logged once survive a checkpoint that is cut short at any step.
 
-mod noise;
-mod power_cut;
-
 use std::fs;
 use std::path::Path;
 
+use crate::noise::noise;
 use bytes::Bytes;
-use noise::noise;
 use torc_protocol::store::{Change, Source, Store, Table};
 use torc_storage::{DiskStore, Folder};
 
@@ -98,12 +95,12 @@ fn a_value_is_logged_once() {
 fn a_checkpoint_can_be_taken_up_after_any_of_its_steps() {
     /// Opening RocksDB and the checkpoint each write a whole manifest, record by record.
     const STEPS: usize = 6;
-    if let Some(path) = power_cut::child_folder() {
+    if let Some(path) = crate::power_cut::child_folder() {
         open(&path);
         return;
     }
     let check = |path: &Path, _: &str| assert_whole(&open(path));
-    assert!(power_cut::during_each_write(edited().path(), "/store/MANIFEST-", check) > STEPS);
+    assert!(crate::power_cut::during_each_write(edited().path(), "/store/MANIFEST-", check) > STEPS);
 }
 
 /// No write to the manifest follows the last step, so the test above never stops there.

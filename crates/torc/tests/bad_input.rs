@@ -1,9 +1,9 @@
 //! Bad requests get a clear error, change nothing and crash nothing. Requests right at a limit work.
 
-mod support;
-
-use support::Ring;
-use support::client::{Client, Reply, Request, TRANSPORTS, Transport, entries_of, everything, put, txn};
+use crate::support::Ring;
+use crate::support::client::{
+    Client, Reply, Request, TRANSPORTS, Transport, entries_of, everything, put, txn,
+};
 use tonic::Code;
 use torc_etcd_api::pb;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_OPERATIONS, MAX_VALUE_BYTES};

@@ -1,12 +1,9 @@
 //! A ring and a real etcd get the same random requests, and must give the same answers but for the
 //! differences in `docs/client-api.md`. `TORC_SEED` picks other requests.
 
-mod parity;
-mod support;
-
-use parity::generator::Generator;
-use parity::twins::Twins;
-use support::client::{Request, entries_of, everything};
+use crate::parity::generator::Generator;
+use crate::parity::twins::Twins;
+use crate::support::client::{Request, entries_of, everything};
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_protocol::keys::successor;

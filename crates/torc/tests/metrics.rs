@@ -1,9 +1,7 @@
 //! What a node tells Prometheus, while all is well and while it is not.
 
-mod support;
-
+use crate::support::fleet::{Fleet, Node, eventually};
 use regex::Regex;
-use support::fleet::{Fleet, Node, eventually};
 
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
@@ -77,7 +75,9 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
 
     assert_labels_exist(&text);
 
-    assert!(support::etcdctl(fleet[0].client).args(["put", "k", "v"]).output().unwrap().status.success());
+    assert!(
+        crate::support::etcdctl(fleet[0].client).args(["put", "k", "v"]).output().unwrap().status.success()
+    );
     await_sample(&fleet[0], r#"torc_requests_total{kind="write",outcome="answered"} 1"#).await;
     await_sample(&fleet[0], "torc_segments_short 0").await;
 
@@ -88,7 +88,8 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
     await_sample(&fleet[0], "torc_segments_without_majority 1").await;
 
     let before = fleet[0].refusals("deadline").await;
-    let get = support::etcdctl(fleet[0].client).args(["--command-timeout=1s", "get", "k"]).output().unwrap();
+    let get =
+        crate::support::etcdctl(fleet[0].client).args(["--command-timeout=1s", "get", "k"]).output().unwrap();
     assert!(!get.status.success());
     eventually(async || {
         let has_risen = fleet[0].refusals("deadline").await > before;

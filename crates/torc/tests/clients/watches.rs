@@ -7,7 +7,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use crate::run_script;
+use crate::clients::run_script;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{Etcd, Ring, TIMEOUT, etcdctl};
 

@@ -7,9 +7,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
+use crate::copy::{bank, contents, revision_in, run};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
-use crate::{bank, contents, revision_in, run};
 
 async fn await_bytes_in(folder: &Path, bytes: u64) {
     let size = |file: fs::DirEntry| file.metadata().map_or(0, |it| it.len());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 use torc_etcd_api::pb::{self, kv_client::KvClient};
 
-use crate::Contents;
+use crate::copy::Contents;
 use crate::support::client::{Client, Request, Transport, branch, everything, put, txn};
 use crate::support::fleet::eventually;
 

@@ -1,9 +1,9 @@
 use tonic::Code;
 use torc_etcd_api::pb::DeleteRangeRequest;
 
+use crate::copy::{contents, run, run_with_input};
 use crate::support::client::{Client, Request, Transport, put, txn};
 use crate::support::fleet::{Fleet, eventually};
-use crate::{contents, run, run_with_input};
 
 /// Keys of 4,000 bytes exceed what one commit may carry with only a few thousand of them.
 #[tokio::test]

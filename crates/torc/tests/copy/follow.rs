@@ -13,12 +13,12 @@ use tokio::time::{sleep, timeout};
 use torc_etcd_api::pb::{RangeRequest, kv_client::KvClient};
 use torc_protocol::api::LEAP;
 
-use crate::model::Model;
+use crate::copy::model::Model;
+use crate::copy::taps::tapped_ring;
+use crate::copy::{Contents, command, contents, run};
 use crate::support::Ring;
 use crate::support::client::{Client, Transport, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, Node, eventually};
-use crate::taps::tapped_ring;
-use crate::{Contents, command, contents, run};
 
 fn follow(node: SocketAddr, folder: &str, options: &[&str]) -> Child {
     let mut command =

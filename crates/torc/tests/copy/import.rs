@@ -1,7 +1,7 @@
 use std::fs;
 
+use crate::copy::{bank, contents, run};
 use crate::support::{Etcd, Ring, etcdctl, free_ports};
-use crate::{bank, contents, run};
 
 #[tokio::test]
 async fn imports_one_revision_of_a_busy_etcd_with_its_own_certificates() {

@@ -2,10 +2,10 @@
 
 use etcd_client::{Client, LockOptions, PutOptions};
 
+use crate::copy::taps::tapped_ring;
+use crate::copy::{contents, run};
 use crate::support::Ring;
 use crate::support::fleet::eventually;
-use crate::taps::tapped_ring;
-use crate::{contents, run};
 
 #[tokio::test]
 async fn a_backup_leaves_leased_keys_out_and_a_restore_leaves_them_alone() {

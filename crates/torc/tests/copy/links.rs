@@ -5,10 +5,10 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::copy::taps::tapped_ring;
+use crate::copy::{command, contents, run};
 use crate::support::client::{Client, Transport, put, txn};
 use crate::support::fleet::eventually;
-use crate::taps::tapped_ring;
-use crate::{command, contents, run};
 
 /// The first page is too large for the first attempt's time, and so is its first value alone.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 
-use crate::Contents;
+use crate::copy::Contents;
 use crate::support::TIMEOUT;
 use crate::support::client::{Client, Request, Transport, branch, entries_of, put, revision_of};
 use crate::support::fleet::eventually;

@@ -11,11 +11,11 @@ use tokio::time::sleep;
 use torc_etcd_api::pb::DeleteRangeRequest;
 use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
+use crate::copy::taps::tapped_ring;
+use crate::copy::{Contents, command, contents, run, run_with_input};
 use crate::support::Ring;
 use crate::support::client::{Client, Request, Transport, ZERO, put, txn};
 use crate::support::fleet::eventually;
-use crate::taps::tapped_ring;
-use crate::{Contents, command, contents, run, run_with_input};
 
 #[tokio::test]
 async fn restores_only_a_whole_file_and_overwrites_nothing() {

@@ -7,11 +7,11 @@ use nix::sys::signal::Signal;
 use tokio::io::AsyncReadExt;
 use tokio::task::JoinSet;
 
-use crate::model::Model;
+use crate::copy::model::Model;
+use crate::copy::{Contents, command, contents, revision_in, run, run_with_input};
 use crate::support::Ring;
 use crate::support::client::{Client, Transport, put, txn};
 use crate::support::fleet::{Fleet, eventually};
-use crate::{Contents, command, contents, revision_in, run, run_with_input};
 
 const PREFIX: &str = "wiki/";
 /// What sorts just before and just after the prefix.

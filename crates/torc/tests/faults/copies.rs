@@ -8,8 +8,8 @@ use nix::sys::signal::Signal;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, statfs};
 use tempfile::NamedTempFile;
 
-use crate::receipts::Receipts;
-use crate::recover::{assert_refuses, recover_with};
+use crate::faults::receipts::Receipts;
+use crate::faults::recover::{assert_refuses, recover_with};
 use crate::support::fleet::{Fleet, eventually};
 
 async fn move_folders(fleet: &mut Fleet, numbers: &[usize]) {

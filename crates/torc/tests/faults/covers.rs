@@ -7,7 +7,7 @@ use torc_etcd_api::pb;
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request;
 
-use crate::recover::recover_with;
+use crate::faults::recover::recover_with;
 use crate::support::client::{Client, Transport, entries_of, put, txn};
 use crate::support::fleet::{Fleet, eventually};
 

@@ -1,6 +1,6 @@
 //! A ring that is killed as a whole comes back by itself.
 
-use crate::receipts::Receipts;
+use crate::faults::receipts::Receipts;
 use crate::support::fleet::Fleet;
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::receipts::Receipts;
+use crate::faults::receipts::Receipts;
 use crate::support::client::{Client, Transport, put};
 use crate::support::fleet::Fleet;
 use crate::support::torc;

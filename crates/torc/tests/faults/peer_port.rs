@@ -7,7 +7,7 @@ use nix::sys::signal::Signal;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::receipts::Receipts;
+use crate::faults::receipts::Receipts;
 use crate::support::fleet::Fleet;
 use crate::support::torc;
 

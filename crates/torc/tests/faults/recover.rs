@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
-use crate::receipts::Receipts;
+use crate::faults::receipts::Receipts;
 use crate::support::client::{Client, Request, Transport, entries_of, everything, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::receipts::Receipts;
+use crate::faults::receipts::Receipts;
 use crate::support::fleet::Fleet;
 use crate::support::torc;
 

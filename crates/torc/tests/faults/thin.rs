@@ -6,8 +6,8 @@ use serde_json::Value;
 use tempfile::NamedTempFile;
 use torc_etcd_api::pb::RangeRequest;
 
-use crate::receipts::Receipts;
-use crate::recover::{assert_refuses, recover_with};
+use crate::faults::receipts::Receipts;
+use crate::faults::recover::{assert_refuses, recover_with};
 use crate::support::client::{Client, Request, Transport, entries_of, put, revision_of};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;

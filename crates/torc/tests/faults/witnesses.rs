@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::receipts::Receipts;
-use crate::recover::recover_with;
+use crate::faults::receipts::Receipts;
+use crate::faults::recover::recover_with;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::donor::succeed;
+use crate::install::donor::succeed;
 use crate::support::fleet::Fleet;
 use crate::support::{free_ports, torc};
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use nix::unistd::geteuid;
 use tempfile::TempDir;
 
-use crate::donor::{Donor, succeed};
+use crate::install::donor::{Donor, succeed};
 use crate::support::fleet::Fleet;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_torc");

@@ -3,7 +3,7 @@
 use etcd_client::{Error, GetOptions, WatchOptions};
 use nix::sys::signal::Signal;
 
-use crate::connect;
+use crate::leases::connect;
 use crate::support::fleet::{Fleet, eventually};
 
 fn is_compacted<T>(result: Result<T, Error>) -> bool {

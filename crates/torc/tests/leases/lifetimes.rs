@@ -8,7 +8,7 @@ use etcd_client::{
 };
 use nix::sys::signal::Signal;
 
-use crate::connect;
+use crate::leases::connect;
 use crate::support::Ring;
 use crate::support::fleet::{Fleet, eventually};
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use etcd_client::{Client, Error, GetOptions, LockOptions};
 use futures_util::future::try_join_all;
 
-use crate::connect;
+use crate::leases::connect;
 use crate::support::Ring;
 use crate::support::client::{self, number};
 use crate::support::fleet::eventually;

@@ -7,7 +7,7 @@ use tonic::{Code, Status};
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::{REQUEST_ID, pb};
 
-use crate::connect;
+use crate::leases::connect;
 use crate::support::Ring;
 use crate::support::client::{Client, Request, branch, put};
 

@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::connect;
+use crate::leases::connect;
 use crate::support::fleet::{Fleet, eventually};
 
 /// Longer than a withdrawal waits for other calls to claim the key again.

@@ -1,7 +1,7 @@
 //! Commands take several endpoints, and get by while some of them are of no use.
 
-use crate::forwarder::public_address;
-use crate::run;
+use crate::network::forwarder::public_address;
+use crate::network::run;
 use crate::support::fleet::Fleet;
 use crate::support::receipts::Receipts;
 use crate::support::torc;

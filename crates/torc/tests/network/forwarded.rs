@@ -4,11 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use nix::sys::signal::Signal;
 
-use crate::forwarder::{Forwarder, public_address};
+use crate::network::forwarder::{Forwarder, public_address};
+use crate::network::{await_node_at, health, run};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
 use crate::support::torc;
-use crate::{await_node_at, health, run};
 
 async fn await_health(client: SocketAddr, code: u16) -> String {
     eventually(async || match health(client).await? {

@@ -6,11 +6,11 @@ use std::path::Path;
 use nix::sys::signal::Signal;
 use serde_json::json;
 
+use crate::network::{await_node_at, run};
 use crate::support::client::{Client, Transport, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
 use crate::support::torc;
-use crate::{await_node_at, run};
 
 const SECRET: &str = "a value that must not stay behind";
 

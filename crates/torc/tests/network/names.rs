@@ -6,11 +6,11 @@ use std::path::PathBuf;
 
 use nix::sys::signal::Signal;
 
-use crate::forwarder::{Forwarder, public_address};
+use crate::network::forwarder::{Forwarder, public_address};
+use crate::network::{await_node_at, run};
 use crate::support::fleet::{Fleet, fresh_loopback_ip};
 use crate::support::receipts::Receipts;
 use crate::support::torc_with_hosts;
-use crate::{await_node_at, run};
 
 /// Writes the fleet's own /etc/hosts, in which `name` is the only entry.
 fn point(fleet: &Fleet, name: &str, ip: IpAddr) -> PathBuf {

@@ -9,8 +9,8 @@ use axum::routing::get;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use crate::browser::page_showing;
-use crate::picture;
+use crate::page::browser::page_showing;
+use crate::page::picture;
 use crate::support::fleet::Fleet;
 
 const NODES_PER_ARC: usize = 200;

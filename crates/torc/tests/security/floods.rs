@@ -15,7 +15,7 @@ use torc_etcd_api::grpc::message;
 use torc_etcd_api::pb;
 use torc_protocol::api::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 
-use crate::caller::{Caller, Reception, Route, await_hang_up, grpc_head};
+use crate::security::caller::{Caller, Reception, Route, await_hang_up, grpc_head};
 use crate::support::client::{Client, Request, Transport, put};
 use crate::support::fleet::{Fleet, Node, eventually};
 

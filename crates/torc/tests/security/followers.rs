@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::caller::{Caller, Reception};
+use crate::security::caller::{Caller, Reception};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{etcdctl, torc};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
 
-use crate::caller::{Caller, Reception, Route};
+use crate::security::caller::{Caller, Reception, Route};
 use crate::support::client::{Request, branch, put};
 use crate::support::etcdctl;
 use crate::support::fleet::{Fleet, eventually};

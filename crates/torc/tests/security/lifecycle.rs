@@ -11,7 +11,7 @@ use torc_etcd_api::pb::PutRequest;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_tls::Flags;
 
-use crate::caller::{Caller, Reception, Route, await_hang_up};
+use crate::security::caller::{Caller, Reception, Route, await_hang_up};
 use crate::support::fleet::{Fleet, Node, eventually};
 use crate::support::torc;
 

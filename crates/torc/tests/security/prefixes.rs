@@ -4,7 +4,7 @@ use bytes::Bytes;
 use torc_etcd_api::grpc::message;
 use torc_etcd_api::pb;
 
-use crate::caller::{Caller, Reception, Route};
+use crate::security::caller::{Caller, Reception, Route};
 use crate::support::client::{Request, branch, put, txn};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{etcdctl, torc};

@@ -3,7 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::caller::{Caller, Reception, Right, await_hang_up, routes};
+use crate::security::caller::{Caller, Reception, Right, await_hang_up, routes};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{etcdctl, torc};
 

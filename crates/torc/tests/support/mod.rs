@@ -1,7 +1,5 @@
 //! Real processes for tests to talk to. Each has its own folder and ports, and ends when it is dropped.
 
-#![allow(dead_code, reason = "every test binary compiles this module, and uses only a part of it")]
-
 pub mod client;
 pub mod fleet;
 pub mod receipts;
@@ -26,7 +24,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Ring {
     /// The client address of every node.
     pub endpoints: Vec<SocketAddr>,
-    server: Server,
+    _server: Server,
 }
 
 impl Ring {
@@ -43,14 +41,14 @@ impl Ring {
             let endpoints: Vec<_> = text.lines().map_while(|line| line.parse().ok()).collect();
             (endpoints.len() == usize::from(nodes)).then_some(endpoints)
         });
-        Self { endpoints, server }
+        Self { endpoints, _server: server }
     }
 }
 
 /// A single etcd, to compare with.
 pub struct Etcd {
     pub endpoint: SocketAddr,
-    server: Server,
+    _server: Server,
 }
 
 impl Etcd {
@@ -76,7 +74,7 @@ impl Etcd {
                 etcdctl(endpoint).args(["endpoint", "health"]).output().expect("etcdctl is installed");
             health.status.success().then_some(())
         });
-        Self { endpoint, server }
+        Self { endpoint, _server: server }
     }
 }
 

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use torc_etcd_api::{REQUEST_ID, pb};
 
-use crate::assert_kept_its_store;
 use crate::support::client::{Client, Request, Transport, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
 use crate::support::torc;
+use crate::upgrade::assert_kept_its_store;
 
 const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/released.tar.xz");
 /// This release promised nothing, and left no folders.

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::support::fleet::Fleet;
 use crate::support::receipts::Receipts;
 use crate::support::torc;
-use crate::{assert_kept_its_store, is_safe_to_stop};
+use crate::upgrade::{assert_kept_its_store, is_safe_to_stop};
 
 const NODES: usize = 6;
 

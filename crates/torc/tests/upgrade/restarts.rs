@@ -5,9 +5,9 @@ use std::net::{TcpListener, TcpStream};
 
 use nix::sys::signal::Signal;
 
-use crate::is_safe_to_stop;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
+use crate::upgrade::is_safe_to_stop;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nodes_restart_in_turn_under_load_each_when_it_is_safe() {

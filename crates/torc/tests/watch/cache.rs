@@ -12,7 +12,7 @@ use torc_etcd_api::pb;
 
 use crate::support::client::{Client, Request, put};
 use crate::support::fleet::{Fleet, eventually};
-use crate::watcher::write;
+use crate::watch::watcher::write;
 
 type Articles = BTreeMap<String, String>;
 

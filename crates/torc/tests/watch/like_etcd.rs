@@ -10,7 +10,7 @@ use torc_etcd_api::pb::watch_request::RequestUnion;
 
 use crate::support::client::{Client, ZERO, put, txn};
 use crate::support::{Etcd, Ring};
-use crate::watcher::{Watcher, delete, describe, under, write};
+use crate::watch::watcher::{Watcher, delete, describe, under, write};
 
 #[tokio::test]
 async fn watches_behave_as_etcds_do() {

@@ -10,7 +10,7 @@ use torc_protocol::api::LEAP;
 use crate::support::client::{Client, put, txn};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
-use crate::watcher::{Watcher, delete, describe, under, write};
+use crate::watch::watcher::{Watcher, delete, describe, under, write};
 
 /// Long enough for a machine that is busy with other tests not to lose a watcher that keeps up.
 const HISTORY: Duration = Duration::from_secs(10);

@@ -9,7 +9,7 @@ use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
 
 use crate::support::client::{Client, Request, TRANSPORTS, ZERO, branch, entries_of, everything, put, txn};
 use crate::support::{Etcd, Ring};
-use crate::watcher::{Watcher, under, write};
+use crate::watch::watcher::{Watcher, under, write};
 
 async fn compare<T: Debug + PartialEq>(story: impl AsyncFn(&Client, SocketAddr) -> T) {
     let (etcd, ring) = (Etcd::start(), Ring::start(5));

@@ -3,7 +3,7 @@
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::carries_any;
 
-use crate::stage::{Casting, Ends, SECOND, Stage, scan};
+use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, scan};
 
 pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
     let (mut stage, Ends { k: [a, b, c], stamping, slow: [scanner, slow, _], .. }) = casting.two_ends(|_| {});

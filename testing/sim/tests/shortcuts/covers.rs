@@ -13,7 +13,7 @@ use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::carries_any;
 use torc_sim::{Envelope, Layout, MachineId, Topology};
 
-use crate::stage::{Casting, Rule, SECOND, Stage};
+use crate::shortcuts::stage::{Casting, Rule, SECOND, Stage};
 
 /// Long enough for several changes of view.
 const FAR_AHEAD: Duration = Duration::from_secs(30);

@@ -2,7 +2,7 @@
 
 use torc_protocol::{ReplyKind, RequestKind};
 
-use crate::stage::{Casting, SECOND, Stage};
+use crate::shortcuts::stage::{Casting, SECOND, Stage};
 
 /// One manager bundles the first votes, and the other two the second. The client is told the second timestamp, and a
 /// recovery may find the first.

@@ -2,7 +2,7 @@
 
 use torc_sim::{Image, MachineId};
 
-use crate::stage::{Casting, SECOND, Stage};
+use crate::shortcuts::stage::{Casting, SECOND, Stage};
 
 fn back_up(stage: &Stage, node: MachineId) -> Image {
     stage.copy_disk(node).expect("the machine has a disk")

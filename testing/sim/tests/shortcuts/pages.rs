@@ -3,7 +3,7 @@
 use torc_checker::Request;
 use torc_protocol::RequestKind;
 
-use crate::stage::{Casting, Stage, scan};
+use crate::shortcuts::stage::{Casting, Stage, scan};
 
 pub fn one_replica_missed_a_delete(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|_| {});

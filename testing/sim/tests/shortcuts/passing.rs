@@ -4,8 +4,8 @@ use rayon::prelude::*;
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
-use crate::TELLINGS;
-use crate::stage::{Casting, Ends, SECOND, Stage, get};
+use crate::shortcuts::TELLINGS;
+use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, get};
 
 /// The write of z1 is acknowledged, but its replicas still have only the intent.
 fn acknowledged_but_not_applied(stage: &mut Stage, ends: &Ends) {
@@ -87,7 +87,7 @@ fn a_reader_does_not_wait_for_a_writer_that_has_no_stamp_yet() {
         let handover = stage.hold(|packet| packet.carries(MessageKind::Stamp));
         let writing = stage.begin_puts(stamping, ["k1", "z1"]);
         stage.await_catch(&handover);
-        for step in [get("k1"), get("z1"), crate::stage::scan_z()] {
+        for step in [get("k1"), get("z1"), crate::shortcuts::stage::scan_z()] {
             let reading = stage.begin(reader, [step]);
             stage.run_for(SECOND / 2);
             assert!(stage.outcome(reading).is_some() && stage.outcome(writing).is_none(), "seed {seed}");

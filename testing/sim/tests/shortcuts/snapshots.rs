@@ -7,7 +7,7 @@ use torc_checker::{Request, Step};
 use torc_protocol::RequestKind;
 use torc_sim::{CallId, Layout, MachineId};
 
-use crate::stage::{Casting, Ends, Rule, SECOND, Stage, get, scan, scan_z};
+use crate::shortcuts::stage::{Casting, Ends, Rule, SECOND, Stage, get, scan, scan_z};
 
 pub fn a_write_falls_between_two_segments_replies(casting: Casting) -> Stage {
     let mut stage = casting.ring(Layout::even(9, 3), |tuning| {

@@ -4,8 +4,8 @@ use rayon::prelude::*;
 use torc_checker::Request;
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
-use crate::TELLINGS;
-use crate::stage::{Casting, Ends, SECOND, Stage, scan, scan_z};
+use crate::shortcuts::TELLINGS;
+use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, scan, scan_z};
 
 pub fn the_last_lock_comes_after_the_cut(casting: Casting) -> Stage {
     let (mut stage, Ends { k, fast, stamping, slow: [p, q, _], .. }) = casting.two_ends(|_| {});

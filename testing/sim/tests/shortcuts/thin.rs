@@ -7,7 +7,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_sim::{Envelope, Layout, MachineId, Topology};
 
-use crate::stage::{Casting, Rule, SECOND, Stage, scan};
+use crate::shortcuts::stage::{Casting, Rule, SECOND, Stage, scan};
 
 /// One group of three with three spares. Its copies are slow enough for a story to play in the middle of one.
 fn group(casting: Casting) -> (Stage, [MachineId; 3]) {

@@ -7,8 +7,8 @@ use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::carries_any;
 use torc_sim::{Layout, MachineId};
 
-use crate::TELLINGS;
-use crate::stage::{Casting, SECOND, Stage};
+use crate::shortcuts::TELLINGS;
+use crate::shortcuts::stage::{Casting, SECOND, Stage};
 
 /// Creates `k` unless it exists. Returns whether it did.
 fn create(stage: &mut Stage, via: MachineId) -> bool {

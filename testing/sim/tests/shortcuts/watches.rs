@@ -4,7 +4,7 @@ use torc_checker::{Request, Span};
 use torc_protocol::RequestKind;
 use torc_sim::MachineId;
 
-use crate::stage::{Casting, SECOND, Stage};
+use crate::shortcuts::stage::{Casting, SECOND, Stage};
 
 /// A watcher of the keys from `k`, which begins after a first write to one of them.
 fn watcher_after_a_write(stage: &mut Stage, via: MachineId) -> usize {

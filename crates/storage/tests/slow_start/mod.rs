@@ -1,15 +1,12 @@
 //! A flush of the engine takes some twenty syncs in a row. A restart must not wait for it, and must lose nothing if the
 //! process ends before it is over. The syncs that it does wait for are counted.
 
-#[path = "../noise/mod.rs"]
-mod noise;
-
 use std::os::unix::process::parent_id;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs, thread};
 
-use noise::noise;
+use crate::noise::noise;
 use torc_protocol::store::{Change, Store, Table};
 use torc_storage::{DiskStore, Folder};
 

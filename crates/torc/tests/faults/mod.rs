@@ -9,10 +9,8 @@ mod recover;
 mod sick;
 mod signals;
 mod slow_requests;
-#[path = "../support/mod.rs"]
-mod support;
 mod thin;
 mod transitions;
 mod witnesses;
 
-use support::receipts;
+use crate::support::receipts;

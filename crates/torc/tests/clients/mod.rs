@@ -8,14 +8,12 @@ mod late_writes;
 mod leases;
 mod patroni;
 mod rust;
-#[path = "../support/mod.rs"]
-mod support;
 mod watches;
 
 use std::path::Path;
 use std::process::Command;
 
-use support::{Etcd, Ring};
+use crate::support::{Etcd, Ring};
 
 fn run_script(folder: &str, interpreter: &str, script: &str) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients").join(folder);

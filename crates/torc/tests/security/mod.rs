@@ -7,5 +7,3 @@ mod leases;
 mod lifecycle;
 mod prefixes;
 mod refusals;
-#[path = "../support/mod.rs"]
-mod support;

@@ -4,8 +4,6 @@ mod compaction;
 mod lifetimes;
 mod locks;
 mod named;
-#[path = "../support/mod.rs"]
-mod support;
 mod withdrawals;
 
 use std::net::SocketAddr;

@@ -3,11 +3,9 @@
 mod folders;
 mod mixed_ring;
 mod restarts;
-#[path = "../support/mod.rs"]
-mod support;
 
-use support::fleet::Node;
-use support::torc;
+use crate::support::fleet::Node;
+use crate::support::torc;
 
 fn is_safe_to_stop(node: &Node, wait_secs: u32) -> bool {
     let flags = [format!("--endpoint={}", node.client), format!("--wait-secs={wait_secs}")];

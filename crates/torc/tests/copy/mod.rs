@@ -9,8 +9,6 @@ mod leases;
 mod links;
 mod model;
 mod restore;
-#[path = "../support/mod.rs"]
-mod support;
 mod taps;
 mod undo;
 
@@ -18,9 +16,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::process::{Output, Stdio};
 
+use crate::support::client::{Client, everything};
+use crate::support::fleet::eventually;
 use bytes::Bytes;
-use support::client::{Client, everything};
-use support::fleet::eventually;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use torc_etcd_api::pb::{RangeRequest, kv_client::KvClient};
@@ -36,7 +34,7 @@ async fn contents(endpoint: SocketAddr, revision: i64) -> Contents {
 }
 
 fn command(endpoint: SocketAddr, arguments: &[&str]) -> Command {
-    let mut command = Command::from(support::torc());
+    let mut command = Command::from(crate::support::torc());
     command.args(arguments).arg(format!("--endpoint={endpoint}")).kill_on_drop(true);
     command
 }

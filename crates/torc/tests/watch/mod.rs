@@ -3,7 +3,5 @@
 mod cache;
 mod like_etcd;
 mod limits;
-#[path = "../support/mod.rs"]
-mod support;
 mod unlike_etcd;
 mod watcher;

@@ -2,13 +2,11 @@
 
 mod browser;
 mod large;
-#[path = "../support/mod.rs"]
-mod support;
 
+use crate::support::client::{Client, Transport, put};
+use crate::support::fleet::{Fleet, eventually};
 use browser::{node_rows, page_showing};
 use serde_json::Value;
-use support::client::{Client, Transport, put};
-use support::fleet::{Fleet, eventually};
 
 async fn picture(fleet: &Fleet) -> Value {
     reqwest::get(format!("http://{}/ring", fleet.endpoint())).await.unwrap().json().await.unwrap()

@@ -5,14 +5,12 @@ mod forwarded;
 mod forwarder;
 mod leaving;
 mod names;
-#[path = "../support/mod.rs"]
-mod support;
 
 use std::net::SocketAddr;
 use std::process::Command;
 
+use crate::support::fleet::{Fleet, eventually};
 use serde_json::Value;
-use support::fleet::{Fleet, eventually};
 
 /// Whether the command succeeded, and all that it printed.
 fn run(command: &mut Command) -> (bool, String) {

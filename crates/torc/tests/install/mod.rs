@@ -3,5 +3,3 @@
 mod donor;
 mod join;
 mod package;
-#[path = "../support/mod.rs"]
-mod support;

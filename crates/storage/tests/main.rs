@@ -1,0 +1,13 @@
+//! Tests of the store, on real files.
+
+mod assumptions;
+mod crash;
+mod damage;
+mod garbled_write;
+mod heads;
+mod large_values;
+mod model;
+mod noise;
+mod power_cut;
+mod slow_start;
+mod value_refs;

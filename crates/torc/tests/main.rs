@@ -1,0 +1,18 @@
+//! Tests of the `torc` binary, on real processes.
+
+mod bad_input;
+mod clients;
+mod command_line;
+mod copy;
+mod etcd_parity;
+mod faults;
+mod install;
+mod leases;
+mod metrics;
+mod network;
+mod page;
+mod parity;
+mod security;
+mod support;
+mod upgrade;
+mod watch;

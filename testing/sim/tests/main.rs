@@ -1,0 +1,36 @@
+//! Scripted stories and random runs in the simulator.
+
+mod balance;
+mod blind_spots;
+mod bulk;
+mod cold_rows;
+mod contention;
+mod coordinator_crash;
+mod copies;
+mod covers;
+mod crowds;
+mod days;
+mod holds;
+mod large_commits;
+mod late_appends;
+mod lease_moves;
+mod lease_segments;
+mod leases;
+mod maintenance;
+mod overload;
+mod read_memory;
+mod refusals;
+mod repair;
+mod seeds;
+mod shortcuts;
+mod sick;
+mod stalls;
+mod thin_voters;
+mod thrift;
+mod tombstones;
+mod traces;
+mod unread_values;
+mod vanishing;
+mod watchers;
+mod wide_requests;
+mod wide_scans;

@@ -10,6 +10,9 @@ use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::cover::Cover;
 use torc_models::descent::Descent;
+use torc_models::era::orphan::Orphan;
+use torc_models::era::plan::Plan;
+use torc_models::era::seals::Seals;
 use torc_models::handover::Handover;
 use torc_models::read_locks::ReadLocks;
 use torc_models::roll_call::RollCall;
@@ -31,6 +34,9 @@ enum Command {
     RollCall(RollCall),
     Canvass(Canvass),
     Audit(Audit),
+    EraSeals(Seals),
+    EraPlan(Plan),
+    EraOrphan(Orphan),
     Vacancy(Vacancy),
     ReadLocks(ReadLocks),
     Cover(Cover),
@@ -63,6 +69,9 @@ fn main() -> ExitCode {
         Command::RollCall(model) => exhaust(model),
         Command::Canvass(model) => exhaust(model),
         Command::Audit(model) => exhaust(model),
+        Command::EraSeals(model) => exhaust(model),
+        Command::EraPlan(model) => exhaust(model),
+        Command::EraOrphan(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

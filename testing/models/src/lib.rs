@@ -11,6 +11,7 @@
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
 //! - [`canvass`]: after a ruling, a segment whose members have heard of its abort stores it on all of them or on none;
 //! - [`audit`]: a key whose replicas a recovery has left different is written anew, and no other is;
+//! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
@@ -32,6 +33,7 @@ pub mod choice;
 pub mod commit;
 pub mod cover;
 pub mod descent;
+pub mod era;
 pub mod handover;
 pub mod read_locks;
 pub mod roll_call;

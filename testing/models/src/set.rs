@@ -6,6 +6,8 @@ use std::fmt;
 pub struct Set(u8);
 
 impl Set {
+    pub const EMPTY: Set = Set(0);
+
     /// Every subset of `0..size`.
     pub fn all_within(size: u8) -> impl Iterator<Item = Set> {
         (0..1 << size).map(Set)

@@ -8,6 +8,9 @@ use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
+use torc_models::era::orphan::{self, Orphan};
+use torc_models::era::plan::{self, Plan};
+use torc_models::era::seals::{self, Seals};
 use torc_models::handover::{self, Handover};
 use torc_models::read_locks::{self, ReadLocks};
 use torc_models::roll_call::{self, RollCall};
@@ -396,4 +399,78 @@ fn read_locks_can_go_once_every_lock_is_held_and_the_timestamp_is_fixed() {
         ReleaseByUpperBound,
     ];
     check(&flaws, |flaw| exhaust(ReadLocks { flaw }));
+}
+
+#[test]
+fn an_orphan_has_one_outcome_in_the_next_era() {
+    use orphan::Flaw::*;
+    let flaws = [
+        ExpelById,
+        SignersWorkOn,
+        NoRestart,
+        SilentMembersKeepCopies,
+        MergeFromMajority,
+        FormerMembersKeepCopies,
+        OrphansAreDecidedAgain,
+        AbortWithoutMerge,
+        SurvivorAnnounces,
+        KeptManagersForget,
+        HistoryOutlivesOrphan,
+    ];
+    check(&flaws, |flaw| exhaust(Orphan { members: 3, recoveries: 1, flaw }));
+}
+
+#[test]
+fn an_orphan_has_one_outcome_when_a_recovery_is_repeated() {
+    check(&[orphan::Flaw::LateSignersKeepCopies], |flaw| exhaust(Orphan { members: 3, recoveries: 2, flaw }));
+}
+
+#[test]
+fn racing_and_repeated_recoveries_leave_one_line_of_eras() {
+    use seals::Flaw::*;
+    let flaws = [
+        UnorderedSeals,
+        RefusalIsSilence,
+        InstalledNodesRefuse,
+        InstallsReplacedSeal,
+        LeftOutCopyIsMerged,
+        MergeAcrossEras,
+    ];
+    check(&flaws, |flaw| exhaust(Seals { commands: 3, rollback: false, flaw }));
+}
+
+#[test]
+fn a_signer_that_is_rolled_back_brings_nothing_into_its_era() {
+    use seals::Flaw::*;
+    check(&[InstallsWithoutSeal, LostSealCounts], |flaw| {
+        exhaust(Seals { commands: 3, rollback: true, flaw })
+    });
+}
+
+#[test]
+fn a_lossless_plan_has_every_write() {
+    use plan::Flaw::*;
+    let flaws = [
+        LowestView,
+        LearnerCounts,
+        PredecessorOfSilentMemberCounts,
+        PredecessorsAreNotMerged,
+        HoldersAreNotMerged,
+    ];
+    check(&flaws, |flaw| exhaust(Plan { changes: 2, spares: 1, old_disk: false, flaw }));
+}
+
+#[test]
+fn a_lossless_plan_bears_an_old_disk() {
+    check(&[plan::Flaw::RefutedDiskCounts], |flaw| {
+        exhaust(Plan { changes: 1, spares: 1, old_disk: true, flaw })
+    });
+}
+
+/// It takes a split and a handoff in each half. That has too many states to exhaust here, but few before the flaw shows.
+#[test]
+fn a_plan_that_confuses_the_halves_of_a_split_loses_a_write() {
+    let flaw = Some(plan::Flaw::HighestViewOfEitherHalf);
+    let result = exhaust(Plan { changes: 3, spares: 1, old_disk: false, flaw });
+    assert!(matches!(result, Err(Refutation::Violated { .. })), "{result:?}");
 }

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use torc_drill::plumbing::{Firewall, Ring, SITES, Settings};
+use torc_cluster::{Firewall, Ring, SITES, Settings};
 
 use crate::args::Args;
 use crate::faults::{Fault, Stage, hindrance};
@@ -27,6 +27,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, firewall: Firewall) -> R
         replicas: 5,
         suspect_rate: args.suspect_rate,
         clock_spread_ms: 1000,
+        options: vec![torc_drill::SMALL_SEGMENTS.to_owned()],
         patience: args.patience,
     };
     let mut ring = Ring::new(settings, seed, folder);

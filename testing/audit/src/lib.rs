@@ -18,7 +18,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use torc_drill::plumbing::Firewall;
+use torc_cluster::{Firewall, Sandbox};
 
 pub use args::Args;
 pub use judge::{Verdict, judge};
@@ -30,7 +30,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let record = serde_json::from_reader(BufReader::new(File::open(file)?))?;
         return Ok(if report(&record) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
-    let firewall = Firewall::isolate()?;
+    let firewall = Firewall::new(Sandbox::enter()?)?;
     let seed = args.seed.unwrap_or_else(rand::random);
     let parent = std::path::absolute(args.data.clone().unwrap_or_else(std::env::temp_dir))?;
     let folder = parent.join(format!("torc-audit-{seed}-{}", std::process::id()));

@@ -10,7 +10,7 @@ use clap::ValueEnum;
 use clap::builder::RangedU64ValueParser;
 
 use crate::fault::Fault;
-use crate::ring::Settings;
+use torc_cluster::Settings;
 
 const LONG_RUN_MINUTES: u64 = 5;
 
@@ -101,7 +101,8 @@ pub struct Args {
 impl Args {
     pub(crate) fn ring_settings(&self) -> anyhow::Result<Settings> {
         let &Self { replicas, suspect_rate, clock_spread_ms, patience, .. } = self;
-        Ok(Settings { torc: self.find_torc()?, replicas, suspect_rate, clock_spread_ms, patience })
+        let options = vec![crate::SMALL_SEGMENTS.to_owned()];
+        Ok(Settings { torc: self.find_torc()?, options, replicas, suspect_rate, clock_spread_ms, patience })
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use torc_checker::{Key, Read, Request, Revision, Span, Step};
 
 use crate::drill::Drill;
-use crate::retry::retry;
-use crate::ring::{Id, Node, Overrides, POLL};
+use torc_cluster::retry;
+use torc_cluster::{Id, Node, Overrides, POLL};
 
 const HOUR_MS: i64 = 3_600_000;
 /// How far a reported offset may be from the true one, beyond the spread of the other clocks.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use torc_checker::{Key, Outcome, Read, Request, Span, Step, Time};
 
 use crate::load::Load;
-use crate::ring::{Id, Ring};
+use torc_cluster::{Id, Ring};
 
 pub const PROMISED: Duration = Duration::from_secs(10);
 const WRITERS: usize = 6;
@@ -26,7 +26,7 @@ pub struct Trial {
 }
 
 /// Leaves the victim dead.
-pub async fn trial(ring: &mut Ring<'_>, victim: Id, load: &Arc<Load>, timeout: Duration) -> Result<Trial> {
+pub async fn trial(ring: &mut Ring, victim: Id, load: &Arc<Load>, timeout: Duration) -> Result<Trial> {
     let coordinator = ring.nodes[victim].client;
     let writers = join_all((0..WRITERS).map(|_| write_until_cut_off(load, coordinator)));
     let kill = async {

@@ -15,9 +15,9 @@ use crate::args::Args;
 use crate::coordinator::Trial;
 use crate::drill::Drill;
 use crate::fault::Fault;
-use crate::firewall::Firewall;
 use crate::load::{self, Load};
-use crate::ring::{Id, Ring, SITES};
+use torc_cluster::Firewall;
+use torc_cluster::{Id, Ring, SITES};
 
 /// All that a drill saw.
 pub struct Record {

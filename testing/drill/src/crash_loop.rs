@@ -7,8 +7,8 @@ use nix::sys::signal::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::drill::Drill;
-use crate::retry::retry;
-use crate::ring::{Id, Overrides, POLL, Status};
+use torc_cluster::retry;
+use torc_cluster::{Id, Overrides, POLL, Status};
 
 /// Long enough to take its seats back, each of which is a change of view.
 const UPTIME: Duration = Duration::from_secs(2);

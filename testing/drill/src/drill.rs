@@ -11,14 +11,14 @@ use tokio::task::JoinSet;
 use crate::args::Args;
 use crate::coordinator::Trial;
 use crate::fault::Fault;
-use crate::firewall::Firewall;
 use crate::load::Load;
-use crate::ring::{Id, Ring};
+use torc_cluster::Firewall;
+use torc_cluster::{Id, Ring};
 
 pub struct Drill<'a> {
     pub args: &'a Args,
     pub rng: SmallRng,
-    pub ring: Ring<'a>,
+    pub ring: Ring,
     pub load: Arc<Load>,
     pub trials: Vec<Trial>,
     pub firewall: Option<Firewall>,

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use torc_wal::{BLOCK_BYTES, SyncPointFile, files};
 
 use crate::drill::Drill;
-use crate::ring::Id;
+use torc_cluster::Id;
 
 const MOST_BLOCKS: usize = 16;
 

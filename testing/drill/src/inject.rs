@@ -15,8 +15,8 @@ use crate::clocks::When;
 use crate::coordinator;
 use crate::drill::Drill;
 use crate::fault::Fault;
-use crate::ring::{Id, SITES};
 use crate::twins::Fate;
+use torc_cluster::{Id, SITES};
 
 impl Drill<'_> {
     /// Half of all faults are over before the failure detector can act, and the others give it time to.

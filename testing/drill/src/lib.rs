@@ -11,14 +11,11 @@ mod course;
 mod crash_loop;
 mod drill;
 mod fault;
-mod firewall;
 mod garble;
 mod inject;
 mod load;
 mod report;
-mod retry;
 mod revival;
-mod ring;
 mod twins;
 mod witness;
 
@@ -29,17 +26,14 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use serde::Serialize;
+use torc_cluster::{Firewall, Sandbox};
 
 pub use args::Args;
 pub use fault::Fault;
+pub use load::is_refusal;
 
-/// The processes and the network, which the audit uses too.
-pub mod plumbing {
-    pub use crate::firewall::Firewall;
-    pub use crate::load::is_refusal;
-    pub use crate::retry::retry;
-    pub use crate::ring::{Endpoints, Id, Node, Overrides, Ring, SITES, Settings};
-}
+/// A few cells fill a segment, so that transactions span groups, and the growing listing keeps splitting its own.
+pub const SMALL_SEGMENTS: &str = "--segment-kib=16";
 
 /// Runs the drill and prints its report.
 ///
@@ -47,7 +41,7 @@ pub mod plumbing {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.validate()?;
     let needs_firewall = args.owns_ring() && args.faults.iter().any(|fault| fault.needs_firewall());
-    let firewall = needs_firewall.then(firewall::Firewall::isolate).transpose()?;
+    let firewall = needs_firewall.then(|| Firewall::new(Sandbox::enter()?)).transpose()?;
     let seed = args.seed.unwrap_or_else(rand::random);
     let parent = args.data.clone().unwrap_or_else(std::env::temp_dir);
     let folder = parent.join(format!("torc-drill-{seed}-{}", std::process::id()));

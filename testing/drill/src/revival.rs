@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use torc_checker::Request;
 
 use crate::drill::Drill;
-use crate::ring::{Id, POLL};
+use torc_cluster::{Id, POLL};
 
 /// Longer than a roll call and a catch-up take.
 const QUESTIONING: Duration = Duration::from_secs(8);

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 use torc_checker::{Key, Read, Request, Span, Step};
 
 use crate::drill::Drill;
-use crate::retry::retry;
-use crate::ring::{Id, POLL, Seat};
+use torc_cluster::retry;
+use torc_cluster::{Id, POLL, Seat};
 
 /// The exit code of a node that finds its folder running elsewhere.
 const ANOTHER_RUN: i32 = 3;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use nix::sys::signal::Signal;
-use torc_drill::plumbing::Id;
+use torc_cluster::Id;
 
 use super::Stage;
 

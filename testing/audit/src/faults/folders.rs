@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use torc_drill::plumbing::{Id, Node, retry};
+use torc_cluster::{Id, Node, retry};
 
 use super::Stage;
 use super::stage::POLL;

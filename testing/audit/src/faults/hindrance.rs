@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::time::ClockId;
-use torc_drill::plumbing::Node;
+use torc_cluster::Node;
 
 use crate::args::Args;
 

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::Result;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use torc_drill::plumbing::Id;
+use torc_cluster::Id;
 
 use super::Stage;
 use super::stage::SERVICE_GAP;

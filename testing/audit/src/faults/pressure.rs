@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use rand::RngExt;
 use tokio::task::JoinSet;
-use torc_drill::plumbing::{Id, retry};
+use torc_cluster::{Id, retry};
 
 use super::stage::{POLL, SERVICE_GAP};
 use super::{Stage, hindrance};

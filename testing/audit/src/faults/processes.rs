@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::Instant;
-use torc_drill::plumbing::{Id, Overrides, retry};
+use torc_cluster::{Id, Overrides, retry};
 
 use super::folders::files_in;
 use super::stage::{POLL, SERVICE_GAP};

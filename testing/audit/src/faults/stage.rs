@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use torc_drill::plumbing::{Firewall, Id, Ring, retry};
+use torc_cluster::{Firewall, Id, Ring, retry};
 
 use crate::args::Args;
 use crate::load::keys::{CELL_COUNT, cell};
@@ -28,7 +28,7 @@ const MEMORY_KIB: u64 = 2 << 20;
 
 pub struct Stage<'a> {
     pub args: &'a Args,
-    pub ring: Ring<'a>,
+    pub ring: Ring,
     pub firewall: Firewall,
     pub torc: Torc,
     pub recorder: Arc<Recorder>,

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
-use torc_drill::plumbing::{Id, Node};
+use torc_cluster::{Id, Node};
 
 use super::stage::SERVICE_GAP;
 use super::{Stage, hindrance};

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Mutex;
-use torc_drill::plumbing::Node;
+use torc_cluster::Node;
 
 use super::{CELLS, Client, LISTING, Recorder, Torc};
 use crate::record::{Micros, Restore, Revision, Row, Span};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
-use torc_drill::plumbing::Node;
+use torc_cluster::Node;
 
 use super::backups::{PATIENCE, Vault};
 use super::command::finish;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, anyhow};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
-use torc_drill::plumbing::Endpoints;
+use torc_cluster::Endpoints;
 
 use super::Client;
 use crate::record::{Demand, Micros, Promise, Record};

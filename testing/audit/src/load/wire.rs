@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
-use torc_drill::plumbing::is_refusal;
+use torc_drill::is_refusal;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request as Asked;

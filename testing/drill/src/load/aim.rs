@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use torc_checker::{Key, Request, Step};
 
 use super::{Load, metronome};
-use crate::ring::Borders;
+use torc_cluster::Borders;
 
 const WRITERS: usize = 4;
 const SEGMENTS_PER_COMMIT: usize = 4;

@@ -14,7 +14,7 @@ use torc_etcd_api::pb::PutRequest;
 use torc_etcd_api::pb::kv_client::KvClient;
 
 use super::{Load, wire};
-use crate::retry::retry;
+use torc_cluster::retry;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A client stays with a node for about this many calls, so that a paused one does not soon hold them all.

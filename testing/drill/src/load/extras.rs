@@ -10,8 +10,8 @@ use rand::seq::IteratorRandom;
 use torc_checker::Key;
 
 use super::Load;
-use crate::retry::retry;
-use crate::ring::{Borders, POLL};
+use torc_cluster::retry;
+use torc_cluster::{Borders, POLL};
 
 /// Lies beyond every key that the checker judges.
 const BALLAST_KEY: &str = "z/ballast";

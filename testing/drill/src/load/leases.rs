@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use torc_checker::leases::{Call, Reply, Request, Workload};
 
 use super::{Load, lease_wire};
-use crate::retry::retry;
+use torc_cluster::retry;
 
 const LONGEST_GAP: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);

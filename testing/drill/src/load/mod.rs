@@ -23,9 +23,9 @@ use torc_checker::{Answer, Key, Kind, Operation, Read, Request, Step, Time, Watc
 use torc_tls::Connector;
 
 use crate::args::Args;
-use crate::ring::Endpoints;
 pub use client::Client;
 use leases::SharedRound;
+use torc_cluster::Endpoints;
 use wire::Wire;
 pub use wire::is_refusal;
 

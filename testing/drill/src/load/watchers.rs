@@ -14,7 +14,7 @@ use torc_etcd_api::pb::watch_client::WatchClient;
 use torc_etcd_api::pb::watch_request::RequestUnion;
 
 use super::Load;
-use crate::retry::retry;
+use torc_cluster::retry;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A node that serves tells of progress sooner than this.

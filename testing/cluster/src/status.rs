@@ -12,6 +12,8 @@ use tokio::process::Command;
 use tokio::time::timeout;
 use torc_tls::{Connector, Flags};
 
+use crate::child_command;
+
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -57,20 +59,22 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
 
 impl Status {
     pub async fn ask(torc: &Path, endpoint: SocketAddr) -> Result<Self> {
-        let json = Self::print(torc, endpoint, &["--json"]).await?;
+        Self::ask_with(torc, endpoint, &Flags::default()).await
+    }
+
+    pub async fn ask_with(torc: &Path, endpoint: SocketAddr, certificates: &Flags) -> Result<Self> {
+        let options = [vec!["--json".to_owned()], certificates.arguments()].concat();
+        let json = Self::print(torc, endpoint, &options).await?;
         serde_json::from_str(&json).context("torc status printed no status")
     }
 
     /// What `torc status` prints with these further options.
-    pub async fn print(torc: &Path, endpoint: SocketAddr, options: &[&str]) -> Result<String> {
-        let mut command = Command::new(torc);
+    pub async fn print(torc: &Path, endpoint: SocketAddr, options: &[String]) -> Result<String> {
+        let mut command = Command::from(child_command(&[], torc));
         command
             .args(["status", "--once", "--endpoint", &endpoint.to_string()])
             .args(options)
             .kill_on_drop(true);
-        for variable in Flags::VARIABLES {
-            command.env_remove(variable);
-        }
         let output = timeout(STATUS_TIMEOUT, command.output()).await.context("torc status hangs")??;
         // The text comes with this exit code while the ring needs a person, as it may in the middle of a fault.
         ensure!(
@@ -128,6 +132,10 @@ impl Status {
 pub struct Browser(Connector);
 
 impl Browser {
+    pub fn new(connector: Connector) -> Self {
+        Self(connector)
+    }
+
     pub async fn ensure_healthy(&self, node: SocketAddr) -> Result<()> {
         self.get(node, "health").await.map(drop).with_context(|| format!("{node} is not healthy"))
     }
@@ -146,7 +154,7 @@ impl Browser {
         Ok(page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()))
     }
 
-    pub(super) async fn get(&self, node: SocketAddr, page: &str) -> Result<String> {
+    pub async fn get(&self, node: SocketAddr, page: &str) -> Result<String> {
         let body = timeout(PAGE_TIMEOUT, self.0.get(node, &format!("/{page}"))).await??;
         Ok(String::from_utf8(body.into())?)
     }

@@ -1,37 +1,18 @@
 //! Cuts the links between nodes with nftables.
-//!
-//! A [`Firewall`] exists only inside a network namespace that the drill made for itself, so the machine's own
-//! firewall is never touched, and the rules vanish with the drill.
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
-use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
-/// Tells the new process which namespace it has left.
-const OUTER_NAMESPACE: &str = "TORC_DRILL_OUTER_NAMESPACE";
+use crate::Sandbox;
+use crate::sandbox::ADVICE;
+use crate::tools::{admin_tool, run, succeed};
 
-const ADVICE: &str = "partitions need a network namespace, and the programs unshare, ip and nft (on Debian: \
-    util-linux, iproute2 and nftables); run as root, allow user namespaces, or choose other --faults";
-
+/// For nodes on the sandbox's loopback addresses.
 pub struct Firewall(());
 
 impl Firewall {
-    /// Starts this program again in a new network namespace, and returns there.
-    pub fn isolate() -> Result<Self> {
-        let namespace = fs::read_link("/proc/self/ns/net").context(ADVICE)?;
-        if env::var_os(OUTER_NAMESPACE).is_none_or(|outer| outer == namespace) {
-            succeed(unshare().arg("true")).context(ADVICE)?;
-            let error = unshare()
-                .arg(env::current_exe()?)
-                .args(env::args_os().skip(1))
-                .env(OUTER_NAMESPACE, namespace)
-                .exec();
-            return Err(error).context(ADVICE);
-        }
-        succeed(admin_tool("ip").args(["link", "set", "lo", "up"])).context(ADVICE)?;
+    pub fn new(_: Sandbox) -> Result<Self> {
         nft("add table ip drill; add chain ip drill cuts { type filter hook input priority 0; }")
             .context(ADVICE)?;
         Ok(Self(()))
@@ -62,12 +43,12 @@ impl Firewall {
             }
         }
         // Such a queue would drop the loopback's usual packets of 64 KiB.
-        succeed(admin_tool("ip").args(["link", "set", "lo", "mtu", "1500"]))
+        run("ip link set lo mtu 1500").map(drop)
     }
 
     pub fn unthrottle(&self) -> Result<()> {
         tc("qdisc del dev lo root")?;
-        succeed(admin_tool("ip").args(["link", "set", "lo", "mtu", "65536"]))
+        run("ip link set lo mtu 65536").map(drop)
     }
 
     pub fn heal(&self) -> Result<()> {
@@ -84,30 +65,10 @@ fn drop_packets(from: &[SocketAddr], to: &[SocketAddr], condition: &str) -> Resu
     nft(&["dport", "sport"].map(|field| format!("{rule} tcp {field} {port} {condition} drop")).join("; "))
 }
 
-fn unshare() -> Command {
-    let mut command = Command::new("unshare");
-    command.arg("--net").args((!nix::unistd::geteuid().is_root()).then_some("--map-root-user"));
-    command
-}
-
 fn nft(script: &str) -> Result<()> {
-    succeed(admin_tool("nft").arg(script))
+    succeed(admin_tool("nft").arg(script)).map(drop)
 }
 
 fn tc(command: &str) -> Result<()> {
-    succeed(admin_tool("tc").args(command.split(' ')))
-}
-
-/// An ordinary user's `PATH` lacks the folders of these.
-fn admin_tool(name: &str) -> Command {
-    let mut command = Command::new(name);
-    command.env("PATH", format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default()));
-    command
-}
-
-fn succeed(command: &mut Command) -> Result<()> {
-    let program = command.get_program().display().to_string();
-    let output = command.output().with_context(|| format!("cannot run {program}"))?;
-    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(())
+    run(&format!("tc {command}")).map(drop)
 }

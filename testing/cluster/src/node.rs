@@ -12,6 +12,8 @@ use nix::unistd::Pid;
 use serde::Serialize;
 use tokio::process::{Child, Command};
 
+use crate::child_command;
+
 const LAST_WORDS_BYTES: u64 = 4096;
 
 /// What a node's `--drill-file` says. It changes those flags while the node runs.
@@ -29,15 +31,19 @@ pub struct Node {
     /// How often it has been started.
     pub runs: usize,
     pub disk: PathBuf,
+    /// A command through which its next runs are started, such as `env LD_PRELOAD=...`. It must end in an `exec`.
+    pub launcher: Vec<String>,
+    /// A binary that its next runs use in place of the ring's.
+    pub program: Option<PathBuf>,
     process: Option<Child>,
 }
 
 impl Node {
     pub fn new(number: u16, site: usize, folder: &Path) -> Self {
-        // Drills that share a network stay apart by their process ids, and below the ports of outgoing connections.
-        let drill = std::process::id();
-        let ([high, low], port) = (number.to_be_bytes(), 10_000 + (drill % 20_000) as u16);
-        let ip = Ipv4Addr::new(127, 1 + (drill % 254) as u8, high, low);
+        // Rings that share a network stay apart by their process ids, and below the ports of outgoing connections.
+        let owner = std::process::id();
+        let ([high, low], port) = (number.to_be_bytes(), 10_000 + (owner % 20_000) as u16);
+        let ip = Ipv4Addr::new(127, 1 + (owner % 254) as u8, high, low);
         let disk = folder.join(format!("node{number}"));
         Self {
             number,
@@ -46,8 +52,14 @@ impl Node {
             client: (ip, port + 1).into(),
             runs: 0,
             disk,
+            launcher: Vec::new(),
+            program: None,
             process: None,
         }
+    }
+
+    pub fn site_name(&self) -> String {
+        format!("site{}", self.site)
     }
 
     pub fn is_running(&self) -> bool {
@@ -56,13 +68,13 @@ impl Node {
 
     pub fn start(&mut self, torc: &Path, options: &[String]) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log())?;
-        // The kernel ends the node even if the drill is killed, and Ctrl-C reaches only the drill.
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL"]).arg(torc).process_group(0).kill_on_drop(true);
+        let mut command =
+            Command::from(child_command(&self.launcher, self.program.as_deref().unwrap_or(torc)));
+        command.kill_on_drop(true);
         command.arg("node").arg("--data").arg(&self.disk).args(options);
         command.arg("--drill-file").arg(self.drill_file());
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
-        command.args([format!("--site=site{}", self.site), format!("--host={self}")]);
+        command.args([format!("--site={}", self.site_name()), format!("--host={self}")]);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.process =
             Some(command.spawn().context("cannot start a node through setpriv, a part of util-linux")?);

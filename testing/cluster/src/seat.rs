@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::status::Browser;
+use crate::Browser;
 
 #[derive(Deserialize)]
 struct Report {

@@ -1,9 +1,5 @@
 //! The node processes under test, and what can be done to them.
 
-mod node;
-mod seat;
-mod status;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -19,15 +15,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
+use torc_tls::Flags;
 
-use crate::retry::retry;
-pub use node::{Node, Overrides};
-pub use seat::Seat;
-pub use status::{Borders, Browser, Status};
+use crate::{Authority, Borders, Browser, Node, Overrides, Status, retry};
 
 pub const SITES: usize = 3;
-/// A few cells fill a segment, so that transactions span groups, and the growing listing keeps splitting its own.
-const SEGMENT_KIB: usize = 16;
 pub const POLL: Duration = Duration::from_millis(250);
 /// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
 const STEADY: Duration = Duration::from_secs(1);
@@ -42,14 +34,19 @@ pub struct Settings {
     pub torc: PathBuf,
     pub replicas: usize,
     pub suspect_rate: f64,
+    /// Each start shifts the node's clock to a random place in a span of this width.
     pub clock_spread_ms: u32,
+    /// Further flags for every node.
+    pub options: Vec<String>,
     /// How long the ring may take to become whole, and a node to stop.
     pub patience: Duration,
 }
 
-pub struct Ring<'a> {
-    settings: Settings,
-    folder: &'a Path,
+pub struct Ring {
+    pub settings: Settings,
+    folder: PathBuf,
+    /// Only a ring that speaks TLS has one.
+    pub authority: Option<Authority>,
     rng: SmallRng,
     pub browser: Browser,
     pub nodes: Vec<Node>,
@@ -62,13 +59,14 @@ pub struct Ring<'a> {
     without_power: BTreeSet<Id>,
 }
 
-impl<'a> Ring<'a> {
-    pub fn new(settings: Settings, seed: u64, folder: &'a Path) -> Self {
+impl Ring {
+    pub fn new(settings: Settings, seed: u64, folder: &Path) -> Self {
         let (rng, browser) = (SmallRng::seed_from_u64(seed), Browser::default());
         Self {
             settings,
             without_power: BTreeSet::new(),
-            folder,
+            folder: folder.to_owned(),
+            authority: None,
             rng,
             browser,
             nodes: Vec::new(),
@@ -76,6 +74,19 @@ impl<'a> Ring<'a> {
             status: Status::default(),
             events: BTreeMap::new(),
         }
+    }
+
+    /// Every node that starts from now on is invited, and speaks only TLS.
+    pub fn with_tls(mut self) -> Result<Self> {
+        let authority = Authority::open(&self.settings.torc, &self.folder)?;
+        self.browser = Browser::new(authority.operator().connector()?);
+        self.authority = Some(authority);
+        Ok(self)
+    }
+
+    /// What a client needs to reach the ring, as its operator.
+    pub fn certificates(&self) -> Flags {
+        self.authority.as_ref().map(Authority::operator).unwrap_or_default()
     }
 
     pub fn running(&self) -> Vec<Id> {
@@ -111,8 +122,8 @@ impl<'a> Ring<'a> {
 
     /// It has addresses, but as yet no disk and no process.
     pub fn add_machine(&mut self, site: usize) -> Result<Id> {
-        let number = u16::try_from(self.nodes.len() + 1).context("the drill has run out of addresses")?;
-        self.nodes.push(Node::new(number, site, self.folder));
+        let number = u16::try_from(self.nodes.len() + 1).context("the ring has run out of addresses")?;
+        self.nodes.push(Node::new(number, site, &self.folder));
         Ok(self.nodes.len() - 1)
     }
 
@@ -164,21 +175,23 @@ impl<'a> Ring<'a> {
             .take(5)
             .map(|other| self.nodes[*other].peer.to_string())
             .collect();
-        let entry = if peers.is_empty() {
+        let mut entry = if peers.is_empty() {
             vec!["--found".to_owned(), format!("--replicas={}", self.settings.replicas)]
         } else {
             vec![format!("--join={}", peers.join(","))]
         };
+        if let Some(authority) = &self.authority {
+            entry.push(format!("--invitation={}", authority.invite(&self.nodes[id])?.display()));
+        }
         let mut flaws = vec![
             format!("--suspect-rate={}", self.settings.suspect_rate),
             format!("--clock-offset-ms={offset_ms}"),
-            format!("--segment-kib={SEGMENT_KIB}"),
         ];
         if self.without_power.remove(&id) {
             flaws.push("--after-power-cut".to_owned());
         }
         self.set_overrides(&[id], Overrides::default())?;
-        self.nodes[id].start(&self.settings.torc, &[entry, flaws].concat())?;
+        self.nodes[id].start(&self.settings.torc, &[entry, flaws, self.settings.options.clone()].concat())?;
         self.publish_endpoints();
         Ok(())
     }
@@ -285,11 +298,11 @@ impl<'a> Ring<'a> {
     }
 
     pub async fn ask_status(&self) -> Result<Status> {
-        Status::ask(&self.settings.torc, self.any_client_address()?).await
+        Status::ask_with(&self.settings.torc, self.any_client_address()?, &self.certificates()).await
     }
 
     pub async fn ask_status_text(&self) -> Result<String> {
-        Status::print(&self.settings.torc, self.any_client_address()?, &[]).await
+        Status::print(&self.settings.torc, self.any_client_address()?, &self.certificates().arguments()).await
     }
 
     fn any_client_address(&self) -> Result<SocketAddr> {

@@ -1,0 +1,25 @@
+//! Rings of real processes on one machine. It knows torc only by its commands and its client port, so it runs any build.
+//!
+//! A [`Ring`] starts, signals and ends its [`Node`]s, and asks for their [`Status`]. No process outlives the thread that
+//! started it. Nodes listen on loopback addresses, which needs no privilege. A [`Sandbox`] gives the program a network of
+//! its own, in which a [`Firewall`] can cut links.
+
+mod authority;
+mod firewall;
+mod node;
+mod retry;
+mod ring;
+mod sandbox;
+mod seat;
+mod status;
+mod tools;
+
+pub use authority::Authority;
+pub use firewall::Firewall;
+pub use node::{Node, Overrides};
+pub use retry::retry;
+pub use ring::{Endpoints, Id, POLL, Ring, SITES, Settings};
+pub use sandbox::Sandbox;
+pub use seat::Seat;
+pub use status::{Borders, Browser, Status};
+pub use tools::child_command;

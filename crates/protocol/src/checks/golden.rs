@@ -1,8 +1,8 @@
-//! Fails when packets or records change by accident, or in a way that the last release would not understand.
+//! Fails when packets or records change by accident, or without a new version.
 //!
 //! Postcard's bytes follow from the shapes of the types, so those are what `golden/` records. What is packed
-//! by hand is recorded as an example. `golden/released/` has the same files as of the last release, and some of its
-//! packets. Only `scripts/tag-release` writes there.
+//! by hand is recorded as an example. `golden/released/` has the same files as of the last release.
+//! Only `scripts/tag-release` writes there.
 
 #![expect(clippy::disallowed_methods, reason = "this is a test, and the golden files are on disk")]
 
@@ -69,38 +69,17 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
     );
 }
 
-/// Each line is a packet in hexadecimal, after a byte with its version.
-fn example_packets() -> String {
-    let line = |packet: Packet| {
-        let mut bytes = vec![WIRE.newest];
-        packet.encode(WIRE.newest, &mut bytes);
-        String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n"
-    };
-    Shapes::default().examples().into_iter().map(line).collect()
-}
-
 #[test]
-fn the_last_releases_packets_are_still_read_and_written() {
-    // Keeps this version's packets for the tests of later ones. It is off because it replaces those of the
-    // last release. Turn it on only for a release. The gain was not measured. See journal/upgrades.md, which
-    // lists the changes that those files caught.
-    if env::var_os("TORC_RECORD").is_some() {
-        write("released/packets", &example_packets());
-    }
-    // Until there is a release, the present packets stand in for its.
-    for line in read("released/packets").unwrap_or_else(example_packets).lines() {
-        let byte_at = |at: usize| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
-        let version = byte_at(0);
-        let bytes = Vec::from_iter((2..line.len()).step_by(2).map(byte_at));
-        assert!(
-            (WIRE.oldest..=WIRE.newest).contains(&version),
-            "the last release speaks wire version {version}"
-        );
-
-        let packet = Packet::decode(version, &bytes).unwrap_or_else(|| panic!("cannot read {line}"));
-        let mut again = Vec::new();
-        packet.encode(version, &mut again);
-        assert!(again == bytes, "the last release wrote {line} for {packet:?}");
+fn every_kind_of_packet_is_read_as_it_was_written() {
+    let encode = |packet: &Packet| {
+        let mut bytes = Vec::new();
+        packet.encode(WIRE.newest, &mut bytes);
+        bytes
+    };
+    for packet in Shapes::default().examples() {
+        let bytes = encode(&packet);
+        let read = Packet::decode(WIRE.newest, &bytes).unwrap_or_else(|| panic!("cannot read {packet:?}"));
+        assert!(encode(&read) == bytes, "{packet:?} was read as {read:?}");
     }
 }
 

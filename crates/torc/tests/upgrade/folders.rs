@@ -1,206 +1,146 @@
-//! The data folders of a small ring are kept from the last release, with what that ring answered. The present code must
-//! open them and answer the same.
+//! Data folders that earlier versions have left must open in place, and give the answers that they gave then.
 //!
-//! `scripts/tag-release` records them, by running the second test here with `TORC_RECORD` set.
+//! `scripts/record-folders` makes the archives in `tests/recorded`, and checks that each has leases, a cover, open intents,
+//! a thin member and a past recovery. None is ever replaced or removed.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
 
-use etcd_client::{DeleteOptions, LeaseTimeToLiveOptions, PutOptions, WatchOptions};
-use nix::sys::signal::Signal;
-use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use bytes::Bytes;
+use etcd_client::WatchOptions;
+use serde::Deserialize;
 use torc_etcd_api::{REQUEST_ID, pb};
 
-use crate::support::client::{Client, Request, Transport, put};
+use super::{assert_kept_its_store, recorded};
+use crate::support::client::{Client, Request, Transport, entries_of, everything, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
 use crate::support::torc;
-use crate::upgrade::assert_kept_its_store;
-
-const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/released.tar.xz");
-/// This release promised nothing, and left no folders.
-const BEFORE_THE_RULE: &str = "0.1.0";
-const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const NOTES: &str = "notes.json";
-const OPTIONS: [&str; 2] = ["--segment-kib=32", "--history-secs=86400"];
-const NODES: usize = 5;
 
 /// What lies beside the folders.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Notes {
-    release: String,
+    nodes: Vec<usize>,
+    options: Vec<String>,
     /// Those of `torc node`, any of which may stand in a donor's settings.
     flags: Vec<String>,
-    landmarks: Landmarks,
-    answers: Value,
+    cluster_id: u64,
+    /// Of a named request under the first lease.
+    named_revision: i64,
+    leases: Vec<pb::LeaseTimeToLiveResponse>,
+    /// Every key, before the `pairs` were written.
+    present: Vec<pb::KeyValue>,
+    past_revision: i64,
+    past: Vec<pb::KeyValue>,
+    /// Of the keys under `kept/`, from `past_revision` on.
+    changes: Vec<pb::KeyValue>,
+    pairs: Vec<Pair>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Landmarks {
-    lease: i64,
-    first_revision: i64,
-    last_revision: i64,
+/// A transaction over two segments, sent shortly before the ring was killed.
+#[derive(Deserialize)]
+struct Pair {
+    keys: [String; 2],
+    /// If it was acknowledged.
+    revision: Option<i64>,
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_folders_of_the_last_release_open_in_place() {
-    if RELEASE != BEFORE_THE_RULE {
-        assert!(
-            Path::new(KEPT).exists(),
-            "a release is made with scripts/tag-release, which keeps its folders"
-        );
-        let notes = reopen(Path::new(KEPT)).await;
-        assert_eq!(notes.release, RELEASE, "a release is made with scripts/tag-release");
+async fn the_folders_of_every_release_open_in_place() {
+    for archive in recorded("xz", &["format-10.tar.xz"]) {
+        let (fleet, notes) = reopen(&archive).await;
+        assert_same_keys(&fleet, &notes).await;
+        assert!(keys_at(&fleet, notes.past_revision).await == notes.past, "{archive:?} had another past");
+        assert_same_changes(&fleet, &notes).await;
+        assert_same_receipt(&fleet, &notes).await;
+        assert_same_leases(&fleet, &notes).await;
+        Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn folders_can_be_recorded_and_opened_elsewhere() {
-    let scratch = tempfile::tempdir().unwrap();
-    let archive = scratch.path().join("folders.tar.xz");
-    record(&archive).await;
-    reopen(&archive).await;
-    // Keeps this version's folders for the tests of later ones. It is off because it replaces those of the
-    // last release. Turn it on only for a release. The gain was not measured. See journal/upgrades.md, which
-    // lists the changes that those files caught.
-    if env::var_os("TORC_RECORD").is_some() {
-        fs::copy(archive, KEPT).unwrap();
-    }
-}
-
-/// Leaves some rows in RocksDB's files, some only in the WAL, and some transactions half done.
-async fn record(archive: &Path) {
-    let mut fleet = Fleet::found_with(NODES, &OPTIONS).await;
-    let mut client = connect(&fleet).await;
-    let lease = client.lease_grant(86_400, None).await.unwrap().id();
-    let first_revision = write_every_kind(&fleet, "old", lease).await;
-    eventually(async || fleet.status()["segments"].get(1).map(drop).ok_or("nothing has split".into())).await;
-    for node in &mut fleet.nodes {
-        assert!(node.stop(Signal::SIGINT).await.success());
-    }
-    (0..NODES).for_each(|number| fleet.start(number));
-    fleet.await_whole().await;
-    let last_revision = write_every_kind(&fleet, "new", lease).await;
-
-    let landmarks = Landmarks { lease, first_revision, last_revision };
-    let notes =
-        Notes { release: RELEASE.into(), flags: flags(), landmarks, answers: ask(&fleet, landmarks).await };
-    fs::write(fleet.folder().join(NOTES), serde_json::to_string_pretty(&notes).unwrap()).unwrap();
-    let receipts = Receipts::default();
-    let _writers = receipts.keep_writing(&fleet);
-    receipts.await_more().await;
-    fleet.kill(0..NODES).await;
-
-    let mut tar = Command::new("tar");
-    tar.arg("--create").arg("--xz").arg("--sparse").arg("--file").arg(archive).current_dir(fleet.folder());
-    tar.arg(NOTES).args(fleet.nodes.iter().map(|node| node.data.file_name().unwrap()));
-    assert!(tar.status().unwrap().success());
-}
-
-/// Writes only keys that begin with `kept/`, and gives the revision of the last write.
-async fn write_every_kind(fleet: &Fleet, name: &str, lease: i64) -> i64 {
-    let mut client = connect(fleet).await;
-    for number in 0..40 {
-        client.put(format!("kept/{number:02}"), name.repeat(number * 20), None).await.unwrap();
-    }
-    let deleted = DeleteOptions::new().with_range("kept/15");
-    client.delete("kept/10", Some(deleted)).await.unwrap();
-    client.put(format!("kept/large/{name}"), name.repeat(30_000), None).await.unwrap();
-    client.put([b"kept/\0\xff", name.as_bytes()].concat(), [0, 255], None).await.unwrap();
-    let leased = client.put(format!("kept/leased/{name}"), name, Some(PutOptions::new().with_lease(lease)));
-    leased.await.unwrap().header().unwrap().revision()
-}
-
-async fn reopen(archive: &Path) -> Notes {
-    let mut fleet = Fleet::without_nodes(&OPTIONS);
-    let mut tar = Command::new("tar");
-    tar.args(["--extract", "--no-same-owner", "--file"]).arg(archive).current_dir(fleet.folder());
-    assert!(tar.status().unwrap().success());
-    let notes: Notes = serde_json::from_slice(&fs::read(fleet.folder().join(NOTES)).unwrap()).unwrap();
+async fn reopen(archive: &Path) -> (Fleet, Notes) {
+    let tar = || {
+        let mut tar = Command::new("tar");
+        tar.args(["--extract", "--no-same-owner", "--file"]).arg(archive);
+        tar
+    };
+    let notes = tar().args(["--to-stdout", "notes.json"]).output().unwrap().stdout;
+    let notes: Notes = serde_json::from_slice(&notes).unwrap();
     for flag in &notes.flags {
         let complaint = torc().args(["node", flag]).output().unwrap().stderr;
         assert!(!String::from_utf8_lossy(&complaint).contains("unexpected argument"), "{flag} is gone");
     }
 
-    (0..NODES).for_each(|_| _ = fleet.prepare());
-    (0..NODES).for_each(|number| fleet.start(number));
+    let mut fleet = Fleet::without_nodes(&Vec::from_iter(notes.options.iter().map(String::as_str)));
+    assert!(tar().current_dir(fleet.folder()).status().unwrap().success());
+    (0..=*notes.nodes.iter().max().unwrap()).for_each(|_| _ = fleet.prepare());
+    notes.nodes.iter().for_each(|&number| fleet.start(number));
     fleet.await_whole().await;
-    fleet.nodes.iter().for_each(assert_kept_its_store);
-    let answers = ask(&fleet, notes.landmarks).await;
-    for (question, answer) in notes.answers.as_object().unwrap() {
-        assert!(answers[question] == *answer, "release {} gave another answer for {question}", notes.release);
+    fleet.running().for_each(assert_kept_its_store);
+    (fleet, notes)
+}
+
+/// With their values, revisions, versions and leases. The read has to wait until the open intents are settled.
+async fn assert_same_keys(fleet: &Fleet, notes: &Notes) {
+    let entries = keys_at(fleet, 0).await;
+    let mut found = BTreeMap::from_iter(entries.into_iter().map(|entry| (entry.key.clone(), entry)));
+    for entry in &notes.present {
+        assert_eq!(found.remove(&entry.key).as_ref(), Some(entry));
     }
-
-    // This reads every key, and so has to wait until the unfinished transactions are settled.
-    Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
-    let mut client = connect(&fleet).await;
-    client.lease_revoke(notes.landmarks.lease).await.unwrap();
-    assert_eq!(client.get("kept/leased/old", None).await.unwrap().count(), 0);
-    notes
+    for Pair { keys, revision } in &notes.pairs {
+        let [first, second] =
+            keys.each_ref().map(|key| found.remove(key.as_bytes()).map(|it| it.mod_revision));
+        assert_eq!(first, second, "{keys:?} were written together");
+        assert!(revision.is_none() || first == *revision, "{keys:?} were acknowledged at {revision:?}");
+    }
+    assert_eq!(Vec::from_iter(found.into_keys()), Vec::<Bytes>::new(), "nobody has written these keys");
 }
 
-/// Between them, these questions read the newest versions, the older ones, the change index and the leases' rows.
-async fn ask(fleet: &Fleet, landmarks: Landmarks) -> Value {
-    json!({
-        "the named request": named_request(fleet, landmarks.lease).await,
-        "the present": keys_at(fleet, 0).await,
-        "the past": keys_at(fleet, landmarks.first_revision).await,
-        "the changes": changes(fleet, landmarks).await,
-        "the lease": leased_keys(fleet, landmarks.lease).await,
-    })
+async fn keys_at(fleet: &Fleet, revision: i64) -> Vec<pb::KeyValue> {
+    let read = Request::RequestRange(pb::RangeRequest { revision, ..everything() });
+    let client = Client::new(fleet.endpoint());
+    entries_of(&eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message)).await)
 }
 
-/// It runs when it is first sent, and is answered from its receipt ever after.
-async fn named_request(fleet: &Fleet, lease: i64) -> i64 {
-    let Request::RequestPut(put) = put("kept/named", "once") else { unreachable!() };
-    let mut request = tonic::Request::new(put);
-    request.metadata_mut().insert(REQUEST_ID.as_str(), format!("{lease}/named").parse().unwrap());
-    let mut client = pb::kv_client::KvClient::new(Client::new(fleet.endpoint()).channel);
-    client.put(request).await.unwrap().into_inner().header.unwrap().revision
-}
-
-async fn keys_at(fleet: &Fleet, revision: i64) -> Value {
-    let range =
-        pb::RangeRequest { key: "kept/".into(), range_end: "kept0".into(), revision, ..Default::default() };
-    let (client, read) = (Client::new(fleet.endpoint()), Request::RequestRange(range));
-    eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message)).await["kvs"]
-        .take()
-}
-
-async fn changes(fleet: &Fleet, landmarks: Landmarks) -> Vec<Value> {
-    let options = WatchOptions::new().with_prefix().with_start_revision(landmarks.first_revision);
-    let mut watch = connect(fleet).await.watch("kept/", Some(options)).await.unwrap();
-    let mut changes = Vec::new();
-    loop {
+async fn assert_same_changes(fleet: &Fleet, notes: &Notes) {
+    let options = WatchOptions::new().with_prefix().with_start_revision(notes.past_revision);
+    let mut client = etcd_client::Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
+    let mut watch = client.watch("kept/", Some(options)).await.unwrap();
+    let mut expected = notes.changes.iter().peekable();
+    while expected.peek().is_some() {
         let response = watch.message().await.unwrap().unwrap();
         assert!(!response.canceled(), "{response:?}");
-        for entry in response.events().iter().filter_map(|event| event.kv()) {
-            changes.push(json!([
-                entry.key().escape_ascii().to_string(),
-                entry.mod_revision(),
-                entry.version()
-            ]));
-            if entry.mod_revision() >= landmarks.last_revision {
-                return changes;
-            }
+        for (entry, then) in response.events().iter().filter_map(|event| event.kv()).zip(&mut expected) {
+            assert_eq!(
+                (entry.key(), entry.value(), entry.mod_revision(), entry.version()),
+                (&then.key[..], &then.value[..], then.mod_revision, then.version)
+            );
         }
     }
 }
 
-async fn leased_keys(fleet: &Fleet, lease: i64) -> Value {
-    let options = LeaseTimeToLiveOptions::new().with_keys();
-    let answer = connect(fleet).await.lease_time_to_live(lease, Some(options)).await.unwrap();
-    json!([answer.granted_ttl(), answer.keys()])
+/// The request has run before, so it is answered from its receipt.
+async fn assert_same_receipt(fleet: &Fleet, notes: &Notes) {
+    let Request::RequestPut(put) = put("named", "once") else { unreachable!() };
+    let mut request = tonic::Request::new(put);
+    let name = format!("{}/named", notes.leases[0].id);
+    request.metadata_mut().insert(REQUEST_ID.as_str(), name.parse().unwrap());
+    let mut client = pb::kv_client::KvClient::new(Client::new(fleet.endpoint()).channel);
+    let header = client.put(request).await.unwrap().into_inner().header.unwrap();
+    assert_eq!((header.revision, header.cluster_id), (notes.named_revision, notes.cluster_id));
 }
 
-fn flags() -> Vec<String> {
-    let help = String::from_utf8(torc().args(["node", "-h"]).output().unwrap().stdout).unwrap();
-    let first_words = help.lines().filter_map(|line| line.split_whitespace().next());
-    first_words.filter(|word| word.starts_with("--")).map(Into::into).collect()
-}
-
-async fn connect(fleet: &Fleet) -> etcd_client::Client {
-    etcd_client::Client::connect([fleet.endpoint().to_string()], None).await.unwrap()
+/// Revokes them, which must delete their keys.
+async fn assert_same_leases(fleet: &Fleet, notes: &Notes) {
+    let mut client = pb::lease_client::LeaseClient::new(Client::new(fleet.endpoint()).channel);
+    for then in &notes.leases {
+        let question = pb::LeaseTimeToLiveRequest { id: then.id, keys: true };
+        let now = eventually(async || client.lease_time_to_live(question).await.map_err(|it| it.to_string()));
+        let now = now.await.into_inner();
+        assert_eq!((now.granted_ttl, &now.keys), (then.granted_ttl, &then.keys));
+        assert!(now.ttl > 0 && !now.keys.is_empty());
+        client.lease_revoke(pb::LeaseRevokeRequest { id: then.id }).await.unwrap();
+    }
+    assert!(keys_at(fleet, 0).await.iter().all(|entry| entry.lease == 0));
 }

@@ -1,7 +1,8 @@
-//! A ring of the previous release is upgraded node by node, on the same folders and under checked load.
+//! A ring is restarted node by node under checked load, while nodes join, leave and die.
 //!
-//! `PREVIOUS_TORC` names that release's binary, and `scripts/test-upgrade` builds it. Without the variable, the present
-//! binary plays both parts.
+//! By default there is only one binary, so this says nothing about any other release. `scripts/test-upgrade` sets
+//! `PREVIOUS_TORC` to an earlier binary, with which the ring then begins. That can only pass if the two have a wire
+//! version in common. If they have none, a ring is upgraded by stopping all its nodes, which `folders` tests.
 
 use std::env;
 use std::net::SocketAddr;
@@ -20,7 +21,7 @@ use crate::upgrade::{assert_kept_its_store, is_safe_to_stop};
 const NODES: usize = 6;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_previous_release_shares_a_ring_with_this_one_and_is_upgraded_in_place() {
+async fn a_ring_is_restarted_node_by_node_while_nodes_join_leave_and_die() {
     // Shows that two releases understand each other. It is off because building the last one compiles RocksDB
     // a second time. Turn it on before a release, with scripts/test-upgrade. See journal/upgrades.md, which
     // lists the changes that it caught.

@@ -1,4 +1,4 @@
-# Prometheus rules for the nodes of one ring, scraped as the job "torc". docs/operating.md says what to
+# Prometheus rules for the nodes of one ring, scraped as the job "torc". docs/use/operating.md says what to
 # do about each. One machine coming or going raises none of them: the ring sees to that by itself.
 #
 # After a change: promtool test rules deploy/alerts.test.yml

@@ -1,7 +1,7 @@
 //! `torc bench`: the Tallgrass workload, through etcd's public API and nothing else.
 //!
 //! `site` defines the data and the traffic, `phases` sends them through `client`, `check` judges what
-//! comes back, and `report` adds it up. `docs/benchmark.md` describes it all for users.
+//! comes back, and `report` adds it up. `docs/performance.md` describes it all for users.
 
 mod args;
 mod check;

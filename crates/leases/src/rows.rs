@@ -131,7 +131,7 @@ fn decode<T: DeserializeOwned>(value: &Value) -> T {
 mod tests {
     use super::*;
 
-    /// If this fails, the disk format has changed, and `docs/upgrades.md` says what to do.
+    /// If this fails, the disk format has changed, and `CONTRIBUTING.md` says what to do.
     #[test]
     fn rows_are_as_their_version_says() {
         let ttl = Duration::from_secs(5);

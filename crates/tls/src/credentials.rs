@@ -95,7 +95,7 @@ impl Credentials {
     }
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md owns up to")]
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, which docs/use/security.md owns up to")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites =
         vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];

@@ -1,4 +1,4 @@
-//! Who belongs to a ring, and connections that prove it. `docs/security.md` explains it for users.
+//! Who belongs to a ring, and connections that prove it. `docs/use/security.md` explains it for users.
 //!
 //! ```text
 //! authority ──► a client's certificate, which names a role, and perhaps key prefixes

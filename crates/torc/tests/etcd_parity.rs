@@ -1,5 +1,5 @@
 //! A ring and a real etcd get the same random requests, and must give the same answers but for the
-//! differences in `docs/client-api.md`. `TORC_SEED` picks other requests.
+//! differences in `docs/use/api.md`. `TORC_SEED` picks other requests.
 
 use crate::parity::generator::Generator;
 use crate::parity::twins::Twins;

@@ -4,7 +4,7 @@ use crate::record::Promise;
 
 pub fn all() -> impl Iterator<Item = (Promise, &'static str)> {
     include_str!("../../../docs/promises.md").lines().filter_map(|line| {
-        let mut cells = line.strip_prefix("| ")?.split(" | ");
+        let mut cells = line.strip_prefix("| ")?.strip_suffix(" |")?.split(" | ");
         Some((cells.next()?.parse().ok()?, cells.next()?))
     })
 }

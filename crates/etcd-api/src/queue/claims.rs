@@ -67,7 +67,7 @@ mod tests {
         Claims::of(&entry, &entry)
     }
 
-    /// If this fails, the disk format has changed, and `docs/upgrades.md` says what to do.
+    /// If this fails, the disk format has changed, and `CONTRIBUTING.md` says what to do.
     #[test]
     fn the_row_is_as_its_version_says() {
         let claims = Claims { generation: 2, has_struck: true, calls: vec![7] };

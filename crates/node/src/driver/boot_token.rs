@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn the_documented_container_keeps_its_token_from_one_start_to_the_next() {
-        let guide = include_str!("../../../../docs/joining.md");
+        let guide = include_str!("../../../../docs/use/joining.md");
         let command = guide.lines().find(|line| line.starts_with("docker run --detach")).unwrap();
         assert!(command.contains(&format!("--volume {MEMORY}:{MEMORY} ")), "{command}");
     }

@@ -50,7 +50,7 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
         assert!(
             now == released,
             "version {version} of the {name} format has been released, and must not change:\n{}\
-             Raise it in types/formats.rs, as docs/upgrades.md says. If only names have changed, change them in \
+             Raise it in types/formats.rs, as CONTRIBUTING.md says. If only names have changed, change them in \
              golden/released/{name}.txt too.",
             differences(&released, &now),
         );

@@ -1,4 +1,4 @@
-//! The versions of what nodes say and store. `docs/upgrades.md` says how to change either.
+//! The versions of what nodes say and store. `CONTRIBUTING.md` says how to change either.
 
 use std::fmt;
 

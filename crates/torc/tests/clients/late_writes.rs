@@ -1,4 +1,4 @@
-//! What docs/client-api.md says about a write that arrives after its client has given up on it.
+//! What docs/use/api.md says about a write that arrives after its client has given up on it.
 
 use std::net::SocketAddr;
 

@@ -23,7 +23,7 @@ use crate::record::{Op, Span, Txn};
 pub const POLL: Duration = Duration::from_millis(200);
 /// The promises name no time for which a fault may stop the service. This is many times what it should take.
 pub const SERVICE_GAP: Duration = Duration::from_secs(15);
-/// What docs/operating.md tells donors to give.
+/// What docs/use/operating.md tells donors to give.
 const MEMORY_KIB: u64 = 2 << 20;
 
 pub struct Stage<'a> {

@@ -1,7 +1,7 @@
 //! `torc-lab stress`: loads that pile up in one place, which is what a ring without hashing has to fear.
 //!
 //! All work on one table of numbered items, whose values follow from their numbers, so every answer is
-//! checked. `scripts/scale` runs them and watches the nodes, and `docs/scale.md` describes the trials.
+//! checked. `scripts/scale` runs them and watches the nodes, and describes the trials.
 
 mod bulk;
 mod heat;

@@ -14,7 +14,7 @@ fails on torc, with the reason.
 
 A failing test stops at its first complaint, so the reason given is that of the first. Some tests have short timeouts, and can also
 fail on a busy machine: `TestBarrierMultiNode` did in one of three runs. The tests of that recipe pass only if the barrier is released before its waiters have looked,
-[since a waiter that finds it raised is not released](../journal/shared-revisions.md#what-stays-open).
+[since a waiter that finds it raised is not released](shared-revisions.md#what-stays-open).
 
 ## Running them
 
@@ -31,7 +31,7 @@ scripts/suites/run /tmp/suites compare
 Each test gets a fresh ring of three nodes, in a network namespace of its own. The tests themselves are not changed. etcd's tests start
 a cluster within their own process, and reach each member through a proxy. `scripts/suites/redirect.go` leads those proxies to the ring's
 nodes instead, and pauses a node while its member is stopped. Anything else that a test does to its cluster misses the ring, so a few of the
-tests of partitions pass without having tested much. [The drill](testing-drill.md) covers those faults.
+tests of partitions pass without having tested much. [The drill](../docs/testing-drill.md) covers those faults.
 
 ## Revisions are not consecutive: 28 tests
 

@@ -1,0 +1,38 @@
+# Observations that nobody has explained
+
+These have been seen, but not explained or not confirmed.
+
+- In five runs on `1f3780c`, `torc recover` ran out of time while one member of a healthy segment was cut off. In one of them, a recovered segment in which that member had no seat stayed catching up. It was not traced.
+  Five more such runs, on `13129a0` and `4606ac2`, ended in the same way, and a listing of the healthy segment failed meanwhile.
+- In two audits of 100 nodes on four crowded cores, on `13129a0`, nodes were still overloaded two minutes after a lease of 5,000 keys had ended, and `torc status` said that all was well. That breaks promises 13 and 75.
+  No answer was wrong. On 16 cores, the same fault (`--seed 908 --faults large-lease`) passed thirteen times in a row on `4606ac2`. The cause was not found.
+- One simulated run on `b4dd4dc` ended with two lines of views (`replay 65 --faults twin,crash-loop,crash,partition`). It had a twin at its original's address and a roll call, like
+  [a bug that has been fixed since](forgotten-promises.md), but it was not traced.
+- A check from outside saw keys unusable for up to 16 s after their coordinator had failed, on a ring that was refusing requests as overload, and for up to 27 s with power cuts and very slow syncs
+  ([the runs](acceptance.md#the-checks-after-windows-and-value-files)). Three causes have been fixed since: [rival recoveries](recovery-duel.md),
+  [the watchdog's backlog](watchdog-backlog.md) and [early aborts beside a learner](contested-timeout.md). So has [the slow way back from a power cut](power-cut-with-slow-syncs.md), apart from [the syncs of a start](syncs-of-a-start.md#what-stays-open).
+  Those very runs have not been repeated. In a smaller one, a ring of seven refused 680,000 requests as overload, and the keys of a killed coordinator could be read after 0.4 s.
+- With 800 segments on eight nodes, comparing ranges took 42% of the CPU. The likely cause [is gone](watchdog-backlog.md), and in a profile of 808 segments on eight nodes, at 2,000 operations a second,
+  comparing keys and ranges took 5%. That run had no wide transactions.
+- On 400 nodes, a site was cut off at peak while 600 more nodes joined, and edits did not recover until the load stopped.
+  The likely cause has been mended in the simulator, but the fix has not run at that size
+  ([the run](four-hundred-nodes.md#the-harder-days), [the fix](fleet.md#a-listing-cut-to-pieces)).
+  When 18 nodes joined 12 during such a cut, on four crowded cores, edits went on, but only 86% of the run's were on time.
+- In 30 minutes of churn on 1,000 processes, 497 replicas were taken from nodes that were alive. This costs copying and
+  no data ([the run](thousand-nodes.md#thirty-minutes)). [One cause](evicted-alive.md) has been found and mended, but that run has not been repeated.
+- In one of the trials with power cuts, a node did not come up again, and most calls waited 87 s for it. The trial's script
+  very probably failed to start it, but a hang at start has not been ruled out
+  ([the run](acceptance.md#a-check-from-outside)). No hang was seen in 195 later restarts of a whole ring of five.
+  Nor was one in 109 more, each of which followed two starts that were killed within 0.4 s. Every node took a write within 6 s, and no value was lost.
+- After a restart of all nodes, most edits once failed throughout a run ([the run](balancing.md#a-lost-node-on-separate-machines)). In 16 simulated restarts of twelve nodes, none failed after the first two seconds.
+- Articles of 15 KB at 30,000 operations a second, and transactions of 100 keys at 590 a second, were 13% and 85% on time on
+  25 nodes. Since then they have been measured only on small rings, at lower rates
+  ([then](peak.md#the-other-aims), [since](large-and-wide.md)).
+- Since the WAL has padded its writes, a ring at peak seems to write a tenth more, and one quiet pair of runs also showed 9% more
+  CPU. The other pairs were too noisy to tell ([the runs](garbled-writes.md)).
+- All commits once stopped for 14 s on `ccdb26a`, on a shared machine, and no log was kept. On that commit, a stalled disk and starved cores have each [brought about such a stop](fourteen-seconds.md),
+  which ended within a second of its cause. One hung member did not. Whether the original had either cause is not known.
+- On `3e6c291` two segments stayed at four members for minutes without any load. That has not
+  come back since wipes for a learner go first, but it was not traced. With 700 segments a node, the latest run was whole again 14 s after a pause, and 42 and 35 s after two deaths.
+- Calls once stalled for 9 s while two runs of one disk were on opposite sides of a partition. No answer was wrong, and that run was not traced.
+  [One schedule does that](two-runs-of-one-disk.md#a-partition-between-the-two-runs) for as long as the partition lasts, and has to. In seven partitions of real processes, no gap between answers was as long as a second.

@@ -4,7 +4,7 @@ use super::state_machine::Node;
 use crate::invariants::{Memory, check};
 use crate::io::Fact;
 use crate::replica::{Server, versions};
-use crate::types::{Key, NodeId, RingId, Timestamp, Tuning};
+use crate::types::{Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
 use crate::wire::{Intent, Packet};
 
 impl Node {
@@ -22,6 +22,17 @@ impl Node {
     /// The timestamp of the key's newest version on this node, which may be a tombstone.
     pub fn newest_version(&self, key: &Key) -> Option<Timestamp> {
         versions::newest(&self.cx.io, key).map(|version| version.at)
+    }
+
+    /// What a read of `range` at `since` or later could find here: each version's key, timestamp and whole record.
+    pub fn versions(&self, range: &KeyRange, since: Timestamp) -> Vec<(Key, Timestamp, Value)> {
+        versions::readable(self.cx.io.disk.store(), range, since)
+    }
+
+    /// The lowest timestamp at which all of this node's copies within `range` can be read.
+    pub fn history_gc_ts(&self, range: &KeyRange) -> Timestamp {
+        let replicas = self.server.replicas.overlapping(range);
+        replicas.map(|replica| replica.watermarks.history_gc_ts).max().unwrap_or_default()
     }
 
     pub fn incarnation(&self) -> u64 {

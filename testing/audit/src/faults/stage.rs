@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use torc_drill::plumbing::{Firewall, Id, Ring, retry};
+use torc_cluster::{Firewall, Id, Ring, retry};
 
 use crate::args::Args;
 use crate::load::keys::{CELL_COUNT, cell};
@@ -23,12 +23,12 @@ use crate::record::{Op, Span, Txn};
 pub const POLL: Duration = Duration::from_millis(200);
 /// The promises name no time for which a fault may stop the service. This is many times what it should take.
 pub const SERVICE_GAP: Duration = Duration::from_secs(15);
-/// What docs/operating.md tells donors to give.
+/// What docs/use/operating.md tells donors to give.
 const MEMORY_KIB: u64 = 2 << 20;
 
 pub struct Stage<'a> {
     pub args: &'a Args,
-    pub ring: Ring<'a>,
+    pub ring: Ring,
     pub firewall: Firewall,
     pub torc: Torc,
     pub recorder: Arc<Recorder>,

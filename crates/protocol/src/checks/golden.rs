@@ -14,11 +14,13 @@ use strum::VariantArray;
 
 use super::shapes::Shapes;
 use crate::io::{Lineage, Runs};
-use crate::node::{Identity, Witnessed};
+use crate::node::{EraRow, Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
-use crate::wire::{Errand, Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version};
+use crate::wire::{
+    Assignment, Errand, Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version,
+};
 
 const VERSION: Version =
     Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
@@ -96,6 +98,8 @@ fn packets_are_as_their_version_says() {
 fn records_are_as_their_version_says() {
     let shapes = Shapes::default()
         .with::<Identity>()
+        .with::<EraRow>()
+        .with::<Assignment>()
         .with::<Replica>()
         .with::<Pedigree>()
         .with::<Intent>()

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 15] = [
+const LAYERS: [&str; 16] = [
     "types",
     "wire",
     "io",
@@ -19,6 +19,7 @@ const LAYERS: [&str; 15] = [
     "watch",
     "request",
     "maintenance",
+    "era",
     "invariants",
     "node",
 ];

@@ -79,8 +79,16 @@ impl Io {
     /// After an outage, a node that comes back late may have witnessed more time than the rest. The ring's time then
     /// jumps, and neither history nor holds may run out for that.
     pub fn hear_clock(&mut self, theirs: Timestamp) {
-        let jump = self.clock.jump_to(self.now, theirs);
-        if let Some(jump) = jump.filter(|_| !self.clock.may_be_behind(self.now)) {
+        if self.clock.may_be_behind(self.now) {
+            self.clock.hear(self.now, theirs);
+        } else {
+            self.jump_with_history(theirs);
+        }
+    }
+
+    /// Moves the clock to `theirs`, and takes none of the time between to have passed.
+    pub fn jump_with_history(&mut self, theirs: Timestamp) {
+        if let Some(jump) = self.clock.jump_to(self.now, theirs) {
             let before = self.timestamp();
             self.holds.add(Hold {
                 at: before - self.tuning.history,

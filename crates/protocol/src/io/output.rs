@@ -10,7 +10,7 @@ use crate::types::store::LoadRequest;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
 use crate::types::{Answer, KeyRange, Refusal, Report};
-use crate::wire::Packet;
+use crate::wire::{Packet, Response};
 
 /// Chosen by the driver, to match answers to requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +44,11 @@ pub enum Output {
     Load(LoadRequest),
     /// A peer's answer to [`Node::enquire`](crate::Node::enquire).
     Report(Box<Report>),
+    /// Answers [`Node::order`](crate::Node::order).
+    Ordered {
+        request: RequestId,
+        response: Box<Response>,
+    },
     /// Something that the node has decided. The driver may log it, and need do nothing else.
     Transition(Transition),
     /// From now on, the driver is to expire the leases whose renewals lie in these ranges, and no others.
@@ -61,4 +66,8 @@ pub enum Stop {
     ForeignRing(SocketAddr),
     /// A copy of this node's disk is running at this address, and holds its seats.
     AnotherRun(SocketAddr),
+    /// A recovery needs the node to start again from its disk, which has been synced.
+    Restart,
+    /// The node at this address is in a later era, which has begun without this one. The disk is as it was.
+    Out(SocketAddr),
 }

@@ -38,6 +38,7 @@ mod tick;
 mod transfer;
 mod views;
 
+pub(crate) use placement::spread::Shortfall;
 pub(crate) use state::Maintenance;
 pub(crate) use views::founding::{first_view, view_anew};
 pub(crate) use views::summary::{seat_changes, view_name};

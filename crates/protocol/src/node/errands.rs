@@ -13,7 +13,7 @@ use crate::ring::Ring;
 use crate::types::{Change, NodeId, Peer, Sender, Table};
 use crate::wire::{Errand, Message, Milestone};
 
-const KEY: &[u8] = b"errands";
+pub(super) const KEY: &[u8] = b"errands";
 /// Those for dead witnesses are never done, so the oldest must go.
 const MOST: usize = 128;
 

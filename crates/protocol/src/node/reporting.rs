@@ -16,7 +16,7 @@ impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
     pub fn enquire(&mut self, now: Instant, address: SocketAddr) {
         self.cx.io.now = now;
-        self.cx.io.outbox.send_to_address(address, Message::Enquiry);
+        self.send_to(None, address, Message::Enquiry);
     }
 
     pub fn set_vitals(&mut self, vitals: Vitals) {
@@ -66,9 +66,7 @@ impl Node {
             } else {
                 Timestamp::ZERO
             },
-            voting: replica.is_serving(cx.io.me)
-                && replica.outranked_by.is_none()
-                && replica.is_catch_up_durable(&cx.io),
+            voting: replica.is_voting(&cx.io) && !self.is_sealed(),
             complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
             vacated: replica.is_seat_vacated(cx.io.me),
             trusted: replica.is_trusted_member(&cx.io) || replica.has_no_past(&cx.io),
@@ -89,6 +87,7 @@ impl Node {
             client_address: descriptor.client_address,
             location: descriptor.location.clone(),
             ring_config: self.identity.public_ring_config(&cx.io.disk),
+            era: self.era_report(),
             release: RELEASE.into(),
             speaks: WIRE,
             strangers: Vec::new(),

@@ -109,13 +109,18 @@ impl Node {
 
     /// The nodes for which it keeps a milestone.
     pub fn witnessed_nodes(&self) -> Vec<Peer> {
-        let mut peers = Vec::new();
+        self.witnessed_milestones().into_iter().map(|(peer, _)| peer).collect()
+    }
+
+    pub(super) fn witnessed_milestones(&self) -> Vec<(Peer, Milestone)> {
+        let mut rows = Vec::new();
         let store = self.cx.io.disk.store();
         store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, row| {
-            peers.push(decode::<Witnessed>(row).peer);
+            let Witnessed { peer, milestone } = decode(row);
+            rows.push((peer, milestone));
             ControlFlow::Continue(())
         });
-        peers
+        rows
     }
 
     /// Before it leaves for good. Otherwise the others would wait for it, if they lost power in the next seconds.
@@ -133,6 +138,10 @@ impl Node {
         let group_size = self.identity.ring_config.map_or(0, |ring_config| ring_config.replicas.into());
         self.discharge.is_granted(&self.witnessed_nodes(), group_size)
     }
+}
+
+pub(super) fn deletion_of_all() -> Change {
+    Change::DeleteRange { table: Table::Meta, start: PREFIX.to_vec(), end: Some(PREFIX_END.to_vec()) }
 }
 
 fn key_of(node: NodeId) -> Vec<u8> {

@@ -42,6 +42,10 @@ impl Replica {
     }
 }
 
+pub(super) fn deletion_of_all() -> Change {
+    Change::DeleteRange { table: Table::Meta, start: b"pedigree/".to_vec(), end: Some(b"pedigree0".to_vec()) }
+}
+
 fn deletion(view: &View) -> Change {
     Change::Delete { table: Table::Meta, key: key_of(view.id()) }
 }

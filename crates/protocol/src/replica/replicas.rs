@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
-use super::txn_manager::TxnManager;
 use crate::io::Io;
-use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, Timestamp, decode};
+use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
 use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
 
 #[derive(Debug, Default)]
@@ -69,6 +68,11 @@ impl Replicas {
     /// The replica whose range ends at `key`.
     pub fn below(&self, key: &Key) -> Option<&Replica> {
         self.0.below(key)
+    }
+
+    /// Takes what lies in `range` out of memory.
+    pub(super) fn carve(&mut self, range: &KeyRange) -> Vec<Replica> {
+        self.0.carve(range)
     }
 
     pub(super) fn get_mut(&mut self, key: &Key) -> Option<&mut Replica> {
@@ -138,12 +142,7 @@ impl Replicas {
     }
 
     /// Moves on to `view`, if it is news. Returns the range of all the replicas that changed.
-    pub(super) fn adopt(
-        &mut self,
-        io: &mut Io,
-        manager: &mut TxnManager,
-        view: &Arc<View>,
-    ) -> Option<KeyRange> {
+    pub(super) fn adopt(&mut self, io: &mut Io, view: &Arc<View>) -> Option<KeyRange> {
         // A member adopts even a part of a view. If too few voters are left, the rest of a split is chosen by a
         // roll call of all the members, which cannot do without this one.
         let is_member = view.arc_of(io.me.peer.id).is_some();
@@ -157,9 +156,6 @@ impl Replicas {
             {
                 old.invalidate(Contents::Fragments);
             }
-            if old.contents != Contents::Whole && view.overruled_since(&old.view).next().is_some() {
-                batch.extend(manager.forget_records(io, &old.range));
-            }
         }
         let mut replica = Replica { range: range.clone(), ..Replica::empty(view) };
         match &pieces[..] {
@@ -169,10 +165,6 @@ impl Replicas {
                 let replica_id = old.replica_id_in(view, io.me);
                 replica = Replica { view: view.clone(), promised, accepted: None, replica_id, ..old.clone() };
                 (replica.promise_write, replica.promised_at) = (None, None);
-                // What an overruled line has collected says nothing of the kept one's open records.
-                if old.contents != Contents::Whole && view.overruled_since(&old.view).next().is_some() {
-                    replica.watermarks.txn_gc_ts = Timestamp::ZERO;
-                }
                 if replica_id != old.replica_id {
                     replica.voted_in = old.voted_in_once_merged(view);
                 }

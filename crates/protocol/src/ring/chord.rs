@@ -112,6 +112,10 @@ impl Ring {
         self.seeds = seeds;
     }
 
+    pub fn seeds(&self) -> &[SocketAddr] {
+        &self.seeds
+    }
+
     pub fn pointers(&self) -> &[NodeId] {
         &self.pointers
     }

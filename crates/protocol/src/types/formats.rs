@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 13, newest: 13 };
+pub const WIRE: Versions = Versions { oldest: 14, newest: 14 };
 /// A transport drops any packet whose encoding is longer than this.
 pub const MAX_PACKET_BYTES: usize = 64 << 20;
 /// Of everything in a data folder.
-pub const DISK: u32 = 10;
+pub const DISK: u32 = 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {

@@ -58,6 +58,25 @@ impl ReplicaId {
     }
 }
 
+/// A ring's life between two recoveries. Nodes of different eras do no work together.
+///
+/// A recovery's seal is the era that it means to begin. Seals are ordered like ballots, so an era is above its ancestors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Era {
+    pub number: u32,
+    pub nonce: u64,
+}
+
+impl Era {
+    pub const FIRST: Era = Era { number: 0, nonce: 0 };
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:04x}", self.number, self.nonce >> 48)
+    }
+}
+
 /// A node, and where to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {

@@ -8,7 +8,7 @@ use strum::{Display, IntoStaticStr, VariantArray};
 
 use super::disputes::DisputeReport;
 use super::formats::Versions;
-use super::identity::{Location, NodeId, Peer, RingConfig};
+use super::identity::{Era, Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
 use super::time::Timestamp;
 
@@ -29,6 +29,8 @@ pub struct Report {
     /// Unknown until the node has reached its ring for the first time.
     #[serde(rename = "charter")]
     pub ring_config: Option<RingConfig>,
+    #[serde(default)]
+    pub era: EraReport,
     /// The arc and key from which the node answers lookups. A spare has none.
     pub position: Option<(u8, Key)>,
     /// Whether it is handing its segments over.
@@ -74,6 +76,16 @@ pub struct Report {
     /// The node that this one takes to be the sequencer.
     #[serde(default)]
     pub sequencer: Option<Peer>,
+}
+
+/// Where a node stands in a recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EraReport {
+    pub era: Era,
+    /// Set while it waits for a recovery's plan, and does no work.
+    pub seal: Option<Era>,
+    /// How many of its seats have yet to merge the copies of the era before.
+    pub unmerged: usize,
 }
 
 /// The way in which a node does much worse than its peers.

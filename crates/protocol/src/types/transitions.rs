@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use strum::{Display, IntoStaticStr};
 
-use super::identity::Peer;
+use super::identity::{Era, Peer};
 use super::keys::{Key, KeyRange};
 use super::report::Ailment;
 use super::time::Timestamp;
@@ -95,6 +95,26 @@ pub enum Transition {
         ailment: Ailment,
     },
     NoLongerSick,
+    /// This node has signed a recovery's seal, and waits for the plan.
+    Sealed {
+        era: Era,
+    },
+    SealReleased {
+        era: Era,
+    },
+    /// It has installed the plan, and is about to restart.
+    EraBegun {
+        era: Era,
+    },
+    /// The managers of a transaction that had locked these keys here were given up. Its writes stay only if a copy had them.
+    OrphanDropped {
+        txn: TxnName,
+        keys: Vec<Key>,
+    },
+    /// A recovery by an earlier release may have left the replicas of this key different. Writing it again mends that.
+    DoubtDropped {
+        key: Key,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -260,7 +280,12 @@ impl Transition {
             | Self::BecameSlow { .. }
             | Self::NoLongerSlow
             | Self::FellSick { .. }
-            | Self::NoLongerSick => false,
+            | Self::NoLongerSick
+            | Self::Sealed { .. }
+            | Self::SealReleased { .. }
+            | Self::EraBegun { .. }
+            | Self::OrphanDropped { .. }
+            | Self::DoubtDropped { .. } => false,
         }
     }
 }
@@ -307,6 +332,18 @@ impl fmt::Display for Transition {
             Self::CommitRetained { txn, unconfirmed } => {
                 write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")
             }
+            Self::Sealed { era } => write!(f, "paused for a recovery, which is to begin era {era}"),
+            Self::SealReleased { era } => write!(f, "the recovery for era {era} has been called off"),
+            Self::EraBegun { era } => write!(f, "installed the plan of era {era}"),
+            Self::OrphanDropped { txn, keys } => {
+                write!(f, "dropped {txn}, whose outcome was lost in a recovery; it would have written")?;
+                keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
+            }
+            Self::DoubtDropped { key } => write!(
+                f,
+                "an earlier release's recovery may have left the replicas of \"{}\" different; write that key again",
+                key.escape_ascii()
+            ),
             Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
             Self::SiteBack { site } => write!(f, "site {site} answers again"),
             Self::BecameSlow { ailment } => write!(f, "this node is slower than its peers: {ailment}"),

@@ -1,8 +1,10 @@
 //! Who replicates a segment, and the arithmetic of its quorums.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ancestry::Ancestry;
 use super::cover::{Cover, Covers};
@@ -133,6 +135,30 @@ pub(crate) enum Origin {
     Lost { predecessors: Vec<Predecessor> },
     /// Like a founder, in a range whose past up to `since` an operator has given up.
     Refounder { since: Timestamp },
+    /// It was seated when the era began, and has to merge all the copies that the view names before it votes.
+    Heir(Box<Heir>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heir {
+    /// Whether its own copy is among them.
+    pub has_copy: bool,
+    /// Signers without a seat, which keep their copies until this member has merged.
+    pub others: Vec<Predecessor>,
+    /// The same for all the members.
+    pub quorum: OldQuorum,
+}
+
+/// Which copies the past of a new era's segment rests on. By this a further recovery can tell whether it loses anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OldQuorum {
+    /// The signers that have the past of a seat.
+    pub speakers: Vec<NodeId>,
+    /// So many of them have it all between them, if one of the copies has resolved `base`.
+    pub needed: u8,
+    pub base: Timestamp,
+    /// Whether the plan has given up writes here.
+    pub is_lossy: bool,
 }
 
 impl Origin {
@@ -164,7 +190,7 @@ impl Member {
             location: self.location.clone(),
             incarnation: self.incarnation,
             replica_id: self.replica_id,
-            has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. })
+            has_gap: matches!(self.origin, Origin::Relieves { has_gap: true, .. } | Origin::Heir(_))
                 || self.origin == Origin::Excused && self.vacant_until.is_some(),
             founded_at: self.origin.founded_at(),
         }
@@ -188,6 +214,13 @@ impl Member {
         (self.origin, self.vacant_until) = (Origin::Established, None);
     }
 
+    pub fn heir(&self) -> Option<&Heir> {
+        match &self.origin {
+            Origin::Heir(heir) => Some(heir),
+            _ => None,
+        }
+    }
+
     /// Whether an operator has declared this node lost.
     pub fn is_lost(&self) -> bool {
         matches!(self.origin, Origin::Lost { .. })
@@ -197,12 +230,44 @@ impl Member {
     pub fn predecessors(&self) -> &[Predecessor] {
         match &self.origin {
             Origin::Relieves { predecessors, .. } | Origin::Lost { predecessors } => predecessors,
+            Origin::Heir(heir) => &heir.others,
             _ => &[],
         }
     }
 }
 
 impl View {
+    /// Stands in the record of a former era's copy until that has been wiped. Every real view is later.
+    pub fn placeholder(range: KeyRange) -> Self {
+        let (epoch, members, covers, ancestry, txn_gc_ts) = Default::default();
+        Self { range, epoch, members, merging: Merging::No, covers, ancestry, txn_gc_ts }
+    }
+
+    /// The last step in drawing a view.
+    pub fn take_digest(&mut self) {
+        self.ancestry.line = Line(xxh3_64(&postcard::to_stdvec(self).expect("a view can be encoded")));
+    }
+
+    /// Set for as long as some member may not have merged.
+    pub fn old_quorum(&self) -> Option<&OldQuorum> {
+        self.members.iter().find_map(|member| Some(&member.heir()?.quorum))
+    }
+
+    /// Whether the copy that `node` had when the era began is still to be merged.
+    pub fn merges_copy_of(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| {
+            member.heir().is_some_and(|heir| {
+                heir.has_copy && member.peer.id == node || heir.others.iter().any(|it| it.peer.id == node)
+            })
+        })
+    }
+
+    /// The members, their predecessors and the holders.
+    pub fn mentioned(&self) -> BTreeSet<NodeId> {
+        let former = self.relieved().map(|(_, peer)| peer).chain(self.holders());
+        self.peers().chain(former).map(|peer| peer.id).collect()
+    }
+
     pub fn id(&self) -> ViewId {
         ViewId { epoch: self.epoch, line: self.ancestry.line }
     }

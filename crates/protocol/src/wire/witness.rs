@@ -12,6 +12,11 @@ pub(crate) struct Milestone {
 }
 
 impl Milestone {
+    /// Whether a disk has passed it that lists these `runs`, and has forgotten those up to `floor`.
+    pub fn is_among<'a>(self, floor: u64, runs: impl IntoIterator<Item = &'a Milestone>) -> bool {
+        self.count <= floor || runs.into_iter().any(|it| it.run == self.run && it.count >= self.count)
+    }
+
     /// Whether a witness that has `held` is to remember this one in its place. An old copy of a disk can count as high as
     /// it likes, so it may replace another run's milestone only after it has `seen` that one.
     pub fn replaces(self, held: Milestone, seen: Option<Milestone>) -> bool {
@@ -32,8 +37,7 @@ pub(crate) struct Trail {
 impl Trail {
     /// Whether the disk would see no objection in `held`, and would then have it replaced.
     pub fn replaces(&self, held: Milestone) -> bool {
-        let is_passed = held.count <= self.floor
-            || self.runs.iter().any(|it| it.run == held.run && it.count >= held.count);
+        let is_passed = held.is_among(self.floor, &self.runs);
         self.latest.replaces(held, is_passed.then_some(held))
     }
 }

@@ -7,7 +7,7 @@ use crate::wire::{NodeDescriptor, View};
 /// How far a group is from a good spread. Sites weigh more than hosts. That no node sits twice in a group is a rule
 /// of every view, so it is not counted here.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::maintenance) struct Shortfall {
+pub(crate) struct Shortfall {
     /// Replicas at a site beyond as many as the group can afford to lose together.
     pub sites: usize,
     /// Replicas on a host that has one already.

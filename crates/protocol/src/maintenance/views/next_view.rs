@@ -107,7 +107,11 @@ fn origin_after(incumbent: &Member, evicted: bool) -> Origin {
         return Origin::Vacated;
     }
     Origin::Relieves {
-        predecessors: incumbent.stays().collect(),
+        // A majority has merged, so no copy from a former era is needed any more.
+        predecessors: incumbent
+            .stays()
+            .take(if incumbent.heir().is_some() { 1 } else { usize::MAX })
+            .collect(),
         evicted,
         has_gap: false,
         is_excused: matches!(incumbent.origin, Origin::Relieves { is_excused: true, .. }),
@@ -132,7 +136,7 @@ fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
             // Unless the disk would know of it, the earlier run may have caught up and voted. Then the predecessor no
             // longer speaks for the seat.
             Origin::Relieves { has_gap, .. } => *has_gap |= !promise.is_continuous,
-            Origin::Established => {}
+            Origin::Established | Origin::Heir(_) => {}
             Origin::Vacated if was_vacant || promise.is_continuous => {}
             // Only the run that founded a segment may vote without catching up, and a lost member is back.
             Origin::Founder

@@ -1,0 +1,18 @@
+//! A recovery, which ends one era of a ring and begins the next. `docs/design/membership.md` has the argument.
+//!
+//! This is the operator's side, and has no I/O, so `torc recover` and the simulator drive the same [`Recovery`]. The
+//! nodes' side is in `node/eras.rs`, and the merge is a catch-up.
+
+mod findings;
+mod past;
+mod plan;
+mod recovery;
+mod seating;
+mod signer;
+
+pub use findings::{Forecast, Loss, LossKind, Obstacle};
+pub use recovery::{Options, Outcome, Recovery, Stage, Step};
+
+pub use crate::types::identity::Era;
+pub use crate::types::report::EraReport;
+pub use crate::wire::{Order, Response};

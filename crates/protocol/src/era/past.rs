@@ -1,0 +1,202 @@
+//! What the signers have left of some keys: the last view, the copies to merge, and whether those lack any write.
+//!
+//! Only adopted views count. A view that was merely accepted has served nobody, or a majority of the seats before it
+//! would have adopted it, and one of any majority of signers would say so.
+
+use std::sync::Arc;
+
+use super::findings::{LossKind, Obstacle};
+use super::signer::{Held, Signers};
+use crate::types::{KeyRange, NodeId, Timestamp, base_to_reach};
+use crate::wire::{Epoch, Member, OldQuorum, Origin, Predecessor, View};
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Past<'a> {
+    /// The highest view of any signer that has a stake in these keys.
+    pub view: Option<&'a Arc<View>>,
+    pub sources: Vec<Held<'a>>,
+    pub quorum: OldQuorum,
+    pub loss: Option<LossKind>,
+    /// Whether every seat's past is among the sources.
+    pub is_entire: bool,
+    /// Set if an unfinished recovery has leapt to this for these keys, and they have not been served since.
+    pub leapt_to: Option<Timestamp>,
+}
+
+/// What the signers show of one seat.
+#[derive(Clone, Copy, PartialEq)]
+enum Seat {
+    /// This node has all that the seat has voted for.
+    Found(NodeId),
+    /// It has not voted.
+    Empty,
+    /// A disk that may have its past has not signed.
+    Silent,
+    /// A disk that should have its past is an old copy.
+    Refuted,
+}
+
+impl<'a> Past<'a> {
+    /// `held` are the replicas that cover `range`, and `highest` is the highest epoch that any signer has heard of there.
+    pub fn of(
+        range: &KeyRange,
+        held: &[Held<'a>],
+        highest: Epoch,
+        signers: &Signers,
+        leapt_to: Timestamp,
+    ) -> Result<Self, Obstacle> {
+        let Some(top) = held.iter().max_by_key(|it| (it.holding.has_stake, it.holding.view.epoch)) else {
+            return Ok(Self::lossy(None, Vec::new(), LossKind::Everything, None));
+        };
+        rule_out_rivals(range, held)?;
+        let view = &top.holding.view;
+        let sources = sources(held, top);
+        let seats = Vec::from_iter(view.members.iter().map(|member| seat(member, view, &sources, signers)));
+        let found = Vec::from_iter(seats.iter().filter_map(|seat| match *seat {
+            Seat::Found(node) => Some(node),
+            _ => None,
+        }));
+        let empty = seats.iter().filter(|&&seat| seat == Seat::Empty).count();
+        let has_majority = found.len() + empty >= view.majority();
+        let kept_to = kept_to(&sources);
+        let lacks_older_data =
+            kept_to < base_to_reach(view.bases(), |arc| matches!(seats[arc], Seat::Found(_)));
+        // Another line, or views that the signers have missed, may have had writes too.
+        let is_last = highest <= view.epoch.next()
+            && top.holding.has_stake
+            && held.iter().all(|it| it.holding.halted_by.is_none() && !it.holding.is_outlived);
+        // A view that nobody has merged for has only what the last plan found.
+        let unserved = view.old_quorum().filter(|_| has_majority && found.is_empty() && is_last);
+
+        let quorum = match unserved {
+            Some(old) => {
+                let mut speakers = old.speakers.clone();
+                speakers.retain(|&node| sources.iter().any(|it| it.node() == node));
+                let suffices = speakers.len() >= usize::from(old.needed) && kept_to >= old.base;
+                suffices.then_some(OldQuorum { speakers, ..*old })
+            }
+            None if has_majority && is_last && !found.is_empty() && !lacks_older_data => Some(OldQuorum {
+                needed: view.majority().saturating_sub(empty).max(1) as u8,
+                speakers: found.clone(),
+                base: view.bases().map(|(_, base)| base).max().unwrap_or_default().min(kept_to),
+                is_lossy: false,
+            }),
+            None => None,
+        };
+        if let Some(quorum) = quorum {
+            let is_entire = found.len() == seats.len();
+            return Ok(Self { view: Some(view), sources, quorum, loss: None, is_entire, leapt_to: None });
+        }
+        let kind = if sources.is_empty() {
+            LossKind::Everything
+        } else if unserved.map_or(lacks_older_data, |old| kept_to < old.base) {
+            LossKind::OlderData
+        } else if seats.contains(&Seat::Refuted) {
+            LossKind::RefutedDisks
+        } else {
+            LossKind::RecentWrites
+        };
+        let is_uninstalled = signers.values().any(|it| it.era > top.signer.era);
+        let leapt_to = match unserved {
+            Some(old) => old.is_lossy.then_some(view.ancestry.given_up_at),
+            // The last plan's merge would have had to wait for this source.
+            None => {
+                Some(leapt_to).filter(|&at| at > Timestamp::ZERO && is_uninstalled && sources.contains(top))
+            }
+        };
+        Ok(Self::lossy(Some(view), sources, kind, leapt_to))
+    }
+
+    fn lossy(
+        view: Option<&'a Arc<View>>,
+        sources: Vec<Held<'a>>,
+        kind: LossKind,
+        leapt_to: Option<Timestamp>,
+    ) -> Self {
+        let speakers = Vec::from_iter(sources.iter().map(Held::node));
+        let quorum =
+            OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO, is_lossy: true };
+        Self { view, sources, quorum, loss: Some(kind), is_entire: false, leapt_to }
+    }
+}
+
+/// The best of the copies has every write up to this, and so will every full member once it has merged.
+pub(super) fn kept_to(sources: &[Held]) -> Timestamp {
+    sources.iter().map(|it| it.holding.resolved_ts).max().unwrap_or_default()
+}
+
+/// To merge the copies of two lines, or to wipe those of one, would be to choose unasked.
+fn rule_out_rivals(range: &KeyRange, held: &[Held]) -> Result<(), Obstacle> {
+    let staked = || held.iter().filter(|it| it.holding.has_stake);
+    let is_rival = |one: &Held, other: &Held| {
+        let (ours, theirs) = (one.holding, &other.holding.view);
+        let is_in_line = |view: &Arc<View>| theirs.id() == view.id() || theirs.follows(view);
+        one.signer.era == other.signer.era
+            && (ours.view.contradicts(theirs)
+                || ours.halted_by.as_ref().is_some_and(is_in_line)
+                || ours.is_outlived && theirs.epoch > ours.view.epoch)
+    };
+    for one in staked() {
+        if let Some(other) = staked().find(|other| is_rival(one, other)) {
+            let opposing = |side: &Held| {
+                let rivals = staked().filter(|it| is_rival(side, it) || is_rival(it, side));
+                Vec::from_iter(rivals.map(|it| it.signer.peer))
+            };
+            return Err(Obstacle::TwoLines { range: range.clone(), sides: [opposing(other), opposing(one)] });
+        }
+    }
+    Ok(())
+}
+
+/// The whole copies of the nodes that the view names, and any one other that reaches further.
+fn sources<'a>(held: &[Held<'a>], top: &Held) -> Vec<Held<'a>> {
+    let view = &top.holding.view;
+    // A copy that the last plan would have wiped may have heard what its era has since decided otherwise.
+    let is_usable = |it: &&Held| {
+        it.holding.is_whole
+            && !it.holding.view.contradicts(view)
+            && (it.signer.era >= top.signer.era || view.merges_copy_of(it.node()))
+    };
+    let (mut sources, others): (Vec<_>, Vec<_>) =
+        held.iter().filter(is_usable).copied().partition(|it| view.mentions(it.node()));
+    let best = others.into_iter().max_by_key(|it| it.holding.resolved_ts);
+    let reach = sources.iter().map(|it| it.holding.resolved_ts).max();
+    // Such a copy comes and goes with every move of a seat, and adds nothing while a majority of the members has signed.
+    if sources.iter().filter(|it| view.arc_of(it.node()).is_some() && !it.holding.is_thin).count()
+        < view.majority()
+    {
+        sources.extend(best.filter(|it| Some(it.holding.resolved_ts) > reach));
+    }
+    // A copy that has missed deletions whose tombstones are gone would bring those keys back.
+    let collected = sources.iter().map(|it| it.holding.tombstone_gc_ts.min(it.holding.cursor)).max();
+    sources.retain(|it| Some(it.holding.cursor) >= collected);
+    sources
+}
+
+fn seat(member: &Member, view: &View, sources: &[Held], signers: &Signers) -> Seat {
+    // A ring may be moved as a whole, but one copied disk among originals may be a backup.
+    let is_copied =
+        |it: &Member| signers.get(&it.peer.id).is_none_or(|signer| signer.is_copied_since(it.incarnation));
+    let is_moved_whole = view.members.iter().all(is_copied);
+    let heir = matches!(member.origin, Origin::Heir(_));
+    let stays = member.stays().skip(member.is_lost().into()).take(if heir { 1 } else { usize::MAX });
+    for Predecessor { peer, incarnation, replica_id, .. } in stays {
+        let Some(signer) = signers.get(&peer.id) else { return Seat::Silent };
+        let copy = sources.iter().find(|it| it.node() == peer.id).map(|it| it.holding).filter(|it| {
+            it.replica_id.is_some_and(|held| held == replica_id || replica_id.is_merged_from(held))
+        });
+        let mut runs = [incarnation].into_iter().chain(copy.and_then(|it| it.caught_up_in));
+        if runs.any(|run| !signer.speaks_for(run) || signer.is_copied_since(run) && !is_moved_whole) {
+            return Seat::Refuted;
+        }
+        if copy.is_some() {
+            return Seat::Found(peer.id);
+        }
+    }
+    match member.origin {
+        _ if member.vacant_until.is_some() => Seat::Empty,
+        Origin::Established => Seat::Refuted,
+        Origin::Relieves { is_excused: false, .. } => Seat::Silent,
+        _ => Seat::Empty,
+    }
+}

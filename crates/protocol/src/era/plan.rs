@@ -1,0 +1,191 @@
+//! Makes the first views of a new era from the signers' inventories, and from nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::findings::{Loss, Obstacle};
+use super::past::Past;
+use super::seating::Seating;
+use super::signer::{Held, Signers};
+use crate::replica::whole_buckets;
+use crate::types::{End, Era, Key, KeyRange, LEAP, Location, NodeId, Peer, Timestamp};
+use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, View};
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub summary: Arc<PlanSummary>,
+    /// In the order of their keys, which they cover.
+    pub assignments: Vec<Assignment>,
+    pub losses: Vec<Loss>,
+    /// The members and witnesses that have not signed.
+    pub silent: Vec<(Peer, Location)>,
+}
+
+/// Keys that will be one segment. No source has a border within them.
+struct Piece<'a> {
+    range: KeyRange,
+    /// The highest that any signer has heard of.
+    epoch: Epoch,
+    past: Past<'a>,
+}
+
+impl Plan {
+    /// `last` sums up the newest plan that any signer has installed.
+    pub fn new(era: Era, last: &PlanSummary, signers: &Signers, replicas: usize) -> Result<Self, Obstacle> {
+        let too_few = |wanted: usize| Obstacle::TooFewNodes { needed: wanted - signers.len() };
+        if signers.len() <= replicas / 2 {
+            return Err(too_few(replicas / 2 + 1));
+        }
+        let pieces = pieces(signers, last)?;
+        let silent = silent(signers, &pieces);
+        let clock = signers.values().map(|it| it.inventory.clock).max().unwrap_or_default();
+        let must_leap =
+            pieces.iter().any(|Piece { past, .. }| past.loss.is_some() && past.leapt_to.is_none());
+        let leapt_to = if must_leap { leap_from(clock, signers) } else { Timestamp::ZERO };
+
+        let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
+        let mut views = Vec::new();
+        for Piece { range, epoch, past } in &pieces {
+            let mut view = View {
+                range: range.clone(),
+                epoch: epoch.next(),
+                members: seating.members(past).ok_or_else(|| too_few(replicas))?,
+                merging: Merging::No,
+                // Every signer's clock passes those of all the roots, so the covers can close at once.
+                covers: Default::default(),
+                ancestry: Default::default(),
+                txn_gc_ts: past.view.map(|old| old.txn_gc_ts).unwrap_or_default(),
+            };
+            view.ancestry.given_up_at = past.view.map(|old| old.ancestry.given_up_at).unwrap_or_default();
+            if past.loss.is_some() {
+                let at = past.leapt_to.unwrap_or(leapt_to);
+                view.ancestry.given_up_at = view.ancestry.given_up_at.max(at);
+                view.txn_gc_ts = view.txn_gc_ts.max(at);
+            }
+            views.push(view);
+        }
+        let unconfirmed = trace_intents(signers, &pieces, &mut views);
+        let assignments =
+            Vec::from_iter(views.into_iter().zip(unconfirmed).map(|(mut view, unconfirmed)| {
+                view.take_digest();
+                Assignment { view: Arc::new(view), unconfirmed: unconfirmed.into_iter().collect() }
+            }));
+
+        let mut counts = BTreeMap::from_iter(signers.keys().map(|&node| (node, 0)));
+        for node in assignments.iter().flat_map(|it| it.view.mentioned()) {
+            counts.entry(node).and_modify(|count| *count += 1);
+        }
+        let summary = Arc::new(PlanSummary {
+            era,
+            former: last.former.iter().copied().chain([last.era]).collect(),
+            signers: counts.into_iter().collect(),
+            began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
+            leapt_to,
+        });
+        let losses = pieces.into_iter().filter_map(|it| Some(Loss { kind: it.past.loss?, range: it.range }));
+        Ok(Self { summary, assignments, losses: losses.collect(), silent: silent.into_values().collect() })
+    }
+
+    pub fn shares(&self) -> BTreeMap<NodeId, Share> {
+        let empty = || Share { summary: self.summary.clone(), assignments: Vec::new() };
+        let mut shares = BTreeMap::from_iter(self.summary.signers.iter().map(|&(node, _)| (node, empty())));
+        for assignment in &self.assignments {
+            for node in assignment.view.mentioned() {
+                shares.entry(node).and_modify(|share| share.assignments.push(assignment.clone()));
+            }
+        }
+        shares
+    }
+}
+
+/// A time beyond those of the nodes that are given up. Theirs may have run on while that of the signers stood still, and may
+/// even run on from now.
+fn leap_from(clock: Timestamp, signers: &Signers) -> Timestamp {
+    let mut wall_clocks = Vec::from_iter(signers.values().map(|it| it.inventory.wall_clock));
+    wall_clocks.sort();
+    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2]) + LEAP)
+}
+
+/// Judges the keys between each two borders of any replica, and joins the neighbours that are alike. So half a split stands,
+/// and a merge that a source has missed is undone.
+fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<Piece<'a>>, Obstacle> {
+    let held = || {
+        signers
+            .values()
+            .flat_map(|&signer| signer.inventory.holdings.iter().map(move |holding| Held { signer, holding }))
+    };
+    let borders =
+        held().flat_map(|it| [&it.holding.range.start].into_iter().chain(it.holding.range.end.key()));
+    let starts = Vec::from_iter(BTreeSet::from_iter(borders.cloned().chain([Key::new()])));
+    let mut covering = vec![Vec::new(); starts.len()];
+    let mut epochs = vec![Epoch::default(); starts.len()];
+    let mut note_epoch = |range: &KeyRange, epoch: Epoch| {
+        epochs[overlapping(&starts, range)].iter_mut().for_each(|highest| *highest = epoch.max(*highest));
+    };
+    for it in held() {
+        covering[overlapping(&starts, &it.holding.range)].iter_mut().for_each(|all| all.push(it));
+        note_epoch(&it.holding.range, it.holding.view.epoch);
+        it.holding.outranked_by.iter().for_each(|view| note_epoch(&view.range, view.epoch));
+    }
+    signers
+        .values()
+        .flat_map(|it| &it.inventory.records)
+        .for_each(|(range, epoch)| note_epoch(range, *epoch));
+
+    let mut pieces: Vec<Piece> = Vec::new();
+    for (index, start) in starts.iter().enumerate() {
+        let end = starts.get(index + 1).cloned().map_or(End::Open, End::Before);
+        let (range, epoch) = (KeyRange { start: start.clone(), end }, epochs[index]);
+        let past = Past::of(&range, &covering[index], epoch, signers, last.leapt_to)?;
+        match pieces.last_mut().filter(|before| before.past == past) {
+            Some(before) => (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch)),
+            None => pieces.push(Piece { range, epoch, past }),
+        }
+    }
+    Ok(pieces)
+}
+
+/// The indexes of the ranges that overlap `range`, among those that begin at `starts` and cover all keys.
+fn overlapping(starts: &[Key], range: &KeyRange) -> Range<usize> {
+    let first = starts.partition_point(|start| *start <= range.start) - 1;
+    first..starts.partition_point(|start| range.end.is_above(start)).max(first)
+}
+
+fn silent(signers: &Signers, pieces: &[Piece]) -> BTreeMap<NodeId, (Peer, Location)> {
+    let stays =
+        pieces.iter().filter_map(|it| it.past.view).flat_map(|view| &view.members).flat_map(|it| it.stays());
+    let witnesses = signers.values().flat_map(|it| it.inventory.witnesses.iter().cloned());
+    let named = witnesses.chain(stays.map(|stay| (stay.peer, stay.location)));
+    named.filter(|(peer, _)| !signers.contains_key(&peer.id)).map(|it| (it.0.id, it)).collect()
+}
+
+/// Follows the transactions that reach from one segment into another that has lost writes. Returns, for each segment, the
+/// intents whose commits its managers must announce again.
+fn trace_intents(signers: &Signers, pieces: &[Piece], views: &mut [View]) -> Vec<BTreeSet<IntentName>> {
+    let starts = Vec::from_iter(pieces.iter().map(|it| it.range.start.clone()));
+    let ends = Vec::from_iter(views.iter().map(|view| view.ancestry.given_up_at));
+    let mut unconfirmed = vec![BTreeSet::new(); pieces.len()];
+    for (&node, signer) in signers {
+        for intent in &signer.inventory.intents {
+            let anchor = overlapping(&starts, &KeyRange::single(&intent.anchor)).start;
+            let is_orphan = intent.id.at <= ends[anchor].min(views[anchor].txn_gc_ts);
+            for index in overlapping(&starts, &intent.scope) {
+                let Piece { range, past, .. } = &pieces[index];
+                if past.sources.iter().all(|it| it.node() != node) {
+                    continue;
+                }
+                if intent.id.at <= ends[index] {
+                    // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
+                    unconfirmed[anchor]
+                        .insert(IntentName { scope: intent.scope.intersect(range), ..intent.clone() });
+                } else if is_orphan && !past.is_entire {
+                    // A member that has not signed may have applied it, and shown it to a client.
+                    let given_up_at = &mut views[index].ancestry.given_up_at;
+                    *given_up_at = ends[anchor].max(*given_up_at);
+                }
+            }
+        }
+    }
+    unconfirmed
+}

@@ -1,0 +1,445 @@
+//! The operator's procedure: survey, confirm, seal, plan, install, and wait for the merge. If a signer dies, it begins again.
+//!
+//! Seals are ordered like ballots, and a plan builds on the newest one that any signer has installed. So it does not matter
+//! whether an earlier round was this command's, a dead one's or a rival's. Timers decide only who is left out.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::findings::{Forecast, Loss, Obstacle};
+use super::plan::Plan;
+use super::signer::signers;
+use crate::types::{End, Era, Instant, Key, KeyRange, NodeId, Peer, RingConfig};
+use crate::wire::{Action, Order, PlanSummary, Response, Share};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// In multiples of the patience: how long a merge may stand still although all its signers answer.
+const LONGEST_STALL: u32 = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// It must differ for every run, since seals are drawn from it.
+    pub seed: u64,
+    /// A signer that is silent for so long is left out. It has to allow for a node's restart.
+    pub patience: Duration,
+    /// Begins an era although every key is being served.
+    pub even_if_healthy: bool,
+}
+
+/// What a recovery asks of its driver.
+#[derive(Debug)]
+pub enum Step {
+    /// Have some node pass this to [`Node::order`](crate::Node::order). Without `to` it is for the operator's own node.
+    Send {
+        to: Option<Peer>,
+        client_address: Option<SocketAddr>,
+        order: Order,
+    },
+    /// Nothing more happens until [`Recovery::confirm`] is called.
+    Confirm(Forecast),
+    Entered(Stage),
+    Done(Outcome),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Surveying,
+    Sealing,
+    Installing,
+    /// Every signer has installed the plan, or has fallen silent.
+    Merging,
+    Releasing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Recovered {
+        era: Era,
+        losses: Vec<Loss>,
+        rounds: u32,
+    },
+    NothingToRecover,
+    Declined,
+    /// Another recovery has a higher seal, and is left to finish.
+    Overtaken,
+    Refused(Obstacle),
+}
+
+#[derive(Debug)]
+enum State {
+    Surveying,
+    /// With the plan, if it has been made from sealed disks.
+    Confirming {
+        losses: Vec<Loss>,
+        plan: Option<Plan>,
+    },
+    Sealing(Era),
+    Installing(Installation),
+    Releasing(Era, Outcome),
+    Done,
+}
+
+#[derive(Debug)]
+struct Installation {
+    plan: Plan,
+    shares: BTreeMap<NodeId, Share>,
+    is_merging: bool,
+    /// The most replicas that have served so far, and since when.
+    progress: (usize, Instant),
+}
+
+/// One address at which a node may be.
+#[derive(Debug, Default)]
+struct Target {
+    client_address: Option<SocketAddr>,
+    next_order: Instant,
+    /// Until when this stage waits for its answer.
+    awaited_until: Instant,
+}
+
+#[derive(Debug)]
+pub struct Recovery {
+    options: Options,
+    rng: fastrand::Rng,
+    state: State,
+    entered_at: Instant,
+    steps: Vec<Step>,
+    /// From the first answer, which is that of the operator's own node.
+    ring: Option<RingConfig>,
+    /// Of the newest era that is known to descend from that node's.
+    last: Arc<PlanSummary>,
+    entrance: Target,
+    targets: BTreeMap<Peer, Target>,
+    /// The latest of each node that counts in this stage, and when it came.
+    responses: BTreeMap<NodeId, (Response, Instant)>,
+    /// The seal that nodes may have signed, as long as no plan has been issued under it.
+    open_seal: Option<Era>,
+    /// The era of each plan that it has issued.
+    issued: Vec<Era>,
+    losses: Vec<Loss>,
+    confirmed: Option<Vec<Loss>>,
+}
+
+impl Recovery {
+    pub fn new(now: Instant, options: Options) -> Self {
+        Self {
+            options,
+            rng: fastrand::Rng::with_seed(options.seed),
+            state: State::Surveying,
+            entered_at: now,
+            steps: vec![Step::Entered(Stage::Surveying)],
+            ring: None,
+            last: Arc::default(),
+            entrance: Target::default(),
+            targets: BTreeMap::new(),
+            responses: BTreeMap::new(),
+            open_seal: None,
+            issued: Vec::new(),
+            losses: Vec::new(),
+            confirmed: None,
+        }
+    }
+
+    /// To be called about ten times a second.
+    pub fn poll(&mut self, now: Instant) -> Vec<Step> {
+        match &self.state {
+            State::Surveying | State::Sealing(_) if self.ring.is_some() && self.has_heard_enough(now) => {
+                self.make_plan(now)
+            }
+            State::Installing(_) => self.watch_merge(now),
+            State::Releasing(_, outcome) if self.has_heard_enough(now) => self.finish(now, outcome.clone()),
+            _ => {}
+        }
+        self.send_orders(now);
+        std::mem::take(&mut self.steps)
+    }
+
+    pub fn receive(&mut self, now: Instant, response: Response) {
+        if self.ring.is_none() && matches!(self.state, State::Surveying) {
+            match (response.ring.filter(|it| it.ring.is_some()), &response.inventory) {
+                (Some(ring), Some(inventory)) => {
+                    (self.ring, self.last) = (Some(ring), inventory.summary.clone())
+                }
+                _ => return self.finish(now, Outcome::Refused(Obstacle::NoRing)),
+            }
+        }
+        if response.ring != self.ring {
+            return;
+        }
+        let counts = match &self.state {
+            State::Surveying => response.inventory.is_some(),
+            &State::Sealing(seal) => {
+                let Some(inventory) = &response.inventory else { return };
+                if self.is_admitted(&response) && response.promised > seal {
+                    return self.finish(now, Outcome::Overtaken);
+                }
+                if inventory.summary.former.contains(&self.last.era) {
+                    // A plan has been installed since the survey.
+                    self.last = inventory.summary.clone();
+                    return self.survey(now);
+                }
+                response.seals.last() == Some(&seal) || !self.is_admitted(&response)
+            }
+            State::Installing(Installation { plan, shares, .. }) => {
+                if shares.contains_key(&response.peer.id) && response.promised > plan.summary.era {
+                    return self.finish(now, Outcome::Overtaken);
+                }
+                let has_installed = |(known, _): &(Response, _)| known.era == plan.summary.era;
+                response.era == plan.summary.era
+                    || response.seals.last() == Some(&plan.summary.era)
+                        && !self.responses.get(&response.peer.id).is_some_and(has_installed)
+            }
+            State::Releasing(seal, _) => response.promised >= *seal && !response.seals.contains(seal),
+            State::Confirming { .. } | State::Done => false,
+        };
+        if counts {
+            self.note(now, response);
+        }
+    }
+
+    pub fn confirm(&mut self, now: Instant, is_confirmed: bool) {
+        let State::Confirming { losses, plan } = &mut self.state else { return };
+        if !is_confirmed {
+            return self.finish(now, Outcome::Declined);
+        }
+        self.confirmed.get_or_insert_default().append(losses);
+        match plan.take() {
+            Some(plan) => self.install(now, plan),
+            // Nodes may have returned while the operator was thinking.
+            None if now - self.entered_at > self.short_wait() => self.survey(now),
+            None => self.seal(now),
+        }
+    }
+
+    fn short_wait(&self) -> Duration {
+        self.options.patience / 3
+    }
+
+    /// Keeps a response, and goes on to the nodes that it names.
+    fn note(&mut self, now: Instant, response: Response) {
+        let awaited_until = now + self.short_wait();
+        let mut add = |peer: Peer, client_address: Option<SocketAddr>| {
+            let target = self.targets.entry(peer).or_insert(Target { awaited_until, ..Target::default() });
+            target.client_address = client_address.or(target.client_address);
+        };
+        if let (Some(inventory), State::Surveying | State::Sealing(_)) = (&response.inventory, &self.state) {
+            inventory.contacts.iter().for_each(|&(peer, address)| add(peer, Some(address)));
+            inventory.witnesses.iter().for_each(|&(peer, _)| add(peer, None));
+            for view in inventory.holdings.iter().map(|holding| &holding.view) {
+                let former = view.relieved().map(|(_, peer)| peer).chain(view.holders());
+                view.peers().chain(former).for_each(|peer| add(peer, None));
+            }
+        }
+        add(response.peer, Some(response.client_address));
+        self.responses.insert(response.peer.id, (response, now));
+    }
+
+    /// Whether the node is in the last era, or has signed for that and done nothing since.
+    fn is_admitted(&self, response: &Response) -> bool {
+        response.era == self.last.era
+            || response.seals.contains(&self.last.era) && self.last.share_of(response.peer.id).is_some()
+    }
+
+    fn has_heard_enough(&self, now: Instant) -> bool {
+        let mut unheard =
+            self.targets.iter().filter(|(peer, _)| !self.responses.contains_key(&peer.id)).peekable();
+        // While answers keep coming, the rest may only be queueing behind them.
+        let is_quiet = self.responses.values().all(|&(_, at)| now - at >= self.short_wait() / 3);
+        unheard.peek().is_none() || is_quiet && unheard.all(|(_, target)| target.awaited_until <= now)
+    }
+
+    /// Begins a stage in which the nodes that answered in the last one get the first wait, and the others the second.
+    fn enter(&mut self, now: Instant, stage: Stage, state: State, waits: [Duration; 2]) {
+        for (peer, target) in &mut self.targets {
+            target.next_order = now;
+            target.awaited_until = now + waits[usize::from(!self.responses.contains_key(&peer.id))];
+        }
+        self.responses.clear();
+        (self.state, self.entered_at) = (state, now);
+        self.steps.push(Step::Entered(stage));
+    }
+
+    fn survey(&mut self, now: Instant) {
+        self.enter(now, Stage::Surveying, State::Surveying, [self.short_wait(); 2]);
+    }
+
+    fn seal(&mut self, now: Instant) {
+        let highest = self.responses.values().map(|(it, _)| it.promised.number).max().unwrap_or_default();
+        let seal = *self.open_seal.get_or_insert(Era { number: highest + 1, nonce: self.rng.u64(..) });
+        self.enter(now, Stage::Sealing, State::Sealing(seal), [self.options.patience, Duration::ZERO]);
+    }
+
+    fn install(&mut self, now: Instant, plan: Plan) {
+        self.issued.extend(self.open_seal.take());
+        let further = Vec::from_iter(plan.losses.iter().filter(|it| !it.is_among(&self.losses)).cloned());
+        self.losses.extend(further);
+        let installation =
+            Installation { shares: plan.shares(), plan, is_merging: false, progress: (0, now) };
+        self.enter(now, Stage::Installing, State::Installing(installation), [Duration::ZERO; 2]);
+    }
+
+    /// Releases the nodes that have signed in vain, and then ends.
+    fn finish(&mut self, now: Instant, outcome: Outcome) {
+        if let Some(seal) = self.open_seal.take() {
+            self.enter(now, Stage::Releasing, State::Releasing(seal, outcome), [self.short_wait(); 2]);
+        } else {
+            self.state = State::Done;
+            self.steps.push(Step::Done(outcome));
+        }
+    }
+
+    /// Ends a survey, whose plan is only a forecast, or the sealing.
+    fn make_plan(&mut self, now: Instant) {
+        if let Err(obstacle) = self.find_last_era() {
+            return self.finish(now, Outcome::Refused(obstacle));
+        }
+        let is_sealed = matches!(self.state, State::Sealing(_));
+        let responses =
+            Vec::from_iter(self.responses.values().map(|(it, _)| it).filter(|it| self.is_admitted(it)));
+        let own = self.open_seal.or(self.issued.last().copied());
+        if own.is_some_and(|own| responses.iter().any(|it| it.promised > own)) {
+            return self.finish(now, Outcome::Overtaken);
+        }
+        let stuck = unserved(responses.iter().copied().filter(|it| it.era == self.last.era), self.replicas());
+        let is_forced = self.options.even_if_healthy && self.issued.is_empty();
+        if !is_forced && stuck.is_empty() && responses.iter().all(|it| it.seals.is_empty()) {
+            return self.finish(now, self.success());
+        }
+        let signers = signers(&responses);
+        let plan = match Plan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas())
+        {
+            Ok(plan) => plan,
+            Err(obstacle) => return self.finish(now, Outcome::Refused(obstacle)),
+        };
+        if self
+            .confirmed
+            .as_ref()
+            .is_some_and(|confirmed| plan.losses.iter().all(|it| it.is_among(confirmed)))
+        {
+            return if is_sealed { self.install(now, plan) } else { self.seal(now) };
+        }
+        self.steps.push(Step::Confirm(Forecast {
+            signers: signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect(),
+            silent: plan.silent.clone(),
+            losses: plan.losses.clone(),
+            stuck,
+            is_sealed: self.open_seal.is_some(),
+        }));
+        self.state = State::Confirming { losses: plan.losses.clone(), plan: is_sealed.then_some(plan) };
+        self.entered_at = now;
+    }
+
+    fn find_last_era(&mut self) -> Result<(), Obstacle> {
+        let summaries = self.responses.values().filter_map(|(it, _)| Some(&it.inventory.as_ref()?.summary));
+        let later = Vec::from_iter(summaries.filter(|it| it.former.contains(&self.last.era)));
+        if let Some(&newest) = later.iter().max_by_key(|it| it.era) {
+            if later.iter().any(|it| it.era != newest.era && !newest.former.contains(&it.era)) {
+                return Err(Obstacle::TwoEras);
+            }
+            self.last = newest.clone();
+        }
+        Ok(())
+    }
+
+    fn replicas(&self) -> usize {
+        self.ring.map_or(0, |ring| ring.replicas.into())
+    }
+
+    fn success(&self) -> Outcome {
+        match self.issued[..] {
+            [] => Outcome::NothingToRecover,
+            [.., era] => {
+                Outcome::Recovered { era, losses: self.losses.clone(), rounds: self.issued.len() as u32 }
+            }
+        }
+    }
+
+    fn watch_merge(&mut self, now: Instant) {
+        let (replicas, short_wait, patience) = (self.replicas(), self.short_wait(), self.options.patience);
+        let State::Installing(Installation { plan, shares, is_merging, progress }) = &mut self.state else {
+            return;
+        };
+        let heard_at = |node: &NodeId| self.responses.get(node).map_or(self.entered_at, |&(_, at)| at);
+        let is_silent = |node: &NodeId| now - heard_at(node) > patience;
+        let has_installed =
+            |node: &NodeId| self.responses.get(node).is_some_and(|(it, _)| it.era == plan.summary.era);
+        if !*is_merging && shares.keys().all(|node| has_installed(node) || is_silent(node)) {
+            *is_merging = true;
+            self.steps.push(Step::Entered(Stage::Merging));
+        }
+        let fresh =
+            self.responses.values().filter(|(it, at)| it.era == plan.summary.era && now - *at <= short_wait);
+        let serving = fresh.clone().map(|(it, _)| it.serving.len()).sum();
+        if serving > progress.0 {
+            *progress = (serving, now);
+        }
+        let stuck = unserved(fresh.map(|(it, _)| it), replicas);
+        let is_stuck = |range: &KeyRange| {
+            stuck
+                .get(stuck.partition_point(|it| !it.end.is_above(&range.start)))
+                .is_some_and(|it| it.overlaps(range))
+        };
+        let is_missed = |(node, share): (&NodeId, &Share)| {
+            is_silent(node) && share.assignments.iter().any(|it| is_stuck(&it.view.range))
+        };
+        if stuck.is_empty() && *is_merging {
+            self.finish(now, self.success());
+        } else if shares.iter().any(is_missed) || now - progress.1 > patience * LONGEST_STALL {
+            self.survey(now);
+        }
+    }
+
+    fn send_orders(&mut self, now: Instant) {
+        let Some(ring) = self.ring else {
+            if matches!(self.state, State::Surveying) && self.entrance.next_order <= now {
+                self.entrance.next_order = now + ASK_AGAIN_AFTER;
+                self.steps.push(Step::Send { to: None, client_address: None, order: Order(Action::Survey) });
+            }
+            return;
+        };
+        for (&peer, target) in self.targets.iter_mut().filter(|(_, target)| target.next_order <= now) {
+            let response = self.responses.get(&peer.id).map(|(it, _)| it);
+            let action = match (&self.state, response) {
+                (_, Some(response)) if response.peer != peer => continue,
+                (State::Surveying, None) => Action::Survey,
+                (&State::Sealing(seal), None) => Action::Seal { seal, ring, era: self.last.era },
+                (&State::Releasing(seal, _), None) => Action::Release(seal),
+                (State::Installing(Installation { shares, .. }), _) => match shares.get(&peer.id) {
+                    None => continue,
+                    Some(share) if response.is_some_and(|it| it.era == share.summary.era) => Action::Poll,
+                    Some(share) => Action::Install(share.clone()),
+                },
+                _ => continue,
+            };
+            target.next_order =
+                now + if matches!(action, Action::Poll) { ASK_AGAIN_AFTER / 2 } else { ASK_AGAIN_AFTER };
+            self.steps.push(Step::Send {
+                to: Some(peer),
+                client_address: target.client_address,
+                order: Order(action),
+            });
+        }
+    }
+}
+
+/// The ranges in which fewer than a majority of `replicas` vote, in order.
+fn unserved<'a>(responses: impl Iterator<Item = &'a Response>, replicas: usize) -> Vec<KeyRange> {
+    let mut steps = BTreeMap::from([(Key::new(), 0)]);
+    for range in responses.flat_map(|it| &it.serving) {
+        *steps.entry(range.start.clone()).or_default() += 1;
+        range.end.key().into_iter().for_each(|end| *steps.entry(end.clone()).or_default() -= 1);
+    }
+    let (mut ranges, mut voters) = (Vec::<KeyRange>::new(), 0);
+    for (key, step) in steps {
+        voters += step;
+        let is_served = voters > replicas as isize / 2;
+        match ranges.last_mut().filter(|last| last.end == End::Open) {
+            Some(last) if is_served => last.end = End::Before(key),
+            None if !is_served => ranges.push(KeyRange { start: key, end: End::Open }),
+            _ => {}
+        }
+    }
+    ranges
+}

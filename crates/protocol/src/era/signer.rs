@@ -1,0 +1,79 @@
+//! One node's answer to a survey or a seal, and whether its disk can be believed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::types::{Era, Incarnation, NodeId, Peer};
+use crate::wire::{Holding, Inventory, Milestone, Response};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Signer<'a> {
+    pub peer: Peer,
+    /// That of its views. It is behind the others' if it has not installed the last plan.
+    pub era: Era,
+    pub inventory: &'a Inventory,
+    /// Whether another signer has witnessed a milestone that this disk never passed.
+    is_refuted: bool,
+}
+
+pub(super) type Signers<'a> = BTreeMap<NodeId, Signer<'a>>;
+
+/// A signer's replica.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Held<'a> {
+    pub signer: Signer<'a>,
+    pub holding: &'a Holding,
+}
+
+/// Leaves out the responses that have no inventory.
+pub(super) fn signers<'a>(responses: &[&'a Response]) -> Signers<'a> {
+    let inventories = responses.iter().filter_map(|&response| Some((response, response.inventory.as_ref()?)));
+    let by_id = BTreeMap::from_iter(inventories.map(|answer| (answer.0.peer.id, answer)));
+    let mut refuted = BTreeSet::new();
+    for (witness, inventory) in by_id.values() {
+        for &(node, milestone) in &inventory.witnessed {
+            if let Some((response, inventory)) = by_id.get(&node)
+                && response.era == witness.era
+                && !has_passed(response, inventory, milestone)
+            {
+                refuted.insert(node);
+            }
+        }
+    }
+    let signer = |(node, (response, inventory)): (NodeId, (&Response, &'a Inventory))| {
+        let is_refuted = refuted.contains(&node);
+        (node, Signer { peer: response.peer, era: response.era, inventory, is_refuted })
+    };
+    by_id.into_iter().map(signer).collect()
+}
+
+fn has_passed(response: &Response, inventory: &Inventory, milestone: Milestone) -> bool {
+    // A node that is not sealed may have gone on between its own answer and its witness's.
+    let is_under_way = response.seals.is_empty() && milestone.run == inventory.incarnation;
+    let disk = &inventory.runs;
+    is_under_way || milestone.is_among(disk.floor, &disk.runs)
+}
+
+impl Signer<'_> {
+    /// Whether its disk has everything that `run` wrote, as far as any witness knows.
+    pub fn speaks_for(&self, run: Incarnation) -> bool {
+        !self.is_refuted && self.inventory.runs.runs.iter().any(|it| it.run == run)
+    }
+
+    /// Whether its files have been copied since `run`, so that the originals may have gone on.
+    pub fn is_copied_since(&self, run: Incarnation) -> bool {
+        let disk = &self.inventory.runs;
+        disk.runs.iter().take(disk.copied).any(|it| it.run == run)
+    }
+}
+
+impl Held<'_> {
+    pub fn node(&self) -> NodeId {
+        self.signer.peer.id
+    }
+}
+
+impl PartialEq for Held<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self.holding, other.holding)
+    }
+}

@@ -1,0 +1,358 @@
+//! A node's side of a recovery: it signs a seal, installs its share of the plan, and keeps the packets of other eras out.
+//!
+//! A sealed node changes no replica, so its disk stays as the plan's maker was told. It works again only after a restart, so
+//! no task and no cache passes from one era into the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::identity::Founding;
+use super::state_machine::Node;
+use super::{errands, restarts, witness_duty};
+use crate::io::{Disk, Output, RequestId, Stop, SyncTicket};
+use crate::replica::Replica;
+use crate::types::report::EraReport;
+use crate::types::transitions::Transition;
+use crate::types::{Bug, Change, Era, Instant, Key, NodeId, Peer, RingConfig, Table};
+use crate::wire::{Action, Assignment, Inventory, Message, Order, Packet, PlanSummary, Response, Share};
+
+const KEY: &[u8] = b"era";
+/// This node's share of the plan, for the signers that have missed theirs.
+const ASSIGNMENTS_KEY: &[u8] = b"era assignments";
+
+/// A disk that has no such row is in the first era.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EraRow {
+    summary: Arc<PlanSummary>,
+    /// Those that it has signed since it last worked, and that have not been released. The highest is last.
+    seals: Vec<Era>,
+    /// It signs only higher seals, and installs only the plan of the last that it has signed.
+    promised: Era,
+}
+
+/// What leaves once the disk has all that was written before.
+#[derive(Debug)]
+enum Pending {
+    /// It goes past the outbox and the relays, which belong to one era.
+    Message(Option<NodeId>, SocketAddr, Message),
+    Output(Output),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Eras {
+    row: EraRow,
+    /// Set once it has only to restart or to stop.
+    has_ended: bool,
+    pending: Vec<(SyncTicket, Pending)>,
+    /// The nodes of other eras that have been told of this one since the last tick.
+    told: BTreeSet<NodeId>,
+    /// The part of its share that peers have sent, by first key.
+    collected: BTreeMap<Key, Assignment>,
+}
+
+impl Eras {
+    pub fn load(disk: &Disk) -> Self {
+        Self { row: disk.load(Table::Meta, KEY).unwrap_or_default(), ..Self::default() }
+    }
+
+    pub fn present(&self) -> Era {
+        self.row.summary.era
+    }
+
+    fn save(&self, disk: &mut Disk) {
+        disk.write(vec![Change::put(Table::Meta, KEY, &self.row)]);
+    }
+}
+
+impl Node {
+    /// Carries out an order of a [`Recovery`](crate::era::Recovery), or passes it on `to` another node. If it is answered, it is
+    /// with one [`Output::Ordered`].
+    pub fn order(&mut self, now: Instant, request: RequestId, to: Option<Peer>, order: Order) {
+        self.cx.io.now = now;
+        if let Some(peer) = to.filter(|peer| peer.id != self.identity.id) {
+            self.post(peer, Message::Order { request: request.0, order });
+        } else if let Some(response) = self.obey(order) {
+            self.when_synced(Pending::Output(Output::Ordered { request, response }));
+        }
+    }
+
+    pub(super) fn is_sealed(&self) -> bool {
+        self.eras.has_ended || !self.eras.row.seals.is_empty() && !self.cx.io.planted(Bug::WorkWhileSealed)
+    }
+
+    pub(super) fn era_report(&self) -> EraReport {
+        let (io, row) = (&self.cx.io, &self.eras.row);
+        let unmerged = self.server.replicas.seats(io).filter(|(seat, _)| seat.owes_merge(io.me)).count();
+        EraReport { era: row.summary.era, seal: row.seals.last().copied(), unmerged }
+    }
+
+    /// Takes from a packet the messages that pass between eras. Returns whether the rest may be heard.
+    pub(super) fn sift_by_era(&mut self, packet: &mut Packet) -> bool {
+        let from = packet.from.peer;
+        if packet.to.is_some_and(|to| to != self.identity.id) {
+            return false;
+        }
+        let Some(ring) = packet.ring_config else {
+            if self.eras.present() != Era::FIRST && !self.is_sealed() {
+                self.tell_era(from);
+            }
+            return !self.is_sealed();
+        };
+        match self.identity.ring_config {
+            None => return packet.era == Era::FIRST || self.join_era(packet),
+            Some(ours) if !ours.agrees_with(ring) => return !self.is_sealed(),
+            Some(_) => {}
+        }
+        let is_foreign = packet.era != self.eras.present();
+        let mut has_summary = false;
+        let is_for_eras = |message: &mut Message| {
+            use Message::*;
+            matches!(message, Order { .. } | Response { .. } | Era(_) | Enquiry | Report(_))
+        };
+        for message in Vec::from_iter(packet.messages.extract_if(.., is_for_eras)) {
+            match message {
+                Message::Order { request, order } => {
+                    if let Some(response) = self.obey(order) {
+                        self.post(from, Message::Response { request, response });
+                    }
+                }
+                Message::Response { request, response } => {
+                    self.notices.push(Output::Ordered { request: RequestId(request), response })
+                }
+                Message::Era(share) => {
+                    has_summary = true;
+                    self.hear_of_era(from, ring, share);
+                }
+                Message::Enquiry => {
+                    self.send_to(Some(from.id), from.address, Message::Report(Box::new(self.report())))
+                }
+                Message::Report(report) => self.notices.push(Output::Report(report)),
+                _ => {}
+            }
+        }
+        if is_foreign
+            && (!packet.messages.is_empty()
+                || has_summary && self.eras.row.summary.former.contains(&packet.era))
+        {
+            self.tell_era(from);
+        }
+        (!is_foreign || self.cx.io.planted(Bug::CrossEras)) && !self.is_sealed()
+    }
+
+    /// A new node enrols only together with the summary, so that every node of an era can name the former ones.
+    fn join_era(&mut self, packet: &Packet) -> bool {
+        let [Message::Era(Share { summary, .. })] = &packet.messages[..] else { return false };
+        self.cx.io.disk.begin_batch();
+        if self.is_welcome(packet) {
+            self.eras.row = EraRow { summary: summary.clone(), seals: Vec::new(), promised: summary.era };
+            self.eras.save(&mut self.cx.io.disk);
+        }
+        self.cx.io.disk.end_batch();
+        false
+    }
+
+    fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
+        let wants_inventory = matches!(action, Action::Survey | Action::Seal { .. });
+        // Its replicas in memory may no longer be those on its disk.
+        if self.eras.has_ended {
+            return None;
+        }
+        let (io, row) = (&mut self.cx.io, &mut self.eras.row);
+        match action {
+            Action::Seal { seal, ring, era }
+                if self.identity.ring_config == Some(ring)
+                    && seal > row.promised
+                    && (era == row.summary.era || row.seals.contains(&era)) =>
+            {
+                row.seals.push(seal);
+                row.promised = seal;
+                self.eras.save(&mut io.disk);
+                self.eras.collected.clear();
+                io.log(Transition::Sealed { era: seal });
+                self.next_tick = io.now + io.tuning.probe_interval;
+            }
+            Action::Release(seal) if row.seals.contains(&seal) => {
+                row.seals.retain(|&signed| signed != seal);
+                self.eras.save(&mut io.disk);
+                self.eras.collected.clear();
+                io.log(Transition::SealReleased { era: seal });
+                if self.eras.row.seals.is_empty() {
+                    self.end_run(Stop::Restart);
+                }
+            }
+            // The order to sign may yet arrive.
+            Action::Release(seal) if seal > row.promised && self.identity.ring_config.is_some() => {
+                row.promised = seal;
+                self.eras.save(&mut io.disk);
+            }
+            Action::Install(share) if row.seals.last() == Some(&share.summary.era) => {
+                self.install(share);
+                return None;
+            }
+            _ => {}
+        }
+        let io = &self.cx.io;
+        let serving = self.server.replicas.iter().filter(|replica| replica.is_voting(io));
+        Some(Box::new(Response {
+            peer: io.me.peer,
+            client_address: self.ring.descriptor.client_address,
+            ring: self.identity.public_ring_config(&io.disk),
+            era: self.eras.present(),
+            seals: self.eras.row.seals.clone(),
+            promised: self.eras.row.promised,
+            serving: serving.map(|replica| replica.range.clone()).collect(),
+            inventory: wants_inventory.then(|| self.inventory()),
+        }))
+    }
+
+    fn inventory(&mut self) -> Inventory {
+        let clock = self.server.latest_timestamp(&mut self.cx.io);
+        let (io, me) = (&self.cx.io, &self.ring.descriptor);
+        let lineage = &io.testimony.lineage;
+        Inventory {
+            summary: self.eras.row.summary.clone(),
+            incarnation: io.me.incarnation,
+            location: io.location.clone(),
+            is_unwilling: me.leaving
+                || me.is_sick
+                || me.keeps_restarting
+                || me.load.bytes >= io.tuning.max_bytes,
+            clock,
+            wall_clock: io.wall_clock.read(io.now),
+            runs: lineage.disk_runs(),
+            witnessed: self.witnessed_milestones().into_iter().map(|(peer, it)| (peer.id, it)).collect(),
+            witnesses: lineage.witnesses().iter().map(|it| (it.peer, it.location.clone())).collect(),
+            contacts: self.ring.contacts.all().map(|it| (it.peer, it.client_address)).collect(),
+            holdings: self.server.holdings(io),
+            records: self.server.records(io),
+            intents: self.server.intent_names(),
+        }
+    }
+
+    fn hear_of_era(&mut self, from: Peer, ring: RingConfig, Share { summary, assignments }: Share) {
+        let (io, row) = (&self.cx.io, &self.eras.row);
+        if self.eras.has_ended || summary.era <= row.summary.era {
+            return;
+        }
+        let share = summary.share_of(self.identity.id).filter(|_| row.seals.contains(&summary.era));
+        let holds_nothing = !self.server.replicas.iter().any(|replica| replica.is_holding(io));
+        if !summary.former.contains(&row.summary.era) {
+            if self.is_stranded_by(&summary) {
+                self.end_run(Stop::Out(from.address));
+            }
+        } else if row.seals.last() > Some(&summary.era) && (share.is_some() || holds_nothing) {
+            // A later recovery is under way, and may count on this node as it is.
+        } else if let Some(count) = share {
+            self.eras.collected.extend(assignments.into_iter().map(|it| (it.view.range.start.clone(), it)));
+            if self.eras.collected.len() == count {
+                let assignments = std::mem::take(&mut self.eras.collected).into_values().collect();
+                self.install(Share { summary, assignments });
+            }
+        } else if holds_nothing {
+            self.identity.ring_config = Some(ring);
+            self.install(Share { summary, assignments: Vec::new() });
+        } else {
+            self.end_run(Stop::Out(from.address));
+        }
+    }
+
+    /// Whether this node has installed a plan that came to nothing, since its other signers have gone on without it.
+    fn is_stranded_by(&self, sibling: &PlanSummary) -> bool {
+        let io = &self.cx.io;
+        let has_left = |peer: Peer| sibling.share_of(peer.id).is_some();
+        let seats = || self.server.replicas.seats(io).map(|(seat, _)| seat);
+        seats().all(|seat| seat.owes_merge(io.me)) && seats().any(|seat| seat.view.peers().any(has_left))
+    }
+
+    fn install(&mut self, Share { summary, assignments }: Share) {
+        let io = &mut self.cx.io;
+        io.disk.begin_batch();
+        io.jump_with_history(summary.began_at);
+        self.server.begin_era(io, &assignments);
+        // The plan has judged the disks as they are now, so only their future needs witnesses.
+        io.testimony.lineage.keep_witnesses(|node| summary.share_of(node).is_some());
+        io.testimony.lineage.save(&mut io.disk);
+        let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
+        io.disk.write(vec![
+            witness_duty::deletion_of_all(),
+            forget(errands::KEY),
+            forget(restarts::STARTS_KEY),
+            Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
+        ]);
+        self.identity.founding = Founding::NotByUs;
+        self.identity.save(&mut io.disk);
+        io.log(Transition::EraBegun { era: summary.era });
+        let promised = self.eras.row.promised.max(summary.era);
+        let row = EraRow { summary, seals: Vec::new(), promised };
+        io.disk.write(vec![Change::put(Table::Meta, KEY, &row)]);
+        io.disk.end_batch();
+        self.end_run(Stop::Restart);
+    }
+
+    fn end_run(&mut self, stop: Stop) {
+        self.eras.has_ended = true;
+        self.when_synced(Pending::Output(Output::Stop(stop)));
+    }
+
+    /// Sends the summary of this era's plan, and what this node knows of the peer's share, at most once a tick.
+    fn tell_era(&mut self, to: Peer) {
+        if self.eras.has_ended || !self.eras.told.insert(to.id) {
+            return;
+        }
+        let summary = self.eras.row.summary.clone();
+        let mut assignments = Vec::<Assignment>::new();
+        if summary.share_of(to.id).is_some() {
+            assignments = self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
+            assignments.retain(|it| it.view.mentions(to.id));
+        }
+        self.post(to, Message::Era(Share { summary, assignments }));
+    }
+
+    /// Runs at every tick. A sealed node asks around, in case the others have gone on without telling it.
+    pub(super) fn tend_era(&mut self) {
+        self.eras.told.clear();
+        if !self.is_sealed() || self.eras.has_ended {
+            return;
+        }
+        let io = &mut self.cx.io;
+        let members = self.server.replicas.iter().flat_map(|replica: &Replica| replica.view.peers());
+        let witnesses = io.testimony.lineage.witnesses().iter().map(|witness| witness.peer);
+        let addresses =
+            members.chain(witnesses).map(|peer| peer.address).chain(self.ring.seeds().iter().copied());
+        if let Some(address) = io.rng.choice(BTreeSet::from_iter(addresses)) {
+            let share = Share { summary: self.eras.row.summary.clone(), assignments: Vec::new() };
+            self.send_to(None, address, Message::Era(share));
+        }
+    }
+
+    fn post(&mut self, to: Peer, message: Message) {
+        self.when_synced(Pending::Message(Some(to.id), to.address, message));
+    }
+
+    /// For a message that rests on nothing but the node's identity.
+    pub(super) fn send_to(&mut self, node: Option<NodeId>, address: SocketAddr, message: Message) {
+        self.eras.pending.push((self.started, Pending::Message(node, address, message)));
+    }
+
+    fn when_synced(&mut self, pending: Pending) {
+        let io = &mut self.cx.io;
+        io.disk.sync_by(io.now);
+        self.eras.pending.push((io.disk.unsynced().unwrap_or_default(), pending));
+    }
+
+    pub(super) fn take_era_outputs(&mut self, blank: &Packet, outputs: &mut Vec<Output>) {
+        let disk = &self.cx.io.disk;
+        for (_, pending) in self.eras.pending.extract_if(.., |(ticket, _)| disk.is_synced(*ticket)) {
+            outputs.push(match pending {
+                Pending::Output(output) => output,
+                Pending::Message(to, address, message) => {
+                    let packet = Packet { to, messages: vec![message], ..blank.clone() };
+                    Output::Send { to: address, packet, bulk: false }
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What a node's replicas tell a recovery, and what becomes of them when it installs the plan.
+
+use std::sync::Arc;
+
+use super::ceiling;
+use super::pedigrees;
+use super::server::Server;
+use super::state::{Contents, Replica};
+use crate::io::Io;
+use crate::types::{Bug, KeyRange, Timestamp};
+use crate::wire::{Assignment, Epoch, Holding, IntentName, View};
+
+impl Replica {
+    /// Whether a recovery has to reckon with it. Anything less is lost without harm.
+    pub fn is_holding(&self, io: &Io) -> bool {
+        self.has_stake(io.me) || self.contents == Contents::Whole
+    }
+}
+
+impl Server {
+    pub fn holdings(&self, io: &Io) -> Vec<Holding> {
+        let holding = |replica: &Replica| Holding {
+            range: replica.range.clone(),
+            view: replica.view.clone(),
+            has_stake: replica.has_stake(io.me),
+            is_whole: replica.contents == Contents::Whole,
+            is_thin: replica.is_thin(),
+            replica_id: replica.replica_id,
+            caught_up_in: replica.caught_up_in,
+            resolved_ts: replica.watermarks.resolved_ts,
+            tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
+            cursor: replica.cursor(),
+            halted_by: replica.halted_by.clone(),
+            outranked_by: replica.outranked_by.clone(),
+            is_outlived: replica.outlived.is_some(),
+        };
+        self.replicas.iter().filter(|it| it.is_holding(io)).map(holding).collect()
+    }
+
+    pub fn records(&self, io: &Io) -> Vec<(KeyRange, Epoch)> {
+        self.replicas.iter().filter(|it| !it.is_holding(io)).map(Replica::keys_and_epoch).collect()
+    }
+
+    pub fn intent_names(&self) -> Vec<IntentName> {
+        let writers = self.participant.intents.iter().filter(|it| !it.part.writes.is_empty());
+        writers
+            .map(|it| IntentName { id: it.id, anchor: it.anchor.clone(), scope: it.part.scope.clone() })
+            .collect()
+    }
+
+    /// At or above every timestamp that this disk has served, and the start of every transaction that it knows.
+    pub fn latest_timestamp(&self, io: &mut Io) -> Timestamp {
+        let intents = self.participant.intents.iter().map(|intent| intent.id.at);
+        intents.fold(io.timestamp().max(self.participant.ceiling_at_start), Ord::max)
+    }
+
+    /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
+    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment]) {
+        ceiling::log_first_time(io);
+        io.disk.write(Vec::from_iter(
+            self.replicas.iter().map(Replica::deletion).chain([pedigrees::deletion_of_all()]),
+        ));
+        let mut replicas = Vec::from_iter(assignments.iter().map(|it| self.take_seat(io, it)));
+        // What is left has no view in this era, and is only waiting to be wiped.
+        for old in self.replicas.carve(&KeyRange::ALL) {
+            self.forget_transactions(io, &old.range);
+            if old.contents != Contents::Nothing {
+                let view = Arc::new(View::placeholder(old.range.clone()));
+                replicas.push(keep(io, &old, Replica::empty(&view), false));
+            }
+        }
+        io.disk.write(replicas.iter().map(Replica::record).collect());
+    }
+
+    fn take_seat(&mut self, io: &mut Io, Assignment { view, unconfirmed }: &Assignment) -> Replica {
+        let me = io.me.peer.id;
+        let mut view = view.clone();
+        if io.planted(Bug::DecideOrphans) {
+            Arc::make_mut(&mut view).txn_gc_ts = Timestamp::ZERO;
+        }
+        let pieces = self.replicas.carve(&view.range);
+        let is_source = view.merges_copy_of(me);
+        let mut replica = Replica { has_whole_pedigree: true, ..Replica::empty(&view) };
+        match &pieces[..] {
+            [old] if old.range == view.range => replica = keep(io, old, replica, is_source),
+            _ if pieces.iter().any(|old| old.contents != Contents::Nothing) => {
+                replica.contents = Contents::Fragments
+            }
+            _ => {}
+        }
+        if is_source && view.arc_of(me).is_none() {
+            replica.replica_id = view.stays_of(me).next().map(|stay| stay.replica_id);
+        }
+        if !is_source {
+            self.forget_transactions(io, &view.range);
+        } else if view.old_quorum().is_some_and(|quorum| quorum.speakers.contains(&me)) {
+            if !io.planted(Bug::ForgetClosedCommits) {
+                self.manager.reopen(io, unconfirmed);
+            }
+        } else {
+            // As in any catch-up, only the disks that speak for a seat pass on what they have accepted as managers.
+            self.manager.forget_records(io, &view.range);
+            replica.watermarks.txn_gc_ts = Timestamp::ZERO;
+        }
+        replica.watermarks.txn_gc_ts = replica.watermarks.txn_gc_ts.max(view.txn_gc_ts);
+        self.manager.raise_floor(io, view.txn_gc_ts);
+        replica
+    }
+
+    fn forget_transactions(&mut self, io: &mut Io, range: &KeyRange) {
+        self.manager.forget_records(io, range);
+        let held = self.participant.intents.iter().filter(|intent| intent.part.scope.overlaps(range));
+        for id in Vec::from_iter(held.map(|intent| intent.id)) {
+            io.disk.write(self.participant.intents.take(id, range).1);
+        }
+    }
+}
+
+/// Gives `new` the copy of `old` if that is to be merged, and otherwise only the duty to wipe it.
+fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
+    if !is_source && !io.planted(Bug::KeepOtherCopies) && old.contents != Contents::Nothing {
+        return Replica { contents: Contents::Fragments, ..new };
+    }
+    let mut kept = Replica {
+        contents: old.contents,
+        watermarks: old.watermarks,
+        thin_cursor: old.thin_cursor,
+        newest_at: old.newest_at,
+        newest_key: old.newest_key.clone(),
+        ..new
+    };
+    if !is_source {
+        kept.watermarks.txn_gc_ts = Timestamp::ZERO;
+    }
+    kept
+}

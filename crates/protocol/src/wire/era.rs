@@ -1,0 +1,197 @@
+//! What a recovery says to the nodes and hears from them, and the plan with which an era begins.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::epoch::Epoch;
+use super::txn::TxnId;
+use super::view::View;
+use super::witness::Milestone;
+use crate::types::{
+    Era, Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, RingConfig, Timestamp, Versioned,
+    Versions, WIRE,
+};
+
+/// The part of a plan that every node of the era keeps. That of the first era is empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PlanSummary {
+    pub era: Era,
+    /// The eras from which it descends.
+    pub former: Vec<Era>,
+    /// In the order of their ids, each with the number of assignments in its share.
+    pub signers: Vec<(NodeId, u32)>,
+    /// At or above every timestamp that a signer has served.
+    pub began_at: Timestamp,
+    /// Zero unless this plan has made the ring's time leap.
+    pub leapt_to: Timestamp,
+}
+
+impl PlanSummary {
+    /// How many assignments the node has, if it is a signer.
+    pub fn share_of(&self, node: NodeId) -> Option<usize> {
+        let index = self.signers.binary_search_by_key(&node, |&(signer, _)| signer).ok()?;
+        Some(self.signers[index].1 as usize)
+    }
+}
+
+/// A segment's first view in a new era.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    pub view: Arc<View>,
+    /// Intents that are anchored here and lie in ranges which have lost writes. Those who confirmed them may be gone.
+    pub unconfirmed: Vec<IntentName>,
+}
+
+/// A plan as far as it concerns one node: the assignments whose views mention it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub summary: Arc<PlanSummary>,
+    pub assignments: Vec<Assignment>,
+}
+
+/// An intent that writes something, without its contents.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct IntentName {
+    pub id: TxnId,
+    pub anchor: Key,
+    pub scope: KeyRange,
+}
+
+/// What a recovery asks of one node. It may be lost, doubled or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order(pub(crate) Action);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Action {
+    /// Asks for the inventory, and changes nothing.
+    Survey,
+    /// Asks the node to sign, if it is in `era` or has been sealed ever since it signed for that.
+    Seal {
+        seal: Era,
+        ring: RingConfig,
+        era: Era,
+    },
+    /// No plan will ever be issued under this seal.
+    Release(Era),
+    Install(Share),
+    /// Asks for a response without the inventory.
+    Poll,
+}
+
+/// A node's answer to any [`Order`]. All that it says is on the node's disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub(crate) peer: Peer,
+    pub(crate) client_address: SocketAddr,
+    pub(crate) ring: Option<RingConfig>,
+    pub(crate) era: Era,
+    /// Those that it has signed since it last worked, the latest last.
+    pub(crate) seals: Vec<Era>,
+    /// It signs only higher seals.
+    pub(crate) promised: Era,
+    /// The segments in which it votes, or did when it signed.
+    pub(crate) serving: Vec<KeyRange>,
+    pub(crate) inventory: Option<Inventory>,
+}
+
+/// All that a plan needs to know of one disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub summary: Arc<PlanSummary>,
+    pub incarnation: Incarnation,
+    pub location: Location,
+    /// Whether it would rather not be given seats.
+    pub is_unwilling: bool,
+    /// At or above every timestamp that it has served, in earlier runs too.
+    pub clock: Timestamp,
+    pub wall_clock: Timestamp,
+    pub runs: DiskRuns,
+    /// The latest milestones of the nodes whose witness it is.
+    pub witnessed: Vec<(NodeId, Milestone)>,
+    pub witnesses: Vec<(Peer, Location)>,
+    /// Each with its client address.
+    pub contacts: Vec<(Peer, SocketAddr)>,
+    pub holdings: Vec<Holding>,
+    /// The newest views that it knows of segments in which it has nothing.
+    pub records: Vec<(KeyRange, Epoch)>,
+    pub intents: Vec<IntentName>,
+}
+
+/// The runs for which a disk speaks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskRuns {
+    /// The oldest first, each with the count that the disk had when it ended.
+    pub runs: Vec<Milestone>,
+    /// Milestones up to this count concern only runs that are no longer listed.
+    pub floor: u64,
+    /// So many of the oldest runs wrote to other files, of which these are copies.
+    pub copied: usize,
+}
+
+/// A replica that has a seat or a whole copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub range: KeyRange,
+    pub view: Arc<View>,
+    pub has_stake: bool,
+    pub is_whole: bool,
+    pub is_thin: bool,
+    pub replica_id: Option<ReplicaId>,
+    pub caught_up_in: Option<Incarnation>,
+    pub resolved_ts: Timestamp,
+    pub tombstone_gc_ts: Timestamp,
+    pub cursor: Timestamp,
+    pub halted_by: Option<Arc<View>>,
+    pub outranked_by: Option<Arc<View>>,
+    pub is_outlived: bool,
+}
+
+impl Versioned for Order {
+    const VERSIONS: Versions = WIRE;
+}
+
+impl Versioned for Response {
+    const VERSIONS: Versions = WIRE;
+}
+
+impl Order {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        to_bytes(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        from_bytes(bytes)
+    }
+}
+
+impl Response {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        to_bytes(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        from_bytes(bytes)
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.peer
+    }
+
+    pub fn client_address(&self) -> SocketAddr {
+        self.client_address
+    }
+}
+
+/// The wire version comes first, since a command and a node agree on none beforehand.
+fn to_bytes(value: &impl Versioned) -> Vec<u8> {
+    let mut bytes = vec![WIRE.newest];
+    value.encode(WIRE.newest, &mut bytes);
+    bytes
+}
+
+fn from_bytes<T: Versioned>(bytes: &[u8]) -> Option<T> {
+    let (&version, rest) = bytes.split_first()?;
+    (WIRE.oldest..=WIRE.newest).contains(&version).then(|| T::decode(version, rest))?
+}

@@ -1,4 +1,4 @@
-//! Random runs: as many as the cores can do in a minute.
+//! Random runs. The seeds are the same on every machine, and `scripts/soak` runs many more.
 
 use rayon::prelude::*;
 use strum::VariantArray;
@@ -8,8 +8,8 @@ use torc_protocol::events::{Event, Events};
 use torc_sim::script::{PROMISE, SECOND, put, read, small_and_forgetful, write};
 use torc_sim::{Fault, Layout, MachineId, Options, Scenario, Tally, Trace, Verdict, simulate};
 
-fn seeds(per_core: usize) -> impl ParallelIterator<Item = u64> {
-    (0..(per_core * rayon::current_num_threads().max(2)) as u64).into_par_iter()
+fn seeds(count: u64) -> impl ParallelIterator<Item = u64> {
+    (0..count).into_par_iter()
 }
 
 fn run(seed: u64, options: &Options) -> Verdict {
@@ -81,12 +81,12 @@ fn crowd_of_wide_watches() -> Events {
 
 #[test]
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
-    let mut tally = pass(seeds(80), Options::default());
+    let mut tally = pass(seeds(400), Options::default());
     *tally.entry("node.page_shared".into()).or_default() += crowd_at_a_tail().get(Event::PageShared);
     *tally.entry("node.sweep_shared".into()).or_default() += crowd_of_wide_watches().get(Event::SweepShared);
     // Seats are vacated only after long absences in rings without a spare.
     let small_rings = Options { nodes: Some(3), replicas: Some(3), long_life: true, ..Options::default() };
-    let vacancies = pass((0..8).into_par_iter(), small_rings).remove("node.seat_vacated");
+    let vacancies = pass(seeds(8), small_rings).remove("node.seat_vacated");
     *tally.entry("node.seat_vacated".into()).or_default() += vacancies.unwrap_or(0);
     let events = Event::VARIANTS.iter().map(|&event| format!("node.{}", <&str>::from(event)));
     let faults = Fault::VARIANTS.iter().filter(|fault| fault.strikes()).map(|fault| format!("fault.{fault}"));
@@ -100,28 +100,28 @@ fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
 fn so_do_as_many_seeds_with_only_the_everyday_faults() {
     use Fault::*;
     let rarer = vec![GarbledWrite, Twin, CrashLoop, ClockJump, Stranding, Survivors, OldSurvivor, Usurper];
-    pass(seeds(80), Options { without: Some(rarer), ..Options::default() });
+    pass(seeds(400), Options { without: Some(rarer), ..Options::default() });
 }
 
 #[test]
 fn so_does_a_ring_of_a_hundred() {
-    pass(seeds(1), Options { nodes: Some(100), ..Options::default() });
+    pass(seeds(32), Options { nodes: Some(100), ..Options::default() });
 }
 
 /// So many nodes always have some wrong suspicion, and must place their replicas all the same.
 #[test]
 fn so_does_a_larger_ring_with_wrong_suspicions() {
     let options = Options { nodes: Some(120), suspect_rate: Some(0.005), ..Options::default() };
-    pass((0..2).into_par_iter(), options);
+    pass(seeds(2), options);
 }
 
 #[test]
 fn so_do_long_lives() {
-    pass(seeds(2), Options { long_life: true, ..Options::default() });
+    pass(seeds(64), Options { long_life: true, ..Options::default() });
 }
 
 #[test]
 fn a_seed_always_runs_the_same_way() {
     let options = Options::default();
-    seeds(2).for_each(|seed| assert_eq!(run(seed, &options), run(seed, &options), "seed {seed}"));
+    seeds(64).for_each(|seed| assert_eq!(run(seed, &options), run(seed, &options), "seed {seed}"));
 }

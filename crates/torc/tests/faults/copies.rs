@@ -23,12 +23,10 @@ async fn move_folders(fleet: &mut Fleet, numbers: &[usize]) {
 }
 
 #[tokio::test]
-async fn a_majority_of_copied_folders_waits_for_its_operator() {
+async fn on_ext4_a_majority_of_copied_folders_waits_for_its_operator() {
     let mut fleet = Fleet::found(5).await;
     let is_ext4 = statfs(fleet.folder()).unwrap().filesystem_type() == EXT4_SUPER_MAGIC;
-    if !is_ext4 || fleet.folder().metadata().unwrap().created().is_err() {
-        return eprintln!("skipped, since this file system may not show what is a copy");
-    }
+    assert!(is_ext4, "this test cannot run: other file systems may not show what is a copy");
     let receipts = Receipts::collect(&fleet).await;
     move_folders(&mut fleet, &[0, 1, 2]).await;
     // A node that does not listen yet would refuse at once, and `torc recover` would take it for lost.

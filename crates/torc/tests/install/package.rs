@@ -100,7 +100,7 @@ async fn a_node_from_the_package_takes_over_data() {
 /// What a donor types, as root on a machine without systemd. That machine is an overlay of this one, in a mount
 /// namespace of its own, so all that is written to it ends with the node.
 #[tokio::test]
-async fn joining_as_root_sets_up_an_account_and_the_usual_folders() {
+async fn as_root_joining_sets_up_an_account_and_the_usual_folders() {
     const SCRIPT: &str = r#"
         mount -t tmpfs scratch "$SCRATCH"
         cd "$SCRATCH"
@@ -116,11 +116,7 @@ async fn joining_as_root_sets_up_an_account_and_the_usual_folders() {
         chroot root torc join /alice.invitation "$@" >advice
         exec chroot root $(tail -n 1 advice)
     "#;
-    if !geteuid().is_root() || !Command::new("unshare").args(["--mount", "true"]).status().unwrap().success()
-    {
-        eprintln!("skipped, since only root can make a mount namespace with several accounts in it");
-        return;
-    }
+    assert!(geteuid().is_root(), "this test cannot run: only root can make several accounts");
     let release = Release::build();
     let scratch = TempDir::new().unwrap();
     let mut fleet = Fleet::found_with_tls(5).await;

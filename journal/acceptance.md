@@ -63,7 +63,7 @@ torc-lab drill --nodes NODES --duration 30m --seed SEED
 The figures in brackets are of an earlier, looser counter, which took any change of view for a handoff.
 
 The run that failed on `6a2863e` kept every promise, but the drill also demands 300 commits that straddle a handoff, and on 100 nodes few
-handoffs met a commit. The demand and the seeds have stayed, and the drill now [aims further commits](../docs/testing-drill.md) at the segments
+handoffs met a commit. The demand and the seeds have stayed, and the drill now [aims further commits](../docs/testing.md) at the segments
 that are moving. Those are judged with the rest, but they are uncontended, so the count no longer proves that the contended mix straddled
 anything. The later runs also shared their cores with much else, and slow commits straddle more.
 

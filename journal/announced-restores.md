@@ -13,7 +13,7 @@ counter in every turn, after it has worked out what to send and before it sends 
 
 **What was rejected.** The older generation ID reaches a process only as an event that the kernel sends some time after the machine runs again, and a stopped node would miss it.
 
-**What it cannot see** is a restore by a hypervisor without that counter, on a kernel without the driver, or where the node may not read the device. The last is so under the supplied systemd unit and in a container, [unless the operator allows it](../docs/operating.md#moving-or-restoring-a-node).
+**What it cannot see** is a restore by a hypervisor without that counter, on a kernel without the driver, or where the node may not read the device. The last is so under the supplied systemd unit and in a container, [unless the operator allows it](../docs/use/operating.md#moving-or-restoring-a-node).
 
 **The tests** are `a_machine_that_is_restored_while_its_node_is_stopped_counts_as_rebooted` and `a_running_node_whose_machine_is_restored_answers_nothing_from_its_memory`. They use real processes, and a file in place of the device.
 It has never run under a real hypervisor, so the rule against such snapshots stands.

@@ -30,7 +30,7 @@ at about second 9.5 of 16.
 | | misses in the last 3 s | longest stall of the newest page |
 |---|--:|--:|
 | Before | 139,000, and not falling | 9.1 s |
-| With lookups, and a reader waiting for the youngest 256 writers ([windows](../docs/protocol/overload.md) had been added too) | 6,600 | 10.0 s |
+| With lookups, and a reader waiting for the youngest 256 writers ([windows](../docs/design/load.md#overload) had been added too) | 6,600 | 10.0 s |
 | With a reader looking at no more than 256 locks | 116 | 4.2 s |
 
 ## Wrong guesses

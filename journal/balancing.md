@@ -14,7 +14,7 @@ Ten nodes joining 25 cost 10 to 12 GB of copying for 5 GB held, and an import in
 
 **Any seat may go to any node**, as virtual servers do in Chord. A node keeps one seat as its position on the ring, and
 announces the others to the owners of theirs, as stand-ins already did. Recruiting, shifting and returning are gone.
-[Scale](../docs/scale.md) has the rules. Some of their reasons:
+[Scale](../docs/design/load.md) has the rules. Some of their reasons:
 
 - **Bytes and work are weighed apart**, and ranked: far too many bytes, then work, then bytes. A move for one never brings
   about a higher one, which is why moves end.

@@ -3,7 +3,7 @@
 Version 0.1.0 passed 100,000 random seeds. A review then found that it could lose an acknowledged write, that one restarting
 node could stop all repair of its groups, that one wrong clock could expire all history, and that one stranded segment could
 keep a healthy one from ever forgetting its commits. More seeds would have found none of these. This entry says why, and what
-[the simulator](../docs/simulator.md) does about it now.
+[the simulator](../docs/testing.md#the-simulator) does about it now.
 
 ## Why each was missed
 

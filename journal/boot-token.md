@@ -63,7 +63,7 @@ still not have been the last copy of its disk to hold the seat.
 cargo run -p torc-models --example exhaust -- handover --tokens --flaw killed-predecessor-is-doubted
 ```
 
-Random seeds had tokens before, but hardly ever had exactly a minority away while one mattered. Two [ordeals](../docs/simulator.md) now
+Random seeds had tokens before, but hardly ever had exactly a minority away while one mattered. Two [ordeals](../docs/testing.md#the-simulator) now
 bring that about. With the first or the second of the old rules planted, about a fifth of the seeds of `survivors` fail. With a token
 that ignores the position, 5 of 120 seeds of `old-survivor` lose a write.
 

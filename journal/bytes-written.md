@@ -5,7 +5,7 @@ over a quarter of an hour, and expiry makes no difference. The aim of three is m
 
 The rings here have five nodes, so that each holds everything, and 40,000 articles. That is one node's share of 25 nodes at peak. They ran on
 a virtual machine of eight cores, and were built without whole-program optimisation. The multiples are of the keys and values that the replicas applied,
-about 4.3 KB for an edit. `scripts/measure` [prints them](../docs/benchmark.md#what-the-disk-does-meanwhile). No run had a wrong answer.
+about 4.3 KB for an edit. `scripts/measure` [prints them](../docs/performance.md#the-benchmark). No run had a wrong answer.
 
 ## Counting first
 
@@ -45,7 +45,7 @@ Each row is one run. The kilobytes are for one edit at one replica, in the secon
 | A table of values with blob files, which both point into | RocksDB collects blobs by their files' age and not by their garbage. It would rewrite a cold import for ever, or never get past it. |
 | Keep the WAL as the log of values | Half of a WAL file is dead from the start, so whatever lives long is copied out anyway. It gains only where every value is soon rewritten, as in the benchmark and not on the real site. |
 | Compress each value once, at its coordinator | It would also shrink the packets and the cache, but every read would pay to undo it. Not built. |
-| [Files of our own](../docs/storage.md#large-values), with a ledger | Chosen, `82155b3`. |
+| [Files of our own](../docs/design/storage.md), with a ledger | Chosen, `82155b3`. |
 
 Counting pointers is only safe if the counts and the rows change together, so a checkpoint is now one atomic batch. That replaced the ordered steps and their
 records of progress, and a checkpoint has two flushes where it had about thirteen. Four mistakes were planted to try `large_values.rs`, and it caught each:

@@ -1,6 +1,6 @@
 # Certificates
 
-[Security](../docs/security.md) says what there is. This says why.
+[Security](../docs/use/security.md) says what there is. This says why.
 
 ## An invitation cannot know the donor's address
 

@@ -1,7 +1,7 @@
 # Reading cold rows on other threads
 
 A row that was not in the cache used to be read on the node's only thread, so a slow disk held up its votes, its probes and its cached reads
-as well. [Storage](../docs/storage.md#the-path-of-a-read) describes what happens now.
+as well. [Storage](../docs/design/storage.md) describes what happens now.
 
 | option | why it was not chosen |
 |---|---|

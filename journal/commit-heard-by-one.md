@@ -10,7 +10,7 @@ No second line of views is needed. With two lines, the same follows if a member 
 
 **The cause.** Anti-entropy only adds versions, since every stored version has committed. A recovery that gives up a majority of the managers can take that back.
 
-**The fix.** A member that takes an abort from a line which has given up writes since the transaction began first logs a doubt for each key. It then [audits the key](../docs/protocol/commits.md#after-a-recovery-that-gave-up-writes) in every view,
+**The fix.** A member that takes an abort from a line which has given up writes since the transaction began first logs a doubt for each key. It then [audits the key](../docs/design/commits.md) in every view,
 and hands the doubt to each member, so that one which is replaced and returns with its copy is compared too. If two members have resolved that time and differ, an ordinary transaction writes the key anew. Nothing deletes a version, and a majority validates
 the write, so it cannot undo what a majority has stored. A ring that has never given up writes has no doubts. The model `audit` refutes three weaker rules. It leaves out changes of view.
 

@@ -20,7 +20,7 @@ A first page fixes the instant of the later ones, so it has to be ordered agains
 | Keep the covers as replicated state beside the intents | Opening would take one round for each segment and no change of view. But every kind of catch-up would have to carry that state, and coordinators would learn of it only by being refused. |
 | **Keep the covers in the views** | This was chosen. Inheritance, sealing and stale caches are solved problems there. |
 
-[The protocol](../docs/protocol/covers.md) has the rules. Three decisions kept it small.
+[The protocol](../docs/design/reads.md#covers) has the rules. Three decisions kept it small.
 
 - An intention lock is an ordinary lock to whatever chooses a snapshot. So the three ways to a snapshot did not change, and
   when the sequencer replaced the frontiers, the covers needed no new rule.

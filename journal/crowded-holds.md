@@ -2,7 +2,7 @@
 
 **Who found it.** The audit found it, on real processes.
 
-**How it showed.** Beside a following backup that saved every two seconds, [the audit](../docs/testing-audit.md) could still read a revision that was 585 s old. A hold is promised to end after five minutes.
+**How it showed.** Beside a following backup that saved every two seconds, [the audit](../docs/testing.md#the-audit) could still read a revision that was 585 s old. A hold is promised to end after five minutes.
 
 **The cause.** Every packet carries the holds, so a node keeps only eight, and merges two when there are more. It always took the two youngest. The eighth hold thus took over the end of
 each new one until the oldest had run out.

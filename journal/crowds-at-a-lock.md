@@ -8,7 +8,7 @@
 **The cause.** Every join writes the row `queue/NAME`, so they all conflict. Each call ran its own transaction at once, these kept each
 other from their locks and overloaded the nodes, and a refusal went straight to the client.
 
-**The fix.** The joins of one name [take turns at each node](../docs/protocol/leases.md#joining-a-queue), so the ring sees about as many as it has nodes.
+**The fix.** The joins of one name [take turns at each node](../docs/design/watches-and-leases.md#why-a-lock-has-one-holder), so the ring sees about as many as it has nodes.
 A join that is refused for overload is tried up to five times more. Retries alone would have kept up the contention, and endless ones would have hidden an outage.
 
 On five processes that shared three cores, all of 500 calls then joined, in 14 s with a development build. Without the fix, 318 of them failed there.

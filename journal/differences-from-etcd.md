@@ -1,6 +1,6 @@
 # Corners in which torc answers otherwise than etcd
 
-These had been added to the list of differences in [the client API](../docs/client-api.md), which made promise 37 weaker. That was found by a reviewer who compared the documents with their earlier state.
+These had been added to the list of differences in [the client API](../docs/use/api.md), which made promise 37 weaker. That was found by a reviewer who compared the documents with their earlier state.
 They are bugs again. The tests are in `crates/torc/tests/watch/unlike_etcd.rs`, and each asks a real etcd too.
 
 **A negative revision inside a `Txn`** was taken for the present, as it is outside one. etcd answers "compacted" if the branch that runs reads below -1, and torc now does so too.

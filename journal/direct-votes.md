@@ -8,7 +8,7 @@ timestamp beforehand, and aborted whenever a reader had passed that.
 ## The choice
 
 The paper's registrar solves that problem. The coordinator lists one majority, and the timestamp is the highest among exactly those
-votes. [The page on commits](../docs/protocol/commits.md#direct-votes) has the rules. They were added to the model in
+votes. [The page on commits](../docs/design/commits.md#direct-votes) has the rules. They were added to the model in
 `testing/models/src/commit`, which holds with two recoveries, with the handoff of a manager, and with forgetting, and is refuted by
 each of five flaws.
 

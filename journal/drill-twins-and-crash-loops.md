@@ -1,7 +1,7 @@
 # Twins, crash loops and wrong clocks in the drill
 
 The drill passed on a version that could lose an acknowledged write, because it never ran two copies of one disk. Nor did it
-ever restart a node during a repair, or move a clock by more than half a second. [The drill's page](../docs/testing-drill.md)
+ever restart a node during a repair, or move a clock by more than half a second. [The drill's page](../docs/testing.md)
 describes the faults that now do. This entry says how they were made sharp enough, and what they found.
 
 ## A fault must be seen to fail

@@ -1,6 +1,6 @@
 # Rival views of one epoch were taken for each other
 
-[Two lines of views](../docs/protocol/membership.md#two-lines-of-views) can reach the same epoch, with members in common. Requests [name a view's digest](rival-gaps.md) for that reason, but four places still went by the epoch alone.
+[Two lines of views](../docs/design/membership.md) can reach the same epoch, with members in common. Requests [name a view's digest](rival-gaps.md) for that reason, but four places still went by the epoch alone.
 The first was found by a reviewer who read the code, and the others by the author of the fix, who looked at every comparison of epochs.
 
 **A commit's writes could go to a rival.** The coordinator sends them to the members that have not locked them, if its cache still has the view that did. It compared only the epochs. A cache does not replace a view by one of

@@ -31,7 +31,7 @@ scripts/suites/run /tmp/suites compare
 Each test gets a fresh ring of three nodes, in a network namespace of its own. The tests themselves are not changed. etcd's tests start
 a cluster within their own process, and reach each member through a proxy. `scripts/suites/redirect.go` leads those proxies to the ring's
 nodes instead, and pauses a node while its member is stopped. Anything else that a test does to its cluster misses the ring, so a few of the
-tests of partitions pass without having tested much. [The drill](../docs/testing-drill.md) covers those faults.
+tests of partitions pass without having tested much. [The drill](../docs/testing.md) covers those faults.
 
 ## Revisions are not consecutive: 28 tests
 

@@ -12,4 +12,4 @@ that has gone quiet. The same rule was in force in that run, but nothing shows h
 
 **The test.** `a_suspect_has_time_for_its_first_heartbeat_in_a_new_view` is in `testing/sim/tests/holes/suspects.rs`.
 
-**The cost.** A node that dies just as it gets a seat, and was a suspect before, is replaced up to two seconds later. A node that really stands still for a second still loses its seats to [thin members](../docs/protocol/thin-voters.md), and gets them back.
+**The cost.** A node that dies just as it gets a seat, and was a suspect before, is replaced up to two seconds later. A node that really stands still for a second still loses its seats to [thin members](../docs/design/membership.md#thin-voters), and gets them back.

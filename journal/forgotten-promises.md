@@ -11,7 +11,7 @@ Each [gave way](proof-of-descent.md) and deleted its copy, and nobody was told.
 That was both too little and too much. A reboot hid it, and so did a ballot of the member's own. And it stopped one restored machine, or the original of a disk that had run twice, although those had written nothing.
 Seed 9000311 was such a twin in a ring of three: the copy answered in a roll call, and the original took itself for a second line.
 
-**The fix.** A forgotten promise is now only a reason to [compare the data](../docs/protocol/membership.md#a-view-that-was-outlived). So is being named and having missed more than the next view, which covers a snapshot from between the promise and the next view.
+**The fix.** A forgotten promise is now only a reason to [compare the data](../docs/design/membership.md). So is being named and having missed more than the next view, which covers a snapshot from between the promise and the next view.
 A member keeps the digests of the ballots that it has promised, and looks for the named one. A ruling may also choose a minority, since the members that are not named still give way.
 
 **Why it is safe.** A stored version has committed, and a member that has resolved its time has every such version of its own line that is not garbage. So one line never denies a version, and the new reasons to hold out raise no false alarm.

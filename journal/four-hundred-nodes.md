@@ -5,7 +5,7 @@ wrong suspicion on. The aim was 20 minutes; the machines' time ran out. **No ans
 **no edit was lost** as far as the audit got: it was clean for six of the nine clients, and about 85% done for the other three when
 the machines had to go. A site cut off while 600 nodes joined was more than the ring could take, and showed a defect. That has since been mended in the simulator, but the fix has not run at this size.
 
-Every figure is from one run. [The benchmark](../docs/benchmark.md) explains the workload and the checks, and
+Every figure is from one run. [The benchmark](../docs/performance.md#the-benchmark) explains the workload and the checks, and
 [another entry](fleet.md) the steps that led here.
 
 ## The set-up
@@ -166,7 +166,7 @@ second. The cut then took the tail's majority. Waiting edits crowded out the rea
 
 ## Running it
 
-Any Linux machines with ssh will do; `tc netem` can add the distances. [Security](../docs/security.md) explains the certificates.
+Any Linux machines with ssh will do; `tc netem` can add the distances. [Security](../docs/use/security.md) explains the certificates.
 
 ```
 torc authority create && torc authority invite m{1..132} && torc authority certify bench --role admin

@@ -28,4 +28,4 @@ After each fault, the first commit came within a second, and all ten clients had
 
 **What follows.** A shared machine can bring about such a stop in two ways: its disk stalls for about that long, or its cores are starved. In the second case the clients were starved as well, and that gap was not traced.
 Nothing made a stop outlast its cause by as much as a second, and a hung minority stopped nothing. So no bug was found, and nothing was changed. Which cause the original had, if either, cannot be told any more,
-so [the entry](../docs/known-issues.md#not-explained-or-not-confirmed) stays.
+so [the entry](unexplained.md) stays.

@@ -65,6 +65,6 @@ The checks rest on a ledger that knows every write. Processes at three sites can
 - **Let each process edit only its own articles.** Its ledger is then complete for those. Of the others it knows what
   it has read, which is nearly everything within milliseconds, because all read recent changes.
 
-The last is kept; [the benchmark's page](../docs/benchmark.md) says what it leaves unchecked. The same listing lets a
+The last is kept; [the benchmark's page](../docs/performance.md#the-benchmark) says what it leaves unchecked. The same listing lets a
 later run pick up a data set without loading it again. A third of 3.3 million small articles, 6.6 million keys, was
 loaded into the map in 29 s; with its audit, that took the benchmark 24 s of CPU and 1.1 GB.

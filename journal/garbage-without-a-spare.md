@@ -6,7 +6,7 @@
 
 **The cause.** These rows go only on the word of all members. One that comes back may still have the deleted key, or the votes of a transaction, and only those rows would contradict it.
 
-**The fix.** After an hour at most, one view suspends the member and a second [vacates its seat](../docs/protocol/time.md#while-a-member-is-away). The others then collect without it, and it returns as a learner.
+**The fix.** After an hour at most, one view suspends the member and a second [vacates its seat](../docs/design/time.md#while-a-member-is-away). The others then collect without it, and it returns as a learner.
 
 **Why that is safe.** The member votes in no epoch between the suspension and a later view that it must ask for. So the others' reports in those epochs are as good as everybody's, provided that its old votes
 and keys never count again. They do not, since its disk has lost its replica id and is treated as any former member's. Nothing is lost with them, since a majority of the other seats have said that they have every

@@ -1,7 +1,7 @@
 # The harder days in the simulator
 
 [Trials on real machines](shortfalls.md) showed that torc met its target only while nothing happened. They were costly, could not
-be repeated exactly, and did not say why a request was late. [`torc-sim days`](../docs/simulator.md#days) plays the same
+be repeated exactly, and did not say why a request was late. [`torc-sim days`](../docs/testing.md#the-simulator) plays the same
 conditions in virtual time. This entry has its first results, how far they can be trusted, and what the misses come from.
 
 ## Results

@@ -6,7 +6,7 @@
 
 **The cause.** A holdout refuses such an abort only while it is outranked, and the ruling ends that. `Decide` and `Finished` do not say from which line their outcome has come.
 
-**The fix.** A node whose replica of the anchor knows of a ruling takes neither an abort nor a `Finished` for [a transaction that began before it](../docs/protocol/commits.md#after-a-ruling). It asks the kept line itself.
+**The fix.** A node whose replica of the anchor knows of a ruling takes neither an abort nor a `Finished` for [a transaction that began before it](../docs/design/commits.md). It asks the kept line itself.
 A finisher on such a node stops if its outcome is from before the ruling. To ignore a message is as safe as to lose it.
 
 **The test** is `a_late_abort_of_an_overruled_line_is_not_taken`. It failed before.

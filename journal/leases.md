@@ -4,7 +4,7 @@
 
 Tallgrass has sessions and job locks that expire, and most programs that run on etcd need leases. Patroni did not start on torc. etcd
 keeps its leases' deadlines in its leader's memory, and torc has no leader, trusts no clock, and loses a tenth of its machines every
-hour. The main job uses no leases, and was not to pay for them. [The protocol's page](../docs/protocol/leases.md) describes the result.
+hour. The main job uses no leases, and was not to pay for them. [The protocol's page](../docs/design/watches-and-leases.md#leases) describes the result.
 
 ## Choices
 

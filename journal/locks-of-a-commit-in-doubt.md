@@ -14,7 +14,7 @@ The timer decides only when the message is sent, which would be safe at once. A 
 
 **The tests** are `a_healthy_segment_is_written_while_a_commit_that_has_read_there_is_in_doubt` and `a_commit_that_only_reads_a_segment_does_not_lock_it_for_direct_votes`.
 In `a_write_that_follows_a_released_read_lock_comes_after_that_commit`, the transaction turns out to have committed. In `a_released_read_lock_orders_writes_through_restarts_and_a_recovery`, its coordinator also dies,
-the replicas that had the lock lose power, and a manager finds the commit. All four fail without the fix. [The page on commits](../docs/protocol/commits.md#why-writers-are-strictly-serializable) has the argument, and the model `read_locks` checks it.
+the replicas that had the lock lose power, and a manager finds the commit. All four fail without the fix. [The page on commits](../docs/design/commits.md#why-writers-are-strictly-serializable) has the argument, and the model `read_locks` checks it.
 
 **The cost.** There is a new request, `ReleaseReads`, which is sent after 0.4 s without an outcome, and then every 1.6 s. A small transaction that reads one segment and writes another is now relayed, which between sites takes one more message delay.
 

@@ -13,7 +13,7 @@ the wait for a reboot ([figures](pace-of-repair.md#hundreds-of-small-segments)).
 **In a crowd of watches of different wide ranges at one node, events come one or two seconds late.** They [share their reading](wide-watches.md), except for batches of more than 8 MiB, which each reads for itself.
 
 **The targets for failures are met only on quiet machines, and not reliably.** On 108 nodes, one run met them for nine of eleven faults. A later one, on machines whose hosts often held
-their cores back, met none: it had 98.9 to 99.9% on time while one machine failed ([figures](../docs/results.md#when-something-fails)). A machine that is short of CPU now and then is late for its own clients, and seldom stays slow
+their cores back, met none: it had 98.9 to 99.9% on time while one machine failed ([figures](../docs/performance.md#when-something-fails)). A machine that is short of CPU now and then is late for its own clients, and seldom stays slow
 long enough to send them away. Under 8% packet loss, the newest page of a busy listing got no answer for 9 s in version 0.1.0 ([figures](acceptance.md#a-check-from-outside)).
 In four simulated runs of nine nodes with that loss and 200 appends a second, no page was refused and the longest gap between answers was 0.23 s. It has not been repeated on real processes.
 
@@ -43,7 +43,7 @@ a deadline of 3 s ([figures](covers.md#scans-that-no-cover-can-help)).
 have been collected and they have been merged.
 
 **Some reads of a key still wait for its writers.** A plain read passes a writer only if that takes a
-[stamp](../docs/protocol/sequencer.md), as writers do once readers have kept meeting them. A read inside a transaction, or of a key without its
+[stamp](../docs/design/commits.md#the-sequencer), as writers do once readers have kept meeting them. A read inside a transaction, or of a key without its
 value, waits out the commit. An article that has a quarter of all reads and is edited all the time had 99.95% of its reads on time at the worst site, but
 only 99.8% just after the traffic had changed to it ([figures](three-sites.md#a-much-read-article-that-is-edited-without-a-pause)).
 
@@ -54,7 +54,7 @@ writes, the newest page had a p99 of 149 to 220 ms at the far site, where the ai
 **Large transactions that keep colliding can overload a ring.** With 500 a second that each rewrote 10 to 100 scattered keys among 120,000, their retries got a tenth of
 all other requests refused or made them late ([figures](three-sites.md#the-bots-day)).
 
-**All writes to hot ranges pass through one node.** When that [sequencer](../docs/protocol/sequencer.md) fails, another takes over within about a tenth of a
+**All writes to hot ranges pass through one node.** When that [sequencer](../docs/design/commits.md#the-sequencer) fails, another takes over within about a tenth of a
 second, but pages of those ranges wait for up to half a second. That second had 99.1% of the ordinary mix on time, and 91% of a load that was all on one busy listing. A sequencer
 that only stalls is replaced too ([figures](three-sites.md#the-sequencer-fails)).
 

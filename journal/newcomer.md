@@ -11,7 +11,7 @@ nftables. There was no systemd, so the nodes were started with the command that 
 
 ## What worked
 
-- The ring was set up by the commands in [Operating a ring](../docs/operating.md).
+- The ring was set up by the commands in [Operating a ring](../docs/use/operating.md).
 - The donor first joined with the port closed. Its log said so a second after it started, and `torc status` named it at both ends. It
   entered the ring by itself within a second or two of the port being forwarded. After 30,000 articles were loaded it held 16 segments and
   101 MiB. Told to leave, it handed them over in four seconds and wiped its copy.
@@ -32,7 +32,7 @@ nftables. There was no systemd, so the nodes were started with the command that 
 | An invitation made without `--join` was found to be useless only by its donor. | The operator is warned. |
 | Just after stopping the bot, the restore said only that the folder "does not reach that moment". The changes of that minute were not saved yet. | It says to try again, and why. |
 | A time without seconds, or with an offset, got "timestamp format is invalid". | The error shows the form. |
-| Nothing said how to find out when the bot began. | [The page on backups](../docs/backup.md#going-back-to-any-moment) does. |
+| Nothing said how to find out when the bot began. | [The page on backups](../docs/use/backup.md#going-back-to-any-moment) does. |
 | A restore with a read-only certificate advised running it again. | It says to mend the cause first. It still cannot say that nothing was written. |
 | `--cert` beside a forgotten `TORC_KEY` got "KeyMismatch", with no file named. | The error names the files. |
 | An endpoint without a port got an example with the peer port. | The example has the client port. |

@@ -50,4 +50,4 @@ CPU, which the simulator does not have. [Its own entry](tombstones.md) has the f
 | asking all five members for a shared page | |
 | reading a parked page again | |
 
-[Covers](../docs/protocol.md) came at the same time, and are not in either table.
+[Covers](../docs/design/overview.md) came at the same time, and are not in either table.

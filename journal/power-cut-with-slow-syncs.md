@@ -15,7 +15,7 @@ counted from when all nodes listened again. `torc-lab audit --seed 17 --duration
 
 **The fixes.**
 
-- A restart writes the old files into RocksDB's memory, and [the flush runs while the node serves](../docs/storage.md#a-restart). The old files stay until it is over. That left eight syncs as a rule, and two more for each file with large values.
+- A restart writes the old files into RocksDB's memory, and [the flush runs while the node serves](../docs/design/storage.md). The old files stay until it is over. That left eight syncs as a rule, and two more for each file with large values.
   Five are RocksDB's own, one is for the last old file, and two create the new one. The data folder is synced only for a new store, and the sync point is cleared only if it may be untrue.
 - A witness waits only for the asker's own row. If a node that has just started brings a later milestone of the same run, the witness first answers with the one that it had. That is true, and is no objection. The node goes on
   telling until the second answer says that the milestone is synced. The model `witness` has that step.

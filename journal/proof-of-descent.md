@@ -8,7 +8,7 @@ memory, or if merges had crowded out the mark of the parting. And [a very old di
 **The cause.** A member gave way unless it had proof that a view was of another line. That proof was a short list of the choices that looked doubtful when they were made. But a false choice need not look
 doubtful, and a short list forgets.
 
-**The fix.** The burden of proof is reversed. A member gives way only to a view that is [shown to descend from its own](../docs/protocol/membership.md#two-lines-of-views), by the digests of its ancestors. A view names six, and its
+**The fix.** The burden of proof is reversed. A member gives way only to a view that is [shown to descend from its own](../docs/design/membership.md), by the digests of its ancestors. A view names six, and its
 members keep the rest on disk. Whatever is forgotten or lost can now only make a node keep its copy. Roll calls are no longer forks, and the word of the former group is no longer needed.
 
 **What was rejected.** A list in the view alone is either too short for a node that has been away for days, or too long for every packet. The word of the former group fails when that group is gone, and

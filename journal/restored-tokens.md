@@ -8,7 +8,7 @@ old ones, did the same.
 
 **The cause.** The boot token lies in the machine's memory, so it was as old as the disk, and the two agreed.
 
-**The fix.** A node with a good token asks its [witnesses](../docs/protocol/membership.md#witnesses) too. It helps to choose no view, and is no learner's source, until half of them
+**The fix.** A node with a good token asks its [witnesses](../docs/design/membership.md#witnesses) too. It helps to choose no view, and is no learner's source, until half of them
 have answered or a second has passed. An objection makes it an old disk like any other, whenever it comes. A node also passes a milestone for every ten seconds in which its
 segments are written, so that a snapshot gives itself away although no view has changed. The tests are in `holes/restored_tokens.rs`.
 

@@ -3,7 +3,7 @@
 **Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
 
 Members of a view that had long ended could come back on old disks, choose a second successor for it, and serve beside the real
-group. [Witnesses](../docs/protocol/membership.md#witnesses) now prevent that, except in one case that no protocol can tell from a power cut.
+group. [Witnesses](../docs/design/membership.md#witnesses) now prevent that, except in one case that no protocol can tell from a power cut.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ data. That could be the real group.
 
 **The cause.** Views were compared only by their epochs, and two groups without a common member never looked at each other.
 
-**The fix.** Views list their forks, which proves when two are [of different lines](../docs/protocol/membership.md#two-lines-of-views). Members keep their copies against such a view,
+**The fix.** Views list their forks, which proves when two are [of different lines](../docs/design/membership.md). Members keep their copies against such a view,
 both groups stop if both could serve, and `torc recover --keep-group-of` chooses one. A node now announces even the seats at its own place on the ring, which sends a packet only if
 another node is in that place too.
 

@@ -3,7 +3,7 @@
 [Stamps from named replicas](named-replicas.md) made the newest page of a busy listing possible without stopping its writers.
 [The harder days](harder-days.md) then showed three things that they could not do. A read of an article waited out every
 commit that was editing it. Pages stalled for a second when a tail split. And on the bots' day most pages were late, and many
-were never served. This entry says why, and what [replaced them](../docs/protocol/sequencer.md). The last commit with the chain is
+were never served. This entry says why, and what [replaced them](../docs/design/commits.md#the-sequencer). The last commit with the chain is
 `b6674dd`, and `3fae113` is the first without it.
 
 ## Where the time went

@@ -7,7 +7,7 @@ inside together, and their keys had the same `create_revision`. It was found by 
 to conflict, and this recipe ends its keys in the time of day. Steady load hid the bug, because the writers of a hot segment take stamps from one clock.
 
 **The fix.** Every attempt to create a key with a lease draws one of 1,024 residues, writes that residue's row, and commits at a timestamp with that residue (`txn/residue.rs`).
-So no two of them share a revision, whatever the keys are called. [The protocol's page](../docs/protocol/leases.md#why-a-lock-has-one-holder) has the argument.
+So no two of them share a revision, whatever the keys are called. [The protocol's page](../docs/design/watches-and-leases.md#why-a-lock-has-one-holder) has the argument.
 
 The author of the fix found a second gap by reading the recipe. Its readers look only at `NAME/write`, and a read that does not include the reader's own key may have an earlier
 revision than that key. So leased keys in `NAME/read` and `NAME/write` now also write one row for the queue. Nobody has seen that gap give a wrong answer with that recipe.

@@ -3,7 +3,7 @@
 One machine of 36 with a slow disk or a lossy link took the whole ring [below its target](shortfalls.md#a-sick-machine-and-a-lost-site).
 [The simulator showed why](harder-days.md#a-lossy-peer-stays-the-nearest): readers rank replicas by their fastest round trips, which
 loss does not change, and each reader sees too few losses to learn better. The sick node sees them all. So it should judge itself, and
-say so. [Tuning](../docs/protocol/tuning.md#slow-and-sick-nodes) has the rules that came of this.
+say so. [Tuning](../docs/design/load.md) has the rules that came of this.
 
 ## What to measure
 

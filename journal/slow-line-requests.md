@@ -10,7 +10,7 @@ got its copy early then probed the coordinator. The answer was late on the full 
 repeat brought the values again.
 
 **The fix.** The timeout allows for all the copies. A replica waits as long, up to three seconds, before it recovers a large part. An overdue request for changes is followed by
-[pings](../docs/protocol/tuning.md#copies-on-a-slow-line), as that of a copy is. The request of 8 MiB then committed five times in five, in 3 s and with 33 MiB sent.
+[pings](../docs/design/load.md), as that of a copy is. The request of 8 MiB then committed five times in five, in 3 s and with 33 MiB sent.
 
 **The tests.** `the_largest_request_commits_through_a_line_of_100_mbit` and `a_watch_of_the_largest_values_does_not_flood_its_line`, in `holes/slow_lines.rs`.
 

@@ -9,7 +9,7 @@ looked that nothing needed a person, even with a range down.
 
 **The fix.** Each member reports for how long its group has been short of a full voter. Bytes that arrive do not count as progress, since a copy that keeps failing
 brings plenty. Only the mending of a group that fell short before it or with it does, and there are finitely many of those. After
-[a generous time](../docs/operating.md), the verdict calls for a person.
+[a generous time](../docs/use/operating.md), the verdict calls for a person.
 
 **The tests.** `a_ring_that_is_stuck_is_not_said_to_be_mending_for_ever` in `crates/topology`, and `holes/stalled_repairs.rs`.
 

@@ -1,6 +1,6 @@
 # A log and a cache in front of RocksDB
 
-This entry calls the write-ahead log "the log", and a checkpoint "a fold". [The storage page](../docs/storage.md) describes the present design.
+This entry calls the write-ahead log "the log", and a checkpoint "a fold". [The storage page](../docs/design/storage.md) describes the present design.
 
 ## The problem
 

@@ -6,7 +6,7 @@
 
 **The cause.** The start made its syncs one after another: five of RocksDB's, up to two for the old WAL and the sync point, two for the new WAL file, and two for each file of values, with one more for each MiB in it.
 
-**The fix.** [The WAL's syncs run beside RocksDB's](../docs/storage.md#a-restart). No order that a crash could tell has changed:
+**The fix.** [The WAL's syncs run beside RocksDB's](../docs/design/storage.md). No order that a crash could tell has changed:
 
 - All checks for damage still come before any write to the WAL. They use RocksDB opened for reading, which writes nothing.
 - The old file is still synced before the new one exists, and the new one is durable before RocksDB is given a row.
@@ -28,5 +28,5 @@ These were found after that fix, and have entries of their own.
 
 If the ten seconds count from the start of the processes, six syncs of 500 ms can still be too many (`a_restart_with_slow_syncs_leaves_time_to_resolve_orphans`). A start that finds more than three WAL files waits for some twenty more.
 
-RocksDB has no setting that leaves out its options file, which takes two of its five. To reuse the manifest would mean appending to it, and [a garbled append loses synced records](../docs/storage.md#of-rocksdb).
+RocksDB has no setting that leaves out its options file, which takes two of its five. To reuse the manifest would mean appending to it, and [a garbled append loses synced records](../docs/design/storage.md).
 The sync of a file of values cannot be put off, since RocksDB may flush the pointers into it at any moment. What is left to try is to serve from RocksDB opened for reading, with the old WAL in the cache.

@@ -1,6 +1,6 @@
 # Thin voters and the same-boot token
 
-Both are built. [The protocol's page](../docs/protocol/thin-voters.md) has the rules for thin voters as they are now, and
+Both are built. [The protocol's page](../docs/design/membership.md#thin-voters) has the rules for thin voters as they are now, and
 [the token's entry](boot-token.md) says where that departs from this page. This entry tells how the design came about.
 
 ## The problem

@@ -10,7 +10,7 @@ a process whose caches are cold. So the machine has room for about 200,000 a sec
 
 | found | change |
 |---|---|
-| Idle, the ring sent 89,000 packets a second and took 12 cores, mostly for standings and probes among 25 partners a node | Quiet segments [rest](../docs/scale.md#what-an-idle-node-does) |
+| Idle, the ring sent 89,000 packets a second and took 12 cores, mostly for standings and probes among 25 partners a node | Quiet segments [rest](../docs/design/load.md) |
 | Each write had five replicas pull from two others, in each of its segments | A resting segment is levelled every ten seconds |
 | A coordinator pinged every replica that it had not timed for 30 s, which in a large ring is most of them | Only one that seems far, or is unknown and at another site |
 | Slow syncs held standings back, so thousands of seats thought their group gone and looked it up at every beat | One beat in eight, while the members are heard |

@@ -24,7 +24,7 @@ no change to it alone could halve the cost.
 
 ## What was changed
 
-**Only a majority is asked.** [The page on commits](../docs/protocol/commits.md#who-is-asked) has the rules. For an edit in five segments of which none is hot, counted from the code:
+**Only a majority is asked.** [The page on commits](../docs/design/commits.md#the-steps) has the rules. For an edit in five segments of which none is hot, counted from the code:
 
 | | before | after |
 |---|--:|--:|

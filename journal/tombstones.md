@@ -19,7 +19,7 @@ A queue, which is read just where it was deleted, got slower with every item tak
 ## How it works
 
 A page leaves its tombstones out, and says how late they may be. Where replicas' live rows differ, the level nearly always
-tells who is right; otherwise one more round lists the tombstones from that key on. [The protocol](../docs/protocol/reads.md#tombstones) has the argument.
+tells who is right; otherwise one more round lists the tombstones from that key on. [The protocol](../docs/design/reads.md#tombstones) has the argument.
 
 A run of 32 tombstones or more becomes a **void**, which scans hop over. Every scan finds them, and so does one deletion in 32, by
 looking to both sides; so the first reader after a great delete is quick too. Neighbours are joined only when they are of

@@ -16,7 +16,7 @@ and drops the intent, as it does with one whose record is forgotten. That is saf
 that its group needs to resolve the timestamp. To such a member it looks like any commit that it hears of late, and the outcome can arrive before any heartbeat.
 
 **The fix.** The member cannot tell, but whoever brings the outcome can. A ruling now records its time, and a transaction that began before that is *challenged*. Nobody who knows of the ruling applies or announces its commit without
-[canvassing](../docs/protocol/commits.md#after-a-ruling) each segment first. If a majority still holds the intent, nobody has resolved the time without the write, and the segment is told. If a majority has resolved that time,
+[canvassing](../docs/design/commits.md) each segment first. If a majority still holds the intent, nobody has resolved the time without the write, and the segment is told. If a majority has resolved that time,
 the segment is not told, and a member with an intent takes what the others have. Until one of those holds, the locks stay. A transaction without a ruling after its beginning is committed and recovered as before.
 
 **What was rejected.** It is not enough that a majority says that it has not resolved the time. One member may have done so already, or may be about to, and the model `canvass` refutes that rule.

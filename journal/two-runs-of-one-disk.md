@@ -55,4 +55,4 @@ The story is `an_even_partition_just_after_a_copy_is_seated_stops_writes_only_wh
 ## What is still assumed
 
 A virtual machine that is cloned or rolled back *with its memory* has two processes with one incarnation. Nothing in
-a packet tells them apart, so that is an [assumption](../docs/assumptions.md), and operators are told.
+a packet tells them apart, so that is an [assumption](../docs/promises.md#assumptions), and operators are told.

@@ -9,7 +9,7 @@
 to one round had no bound at all, although it may ask a thousand segments, and a replica built as many replies in one turn as it was asked for.
 
 **The fix.** A transaction's readings now share the limit of 256 MiB. A node keeps account of what all its readers hold, and
-[makes them wait or let go](../docs/protocol/overload.md#memory-for-readers). Reserving memory beforehand was rejected, since any reply may have a value of
+[makes them wait or let go](../docs/design/load.md#overload). Reserving memory beforehand was rejected, since any reply may have a value of
 4 MiB, and reserving that much would allow only a few dozen reads at once. The two cases now peak at 666 and 650 MiB.
 
 **The tests.** `testing/sim/tests/read_memory.rs` has `many_scans_at_once_keep_to_the_budget_and_the_oldest_finishes`,

@@ -9,7 +9,7 @@
 key, again to validate it, and again to copy it into history, mostly on the node's thread.
 
 **The fix.** The pointer to a large value also holds its first 32 bytes, and the store gives such *heads* without the value. A new change, `Retire`, has the
-checkpoint hand a pointer from `Current` to `History`. [Storage](../docs/storage.md#large-values) has the details. The deletion now commits in 8 s, with five
+checkpoint hand a pointer from `Current` to `History`. [Storage](../docs/design/storage.md) has the details. The deletion now commits in 8 s, with five
 nodes on three cores. A limit on the bytes that a commit replaces would have been simpler, but would have lowered a documented limit.
 
 The tests are `testing/sim/tests/unread_values.rs`, which counts the bytes that replicas ask for, and `crates/storage/tests/heads.rs`. The simulator's

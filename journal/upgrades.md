@@ -15,7 +15,7 @@ could record that file again without raising a version, and it knew nothing of t
 | Keep only files that the release wrote | They cost nothing to check, but cannot show that two releases understand each other. |
 | **Files in every run, and the real binary at each release** | Chosen. Five folders take 120 to 230 KB, and 117 packets with every shape take 20 KB. |
 
-[Restarts and upgrades](../docs/upgrades.md#how-a-release-is-held-to-that) describes the three tests. The mixed ring demands that each node keeps its
+[Restarts and upgrades](../CONTRIBUTING.md#making-a-release) describes the three tests. The mixed ring demands that each node keeps its
 identity and its store. Right answers alone would prove little, since a ring that is upgraded node by node repairs each folder that the new release
 cannot read.
 

@@ -9,7 +9,7 @@ This is one of [several bugs](slow-line-requests.md#later-bugs) that came to lig
 **The causes.** The timer still repeated the prepares too soon, and a slower one would only have moved that limit. At 10 Mbit/s four copies of such a value take 13 s. The managers refuse a commit
 that is older than five, the first member recovers it sooner than that, and meanwhile the coordinator's heartbeats queue behind the values.
 
-**The fix.** Writes of 256 KiB or more are [uploaded](../docs/protocol/tuning.md#large-writes-on-a-slow-line) before the commit begins, and its prepares only name them. An upload holds no lock, so only the client's
+**The fix.** Writes of 256 KiB or more are [uploaded](../docs/design/load.md) before the commit begins, and its prepares only name them. An upload holds no lock, so only the client's
 deadline limits it. A member puts the writes back into the prepare before anything else looks at that, so no rule of commits has changed. Any other large request is followed by a ping before it is repeated.
 
 **The tests.** `the_largest_value_commits_through_a_line_of_25_mbit`, `the_largest_request_commits_through_a_line_of_10_mbit`, `lost_uploads_are_sent_again_and_no_others`,

@@ -24,7 +24,7 @@ Only the last was built.
 
 ## The choice
 
-[The tuning guide](../docs/protocol/tuning.md#whom-a-reader-asks) describes the result. Three ideas matter.
+[The tuning guide](../docs/design/load.md) describes the result. Three ideas matter.
 
 **A doubt costs packets and never time.** A reader does not rely on a doubtful member, but asks it as well. So an alert may be wrong
 at almost no cost, and can be raised after one missed reply and one missed probe, some 30 ms after a death. Nothing ever has to say that a
@@ -55,7 +55,7 @@ A copy costs the simulator no processor time and no bandwidth, so this is a larg
 [showed too few misses](harder-days.md#where-it-agrees-with-real-machines). The rest is noise: real round trips vary, so real hedges wait longer, and a
 read over a majority that is 60 ms away has only 30 ms to spare. The simulator still models neither.
 
-Copies now [begin gently and follow the queueing](../docs/protocol/tuning.md#copies-give-way-to-clients) that the node's own requests meet.
+Copies now [begin gently and follow the queueing](../docs/design/load.md) that the node's own requests meet.
 Anti-entropy had not been paced at all, so a returning site fetched its whole backlog at once. The price is that a repair on a busy node takes
 about five seconds to reach 100 MiB/s, and may stay at 8 MiB/s on a network whose round trips vary a lot.
 

@@ -2,7 +2,7 @@
 
 Tallgrass has to purge its caches and update its search index when an article changes, and could only poll. Many programs
 that run on etcd need watches too. But torc has no log of all commits, and no replica is sure to have every write of its
-own segment. [The protocol's page](../docs/protocol/watches.md) describes what we built.
+own segment. [The protocol's page](../docs/design/watches-and-leases.md#watches) describes what we built.
 
 ## Where the changes come from
 

@@ -14,7 +14,7 @@ The simulator could not show this, since work took no time in it. Its days now h
 - **A share to shed for each segment.** Shares [had swung between none and all](overload-and-pacing.md#bounding-what-is-in-progress), since nothing bounds what is in progress.
 - **A window for each segment that the coordinator adapts, as in TCP.** In a large ring a coordinator has too few samples of any one segment. A round's length
   also includes waits for writers and trips between sites, which are not overload.
-- **One window that the replica advertises, applied to each segment by itself.** This was built, and [the documents](../docs/protocol/overload.md) describe it. The others
+- **One window that the replica advertises, applied to each segment by itself.** This was built, and [the documents](../docs/design/load.md#overload) describe it. The others
   were only reasoned about.
 
 It replaces the concurrency limit, the shed share, the shed gate with its waiting stage, and the shedding of retries. The permits for bulk writes

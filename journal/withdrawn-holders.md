@@ -12,7 +12,7 @@ last, and that whoever relies on a key has written it. Go's recipes adopt a key 
 
 **The fix.** The row that attaches the key to its lease lists the calls that rely on it, and a transaction that may adopt the key
 pins it. A withdrawal deletes the key only if nobody else is left, and is repeated until it is answered.
-[The protocol's page](../docs/protocol/leases.md#leaving-a-queue) has the rules and the argument.
+[The protocol's page](../docs/design/watches-and-leases.md#leaving-a-queue) has the rules and the argument.
 
 **The tests** are in `crates/torc/tests/leases/withdrawals.rs`.
 

@@ -1,4 +1,4 @@
-//! Leases and named requests, made of ordinary transactions. `docs/protocol/leases.md` explains them.
+//! Leases and named requests, made of ordinary transactions. `docs/design/watches-and-leases.md` explains them.
 //!
 //! Nothing here does I/O or reads a clock. All of that goes through a [`Host`], which is the real node or the
 //! simulator.

@@ -5,7 +5,7 @@
 //!
 //! Writes never wait for a sync; a [`Syncer`] makes them durable from another thread. Once the store
 //! is open, any failure of the disk ends the process, so no caller ever sees a doubtful answer.
-//! `docs/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
+//! `docs/design/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
 
 mod cache;
 mod checkpoint;

@@ -1,4 +1,5 @@
-//! Breaks what the storage assumes of disks and file systems, and shows what happens then. `docs/storage.md` has the list.
+//! Breaks what the storage assumes of disks and file systems, and shows what happens then.
+//! `docs/design/storage.md` has the list.
 
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};

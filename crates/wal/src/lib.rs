@@ -3,7 +3,7 @@
 //! The changes of one sync are one frame, which is compressed and has a checksum. A [`Writer`] begins each frame
 //! on a new block, so a block that holds a synced frame is never written again. [`Contents`] reads a file back as far
 //! as its first flaw. Neither touches a file except through [`BlockFile`] and [`std::io::Read`], which lets the simulator
-//! run them over a disk of its own. `docs/storage.md` draws the bytes and argues why a crash is safe.
+//! run them over a disk of its own. `docs/design/storage.md` draws the bytes and argues why a crash is safe.
 
 mod block_file;
 pub mod files;

@@ -1,7 +1,7 @@
 //! The queue behind a lock or an election. It has the keys that etcd's client libraries use, so they can share it.
 //!
 //! Each waiter puts the key `NAME/LEASE`, and the key that was created first is at the front.
-//! `docs/protocol/leases.md` argues that two waiters can never both find themselves there, and that no call
+//! `docs/design/watches-and-leases.md` argues that two waiters can never both find themselves there, and that no call
 //! which leaves the queue takes the key away from a holder.
 
 mod adoption;

@@ -2,7 +2,7 @@
 //!
 //! It asks the later line for its newest versions. Whatever a majority writes after it has been restored is newer than what it
 //! had before, so if the line has those, it has everything. Unless it says so, the member asks for each of its keys, since an
-//! earlier write may have left a trace where the last ones have not. `docs/protocol/membership.md` has the argument.
+//! earlier write may have left a trace where the last ones have not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! A cover lets one key stand for a whole range, so that a snapshot of the range need not ask all of its segments.
 //!
 //! Whoever writes in the range also takes an intention lock on that key, the cover's root.
-//! `docs/protocol/covers.md` has the rules and the argument.
+//! `docs/design/reads.md` has the rules and the argument.
 
 use serde::{Deserialize, Serialize};
 

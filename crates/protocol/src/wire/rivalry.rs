@@ -1,4 +1,4 @@
-//! What the ancestries of two views prove about them. `docs/protocol/membership.md` has the argument.
+//! What the ancestries of two views prove about them. `docs/design/membership.md` has the argument.
 
 use std::cmp::Ordering;
 

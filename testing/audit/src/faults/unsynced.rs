@@ -1,4 +1,4 @@
-//! Power cuts that lose or garble what was written and not synced, as docs/storage.md says that they may.
+//! Power cuts that lose or garble what was written and not synced, as docs/design/storage.md says that they may.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

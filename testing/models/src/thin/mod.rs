@@ -1,4 +1,4 @@
-//! One key in a group whose silent members are replaced by thin voters, as `docs/protocol/thin-voters.md` describes.
+//! One key in a group whose silent members are replaced by thin voters, as `docs/design/membership.md` describes.
 //!
 //! A thin member copies only the writes above a timestamp, its base, before it votes. The base is one that a
 //! majority of the other seats have resolved, so the older writes are on a majority without it. Its own resolved

@@ -1,7 +1,5 @@
 # A disk from an abandoned merge committed half of a transaction
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Reading [the rule for old disks in a roll call](returned-record.md) raised the suspicion, and a story bore it out. One manager alone accepts a transaction's votes, and
 its disk is copied while two segments prepare to merge. It restarts on an older disk, which ends that attempt. One other manager collects past the transaction, and the segments merge at the next attempt. The power
 fails before anybody has voted in the merged segment, and the copy answers the roll call. The votes are chosen, the collector's disk returns and makes the group forget the commit, and only one of two keys is written.

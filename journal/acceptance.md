@@ -115,7 +115,7 @@ These cover thin voters, the sequencer, direct votes, covers, watches and leases
 
 Drills of 30 minutes with seed 21 passed on `3f9daec`, on 9 nodes with 73 faults and on 100 with 130. One on 9 nodes with seed 22 and 79 faults passed on `f10c259`.
 
-Somebody who had not written the code recorded clients' calls over JSON, and judged them with a checker of their own. It caught all 29
+Clients' calls were recorded over JSON, and judged by a checker that was written apart from the code. It caught all 29
 doctored histories, and found violations in a control run without syncs.
 
 | commit | where | calls | faults | result |
@@ -125,8 +125,8 @@ doctored histories, and found violations in a control run without syncs.
 | `f10c259` | 7 machines | 170,000 | 20 real power cuts, 7 of them of all machines | No violation |
 
 That covered keys, pages, watches, leases, locks, named requests and compaction, on at most 8 nodes with five replicas. It left out gRPC,
-TLS, elections, backups and `torc recover`. A second person read every change to an existing fault test, and restored five that had
-become weaker. Direct votes still lack the matrix of lost, late and doubled packets that stamps have.
+TLS, elections, backups and `torc recover`. Every change to an existing fault test was read again, and five that had
+become weaker were restored. Direct votes still lack the matrix of lost, late and doubled packets that stamps have.
 
 ## The checks after windows and value files
 
@@ -134,7 +134,7 @@ These ran on `7c6dcb7`, which also has commits that ask only a majority.
 
 Drills of 30 minutes passed on 9 nodes, with seed 31 and 98 faults, and on 100, with seed 122 and 145 faults. They made 2.0 million calls, and the slowest recovery of a commit took 0.5 s.
 
-Somebody who had not written the code drew up the promises afresh, and wrote a recorder and a checker, which caught all 15 doctored histories. Half of the calls were over gRPC.
+The promises were drawn up afresh, and a new recorder and checker were written for them, which caught all 15 doctored histories. Half of the calls were over gRPC.
 No answer was wrong and no write was lost, for keys, pages, watches, leases and named requests. The checker also demands that the keys of an interrupted transaction can be read and written
 again within 10 s. That is more than the promise, since a refusal for overload counts against it too, but **it failed in three runs, and they have not been traced**.
 
@@ -150,7 +150,7 @@ again within 10 s. That is more than the promise, since a refusal for overload c
 It left out partitions, TLS, locks, elections, compaction, backups and rings of more than nine nodes. On earlier commits of the same changes it found
 two stuck repairs, and nodes that [stood still for minutes](long-turns.md#still-open).
 
-A second person attacked the new storage, and found no loss in 369 random kills. They also read every change to an existing test, and restored one that had become weaker.
+A further test of the new storage found no loss in 369 random kills. Every change to an existing test was read again, and one that had become weaker was restored.
 
 Peak on 25 nodes was not timed against an earlier commit on a quiet machine after these changes. Before these changes, `22531ea` took 235 to 291 µs an operation in three runs, where `d2c46d6` took 199 to 241 in turn with it. Afterwards,
 on a host that was about half as fast and so overloaded for both, `6590515` had 40, 60 and 46% on time, and `d2c46d6` had 15, 38 and 37%. But the newer code served fewer of the edits: 12 to 29%, against 14 to 39%.

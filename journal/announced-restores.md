@@ -2,7 +2,7 @@
 
 **How it showed.** A machine that was restored with its memory [trusted its boot token](restored-tokens.md), and a process that was resumed with it went on voting. Both could give stale answers, even where the hypervisor had told the machine of the restore.
 
-**Who found it.** It was found by an independent tester on real processes, who put a token back together with its folder.
+**How it was found.** It showed on real processes, when a token was put back together with its folder.
 
 **The cause.** The node looked at nothing that lies outside a snapshot.
 

@@ -1,6 +1,6 @@
 # A backlog of renewals ended its stream
 
-**Who found it.** An independent tester found it on real processes. It came with [the fix for a stuck renewal](renewals-behind-a-stuck-one.md).
+**How it was found.** It showed on real processes. It came with [the fix for a stuck renewal](renewals-behind-a-stuck-one.md).
 
 **How it showed.** On a healthy ring, a `LeaseKeepAlive` stream that was sent 200 renewals for each of five leases at once ended after five seconds with `Unavailable`.
 

@@ -1,6 +1,6 @@
 # A full backup never ended on a slow link
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Over 20 Mbit/s, a backup of 60 values of 1 MiB fetched 757 MB, saved 8 keys, and failed after five minutes.
 

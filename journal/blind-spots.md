@@ -1,6 +1,6 @@
 # What 100,000 seeds could not see
 
-Version 0.1.0 passed 100,000 random seeds. A review then found that it could lose an acknowledged write, that one restarting
+Version 0.1.0 passed 100,000 random seeds. It then turned out that it could lose an acknowledged write, that one restarting
 node could stop all repair of its groups, that one wrong clock could expire all history, and that one stranded segment could
 keep a healthy one from ever forgetting its commits. More seeds would have found none of these. This entry says why, and what
 [the simulator](../docs/testing.md#the-simulator) does about it now.

@@ -1,6 +1,6 @@
 # A cache that outgrew its size
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Nodes reached 2 GiB when large values followed millions of small keys, when they served a copy of such a mix, and when a restarted
 node was asked for many empty ranges. The copy is very likely [the node of 1.2 GB](bytes-written.md#five-times-as-much-data-as-memory) that was blamed on the allocator.

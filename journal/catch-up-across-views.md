@@ -1,7 +1,5 @@
 # A catch-up began anew at each change of view
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A member came back on a line of 10 Mbit/s and had missed one value of 4 MiB. While another member restarted every two seconds, it never got its vote.
 
 **The cause.** Each restart changes the view, and a new view cancelled the catch-up, with the chunk that was on its way and any unfinished full copy.

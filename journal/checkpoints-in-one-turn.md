@@ -1,7 +1,5 @@
 # Several checkpoints within one turn
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** While a replica applied a `DeleteRange` of 200,000 articles, its thread served nobody for 2 s, or for 4 s where five nodes shared three cores. Only 0.8 s of that was its
 own work. For 1.2 to 2.3 s it slept.
 

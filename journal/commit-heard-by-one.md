@@ -6,7 +6,7 @@ After a plain recovery the replicas no longer differ for good, but [a part of th
 After `torc recover`, the new managers had never heard of the transaction, and the other members of the healthy segment took their abort. The paused member came back with its version, and the replicas differed for good.
 No second line of views is needed. With two lines, the same follows if a member hears of the commit before the ruling, or takes a delayed abort while [the kept line announces it](two-outcomes-in-one-segment.md#a-member-that-had-missed-the-abort).
 
-**Who found it.** It was found by the author of the fix for the neighbouring case, and then brought about in the simulator.
+**How it was found.** It was found while fixing the neighbouring case, and then brought about in the simulator.
 
 **The cause.** Anti-entropy only adds versions, since every stored version has committed. A recovery that gives up a majority of the managers can take that back.
 
@@ -31,7 +31,7 @@ Three other ways were worked out on paper, and not built.
 ## Reads before the audit has ended
 
 **How it showed.** The member serves as soon as it is back, and the newest version among a majority's answers wins. So reads could show its version until the audit had ended. A delete could find its tombstone and write nothing,
-and the audit then put the key back. An independent tester found that on real processes, for 203 of 340 deletes, and saw reads differ for 28 s with 5,000 keys in doubt. Before the audit existed, such keys came and went for good.
+and the audit then put the key back. That showed on real processes, for 203 of 340 deletes, and reads differed for 28 s with 5,000 keys in doubt. Before the audit existed, such keys came and went for good.
 
 **What was tried first.** A member with an unsettled doubt declined every read that covered the key. But an audit ends only once all the members have answered, so one absent member made the key unreadable, and every listing over it.
 Seven stories of `disputed_commits` failed for that reason.
@@ -51,4 +51,4 @@ No model covers this rule.
 - A transaction that begins while its anchor already has two lines is not older than the recovery, so its abort leaves no doubt. Nor does one of two lines that no recovery has made. Writing the key again ends the difference then.
   The test is `a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_segment`, which is expected to fail, and `a_write_ends_the_difference_that_two_lines_have_left` shows the remedy.
   In that story the coordinator's clock has to have leapt with the recovery. Otherwise the transaction seems older than the recovery, and the audit mends the key.
-  An independent tester saw replicas differ in 5 of 11 runs on real processes, with only load, a partition and `torc recover --not-a-partition`. That build had no audit yet. With the audit, another tester saw it in none of ten runs.
+  Replicas differed in 5 of 11 runs on real processes, with only load, a partition and `torc recover --not-a-partition`. That build had no audit yet. With the audit, it showed in none of ten runs.

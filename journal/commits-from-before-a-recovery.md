@@ -2,8 +2,6 @@
 
 This is one of [several bugs](given-up-history.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **Replicas that differed for good.** A coordinator still sent a commit's writes to a recovered group if the commit seemed older than the recovery, as that of a paused majority does. That group had never had its locks, so nothing held its
 resolved timestamps back. Members that had passed the commit skipped the writes, the others stored them, and reads through different nodes disagreed. The writes are now never sent to a line that has given up writes since they were locked.
 If a survivor had the locks, the new members have inherited them, and the commit is finished as before. Otherwise it is among the writes that were given up.

@@ -1,6 +1,6 @@
 # A node that was cut off served a new watch below a compaction
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** A node was cut off during a `Compact` and for two seconds more. A watch below the compaction, created there meanwhile, was served afterwards. Its events were right.
 

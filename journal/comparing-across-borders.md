@@ -3,7 +3,7 @@
 **How it showed.** A majority [woke in the midst of a split or a merge](forgotten-promises.md) and acknowledged writes in the old view. Its members then entered the very next views, which takes no comparison.
 When they met the real line, they deleted their copies without a word.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The causes.** A member that had adopted one half of a split compared nothing for the other. The half that lacked the newest version forgot that it had any, and so did a merged copy. Both then had nothing to ask.
 

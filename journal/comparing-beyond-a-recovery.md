@@ -3,7 +3,7 @@
 **How it showed.** A majority [woke in a view that had ended](forgotten-promises.md) and wrote two keys. The real line had split. The part with the later key then lost its members, and an operator gave them up.
 The woken member adopted the views of all parts without a word, although the part with the earlier key could have told that it never had that write.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The cause.** A member asks no more of a group that seats it and has been given up. That ended the comparison of its whole copy, and a newest version that nobody had answered for counted as confirmed.
 

@@ -3,7 +3,7 @@
 **How it showed.** A majority [woke in the midst of a change of view](forgotten-promises.md) and acknowledged a write, whose decision was delayed. Its members met the real line, listed their newest versions, and then applied the decision.
 The line confirmed the list, and they deleted their copies.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The cause.** A member that compares votes no more, but a decision takes effect in every view. The list was made once.
 

@@ -3,7 +3,7 @@
 **How it showed.** A majority [woke in the midst of a change of view](forgotten-promises.md), wrote two keys some seconds apart, and still had its seats in the real line. Its members adopted the real view without a word
 if the history of the last write was gone, or if the real group had no majority with which to resolve that time. The first write was one that the group could have denied.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The cause.** Such a member looks like any that has missed two views, and its group may need it at once. So it asked only for its newest 16 versions.
 

@@ -1,6 +1,6 @@
 # A learner stopped the writes of a segment with slow syncs
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Four members voted and the fifth was catching up. With syncs of 60 ms, 1 of 100 puts succeeded, after 6,000 aborts. With
 the fifth member simply down, all succeeded.

@@ -3,7 +3,7 @@
 **How it showed.** Most members of a group were restored from copies of their files, and passed their roll call as after a power cut. In a ring without spares, or cut off from all their witnesses, they then
 answered without an acknowledged write. Likewise, most folders of a group could be carried to new machines at once and take writes there, of which [the folders that were left behind](restored-tokens.md) knew nothing.
 
-**Who found it.** The old answers were found by an independent tester on real processes. That file copies could be told from a power cut was found by the author of the fix.
+**How it was found.** The old answers showed on real processes. That file copies could be told from a power cut came to light during the fix.
 
 **The cause.** Only witnesses could tell an old disk from one that had lost power.
 

@@ -1,7 +1,5 @@
 # Opening a long cover took a whole core
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In `scripts/scale pages 15 1000 7`, the node that opened a cover over 1,115 segments used a whole core for 45 s. Pages took seconds, and on crowded cores live nodes were evicted.
 
 **The cause.** The jobs of covers ran in the maintenance task, and their replies belong to no segment's job. So each reply made the node go through all its segments. An opening gets some twenty replies for each segment, so the

@@ -1,6 +1,6 @@
 # A cover's root stops healthy segments
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 **How it shows.** While the segment with a cover's root has no majority, no key under the cover can be written, although its own segment is healthy. The page on durability and
 the alert `TorcNoMajority` said that the rest of the ring is served.

@@ -1,6 +1,6 @@
 # A POST from a foreign page
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A page in Chromium wrote a key to a plain ring, through a host name that led to 127.0.0.1.
 

@@ -1,6 +1,6 @@
 # Holds in a crowd lasted twice as long
 
-**Who found it.** The audit found it, on real processes.
+**How it was found.** The audit found it, on real processes.
 
 **How it showed.** Beside a following backup that saved every two seconds, [the audit](../docs/testing.md#the-audit) could still read a revision that was 585 s old. A hold is promised to end after five minutes.
 

@@ -1,7 +1,5 @@
 # A large delete overwhelmed the watchers' node
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** With 4,000 watches of one range, a delete of 200,000 keys kept their node from answering for 17 s. With 100 watches of different ranges, it took the node to 1.6 GiB.
 
 **The cause.** All the followers of a feed were answered in one turn. Each then went through all the changes on the node's thread, and one that stood in the middle of the batch got a

@@ -1,6 +1,6 @@
 # A crowd of `Lock` calls failed instead of waiting
 
-**Who found it.** An independent tester found it on real processes, and a reviewer narrowed it down.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Of 300 simultaneous `Lock` calls for one name, on a healthy ring with loaded cores, 75 failed, and of 500, 356 did. They got
 "nothing was changed" after ten seconds, or "too many requests". In etcd all of them wait. The lock always had one holder.

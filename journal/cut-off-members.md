@@ -1,7 +1,5 @@
 # A node was safe to stop while two members were cut off
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Two of five nodes were cut off from the other three, and the operator still reached them all. `torc safe-to-stop` agreed to the stop of a third, after which no write succeeded. `torc status` said that all was well.
 
 **The cause.** Both went by each member's own word that it votes, and a member that is cut off goes on saying so.

@@ -1,6 +1,6 @@
 # Damage at the end of a timeline
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With a flipped bit in the last block of `History`, `ChangeIndex`, `Deletions` or `TxnRecords`, a node exited at every start, and set nothing aside.
 

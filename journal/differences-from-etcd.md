@@ -1,6 +1,6 @@
 # Corners in which torc answers otherwise than etcd
 
-These had been added to the list of differences in [the client API](../docs/use/api.md), which made promise 37 weaker. That was found by a reviewer who compared the documents with their earlier state.
+These had been added to the list of differences in [the client API](../docs/use/api.md), which made promise 37 weaker. That was found by comparing the documents with their earlier state.
 They are bugs again. The tests are in `crates/torc/tests/watch/unlike_etcd.rs`, and each asks a real etcd too.
 
 **A negative revision inside a `Txn`** was taken for the present, as it is outside one. etcd answers "compacted" if the branch that runs reads below -1, and torc now does so too.
@@ -26,7 +26,7 @@ The one event gives the right state (`a_key_that_a_transaction_writes_twice_has_
 - To store both takes a second version under one timestamp. Merging by timestamp, catching up, comparing replicas and backups all rest on there being one.
 - To commit in two steps would show readers the state between them, and to refuse the transaction would differ from etcd more.
 
-**A fault behind a nested compare** can lose to a revision in the future, although etcd names it first. That was found by an independent tester on real processes, in 6 of 4,200 random transactions.
+**A fault behind a nested compare** can lose to a revision in the future, although etcd names it first. That showed on real processes, in 6 of 4,200 random transactions.
 The fault is a put in the nested `else` branch, or a nested read at revision -1 after a compaction. `Planner::plan` refuses the revision while the nested condition is still a guess. Both errors are true, and nothing is written
 (`a_fault_behind_a_nested_compare_is_named_in_etcds_order`). Reading the present first whenever a condition is unknown should mend it, but that changes the order of reads for sound transactions too, and has not been tried.
 

@@ -1,6 +1,6 @@
 # Lists from two copies of the authority
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Alice was revoked. Then Bob was revoked from an older copy of the authority's folder, and that list was posted. Every node admitted Alice again.
 

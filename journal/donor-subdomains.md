@@ -1,6 +1,6 @@
 # A donor's subdomains
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** The donor `dev` signed a certificate for `go.dev`, which anything that trusts the ring's authority accepted.
 

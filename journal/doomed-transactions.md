@@ -1,6 +1,6 @@
 # Transactions that needed a lost range kept a healthy key locked
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** One segment had no majority. Four clients kept sending a transaction that put one key there and one in a healthy segment. Plain puts of the healthy key then took seconds, or were refused.
 

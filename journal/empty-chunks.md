@@ -1,6 +1,6 @@
 # A catch-up that fetched nothing queued behind other copies
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** In seed 1360, with five nodes, two members were destroyed and the other three restarted. One of those lacked no write, yet did not vote for over ten seconds. Its group had no majority meanwhile.
 

@@ -1,6 +1,6 @@
 # A leave that never ended
 
-**Who found it.** One of the project's own tests found it, by failing now and then or with other seeds.
+**How it was found.** One of the project's own tests found it, by failing now and then or with other seeds.
 
 **How it showed.** Now and then, in the test that terminates a whole ring under load, some nodes still ran two minutes after their SIGTERM. So did a node that [held out](forgotten-promises.md).
 

@@ -1,7 +1,7 @@
 # Rival views of one epoch were taken for each other
 
 [Two lines of views](../docs/design/membership.md) can reach the same epoch, with members in common. Requests [name a view's digest](rival-gaps.md) for that reason, but four places still went by the epoch alone.
-The first was found by a reviewer who read the code, and the others by the author of the fix, who looked at every comparison of epochs.
+The first was found by reading the code, and the others during its fix, by looking at every comparison of epochs.
 
 **A commit's writes could go to a rival.** The coordinator sends them to the members that have not locked them, if its cache still has the view that did. It compared only the epochs. A cache does not replace a view by one of
 the same epoch, but it is emptied when it overflows, and may then be filled with the rival. One member of that would have stored a version which its group never had. The test is `a_rival_of_the_same_epoch_is_not_sent_the_writes`.

@@ -1,6 +1,6 @@
 # Seats were taken from nodes that were alive
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 **How it showed.** In [30 minutes of churn on 1,000 processes](thousand-nodes.md#thirty-minutes), 497 seats were taken from live nodes. That cost copies, and no data.
 

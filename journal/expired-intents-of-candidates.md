@@ -1,6 +1,6 @@
 # A candidate kept an expired intent for as long as it copied
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** Seed 6010054 ended with one intent left on a node, two minutes after the last fault. No client waited for it.
 

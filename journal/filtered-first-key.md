@@ -1,7 +1,7 @@
 # The first key was not kept if the read had a filter
 
 **How it showed.** A `Txn` with a write asked for the first key of a queue, and was shown that of a `Lock` call which was then cancelled. The key was withdrawn, so a recipe that had gone on with it
-was a second holder. That took a filter by revision, or a client that may write the key but not the whole range that it reads. It was found by the author of the earlier fix, who had left it as a known issue.
+was a second holder. That took a filter by revision, or a client that may write the key but not the whole range that it reads. It was found during the earlier fix, which left it as a known issue.
 
 **The cause.** Such a transaction [pins the first key itself](first-key-beside-a-write.md). But the filters and the client's rights were known only to the API, so the evaluation could not tell which key
 the client would be shown, or whether it could own it. It was told to pin nothing.

@@ -2,8 +2,6 @@
 
 This is one of [several bugs](withdrawn-holders.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A `Txn` ended the holder's turn and asked who was next. It was shown the key of a cancelled call, which was withdrawn afterwards.
 
 **The cause.** Nobody knows beforehand which key will be first, so no pin could be put in front of that read.

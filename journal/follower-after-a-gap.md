@@ -1,6 +1,6 @@
 # A follower that was killed after a gap
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** After a gap, `torc backup --follow` took a full backup, and was killed before it had saved a file of changes. The next run took another full
 backup, and the time between the two could not be restored, although the ring still had it.

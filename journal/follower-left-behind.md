@@ -1,6 +1,6 @@
 # A follower knew none of the new nodes
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Three nodes joined three, and 20 s later the old three left together. In two of six runs, a following backup then tried only the old addresses.
 

@@ -1,6 +1,6 @@
 # A follower on a slow link
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Over 450 KB/s, `torc backup --follow` never saved a transaction of 7 MiB, nor anything after it, and said nothing.
 

@@ -1,7 +1,5 @@
 # A forged time in a backup made a restore panic
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** `torc restore --check` called a file with right checksums whole, and then panicked. Nothing was written.
 
 **The cause.** The file's time was beyond the year 9999, which cannot be printed. Nothing checked it, or the readings of the clock in a file of changes, and the sums of revisions and times could overflow too.

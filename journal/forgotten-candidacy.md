@@ -1,6 +1,6 @@
 # A candidate forgot its proposal in a power cut
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** In seed 3000337, on an unfinished change, a range stayed without voters, and witnesses objected to three of its five members. Only two of them had been rolled back.
 The third had proposed itself for a seat and lost power, and its view was [finished late](late-views.md).

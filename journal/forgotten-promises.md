@@ -1,7 +1,5 @@
 # Members that have forgotten a promise
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A majority of a group was restored with its memory, and acknowledged writes in a view that had ended. Its members then met the real group while they could not hear each other.
 Each [gave way](proof-of-descent.md) and deleted its copy, and nobody was told.
 

@@ -1,7 +1,5 @@
 # A founder that missed the first view could not stand in
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** One of a new ring's first five members never heard of the first view, was killed, and was replaced. Two other members were lost before its successor had caught up. The founder
 was started again on its intact disk, and the range still refused. If it had heard of the first view, the range served.
 

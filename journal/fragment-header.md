@@ -1,6 +1,6 @@
 # A fragment's header ran ahead of its events
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A watcher that took fragments lost its connection within a large revision, and resumed after the revision in the
 last header, as the documents say. It got 3 of 7 keys.

@@ -1,6 +1,6 @@
 # Watches of the future froze a node
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With 40,000 watches of one key, each from a different future revision, a node stood still for 5 s at a time, again and again.
 

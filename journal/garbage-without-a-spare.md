@@ -1,7 +1,5 @@
 # Garbage piled up while a member was away and there was no spare
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In a ring of five with one node down, no tombstone and no transaction record was deleted, however long that lasted. The disks grew with every transaction.
 
 **The cause.** These rows go only on the word of all members. One that comes back may still have the deleted key, or the votes of a transaction, and only those rows would contradict it.

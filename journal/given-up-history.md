@@ -1,7 +1,5 @@
 # A backup went on from a majority that was given up
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A follower saved a write that only a majority had. That majority was lost, and `torc recover` went on from the other two nodes. The follower then resumed without a gap,
 and a restore gave the lost write together with later ones, a state in which the ring had never been. Any watcher, and a read in pages at one revision, could be continued in the same way.
 

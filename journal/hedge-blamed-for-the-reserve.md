@@ -1,7 +1,7 @@
 # One wait for disks had two names
 
 **How it showed.** Three disks hung for 300 ms under one write. Its trace said `lock_or_disk` with about half of all seeds, and `disk` with the others, so `a_write_waits_for_disks_and_its_stages_add_up` failed whenever a change moved the seed.
-It was found by a reviewer who read the code, and saw that the story had been made to accept both names.
+It was found by reading the code, which also showed that the story had been made to accept both names.
 
 **The cause.** After a hedge, the whole wait was put down to the member that had been asked first. That is right if the reserve answers at once. Here the hedge cost a millisecond, and the rest was the reserve's own disk.
 So the name depended on whether a packet of a member that was no longer needed had just come in.

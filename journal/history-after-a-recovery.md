@@ -1,7 +1,7 @@
 # A recovery that may lose writes ends the history
 
 **How it showed.** After such a recovery, a read at any earlier revision of the range is refused as compacted, however recent it is and whatever holds it. A full backup that is under way fails, and
-a following one has a gap. That breaks promises 32, 54 and 55. It was found by a reviewer who compared the documents with their earlier state.
+a following one has a gap. That breaks promises 32, 54 and 55. It was found by comparing the documents with their earlier state.
 
 **The cause.** It is the price of [an earlier fix](given-up-history.md), without which a revision could read differently the second time, and a restore could give a state that never was.
 

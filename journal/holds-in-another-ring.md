@@ -1,6 +1,6 @@
 # A node of another ring ended a follower's folder
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** In plain text, a node left one ring, and a node of another ring was started at its address. That ring's time was ten minutes behind. Within two seconds a following backup of the first ring said that
 its ring had lost writes, and refused its folder for good.

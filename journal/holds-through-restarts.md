@@ -1,6 +1,6 @@
 # Holds through a restart of the whole ring
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A backup failed if the whole ring restarted. And if the ring's time had jumped shortly before such a restart, a revision was refused after 34 s of a history of 300 s.
 

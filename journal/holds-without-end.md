@@ -1,6 +1,6 @@
 # Holds that never ended, or undid a compaction
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Eight ordinary holds and one of a revision in the far future stopped all collection of history, for good. A hold that came after a `Compact` made the
 compacted revisions readable again. And among eight holds that the nodes had made for themselves, a backup's hold no longer outranked a `Compact`.

@@ -1,7 +1,7 @@
 # Holes found by attack
 
-The protocol's rules had been argued on paper and run against random faults. Then they were read line by line, by
-someone who had not written them and wanted them to fail. That found ten holes. Nine are scripts in
+The protocol's rules had been argued on paper and run against random faults. Then they were read line by line,
+with the aim of making them fail. That found ten holes. Nine are scripts in
 `testing/sim/tests/holes`, each of which failed before its fix. Most lie where two sound rules meet.
 A second reading, after votes were relayed and timestamps chosen last, found three more: 11 to 13. A third, of shared
 pages, funnels, fetches, early cuts, holds, the balancer's moves and the store, found no wrong answer.
@@ -192,7 +192,7 @@ Now the members report it, status asks for a person, and `torc recover` gives th
 
 ## A holder that returns with a late intent
 
-This was found by reading, in a review of direct votes, the sequencer, covers and thin voters together. A replica lets a
+This was found by reading, in a pass over direct votes, the sequencer, covers and thin voters together. A replica lets a
 reader pass an intent if the reader's timestamp is below the one that the replica proposed. That is sound as long as every
 majority has a seat whose proposal counted, or whose member has inherited the intent and so makes every reader wait.
 

@@ -1,6 +1,6 @@
 # An import failed because its first member hung
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** `torc import` was given three members of etcd, of which the first was paused. It failed after ten seconds, although the other two served.
 

@@ -2,8 +2,6 @@
 
 This is one of [several bugs](withdrawn-holders.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A recipe got the key of a cancelled call, or saw it through `Leader` as Go's `ResumeElection` does, and went on as its holder. The key was then withdrawn.
 etcd 3.4.23 deletes the key in that story too, and even if a library has adopted it or another call waits with it.
 

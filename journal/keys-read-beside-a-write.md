@@ -2,8 +2,6 @@
 
 This is one of [several bugs](withdrawn-holders.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A recipe got its key by name in a `Txn` that also wrote some other key. The key was withdrawn afterwards, although the README advised to get it by name.
 
 **The cause.** A read is pinned afterwards, and is repeated if the key has gone meanwhile. A write cannot be repeated, so such transactions had been left out.

@@ -76,7 +76,7 @@ shares less among its packets: the run with 639 µs had a median read of 3 ms, a
 ## What failed
 
 - **Loading a leaf's slots ahead of the search**, in three ways: 2.08, 2.22 and 2.09 µs a lookup among four million keys, against 2.14. Not kept.
-- **A restart read the whole intent for each quote of it.** A review found that 8,000 values of 1 KB then took 40 s. Each row is now read once.
+- **A restart read the whole intent for each quote of it.** It turned out that 8,000 values of 1 KB then took 40 s. Each row is now read once.
 
 ## Still open
 

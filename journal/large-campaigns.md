@@ -1,6 +1,6 @@
 # `Campaign` refused a value of over 64 KiB
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Over gRPC, a `Campaign` with a value of 70,000 bytes got `OutOfRange`. etcd takes it.
 

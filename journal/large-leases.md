@@ -1,6 +1,6 @@
 # A lease with many long keys never ended
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A lease with 4,000 keys of 4,000 bytes ran out. Its keys stayed, `LeaseRevoke` timed out, and all nodes were
 busy for good, even after a restart.

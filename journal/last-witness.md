@@ -1,7 +1,5 @@
 # Copies from a time when the spares were away
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Both spares of a ring of seven were down for a while, and the members' disks were copied then. The spares came back, and the members were replaced one by one. Started on the copies behind a
 partition, the five served their old data.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A node had learnt from one line that a commit was aborted, and its packets were held up. An operator kept the other line, which had acknowledged the commit. The packets then arrived, and the kept line lost the write.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The cause.** A holdout refuses such an abort only while it is outranked, and the ruling ends that. `Decide` and `Finished` do not say from which line their outcome has come.
 

@@ -2,7 +2,7 @@
 
 This bug is open. It is one more form of [a view that is chosen late](late-views.md).
 
-**Who found it.** It was found by the simulator's random runs.
+**How it was found.** It was found by the simulator's random runs.
 
 **How it showed.** At commit 7c4a092d, `torc-sim replay 263 --leases` ended with "nodes were only killed, but an operator is needed". A spare proposed itself for one of five seats, and its disk was rolled back before the
 proposal was chosen. One member was then rolled back and another wiped. The other three were a majority that had only been killed. They had to finish the spare's proposal 25 seconds after it was made, and it took the seat of one of them.

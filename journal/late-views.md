@@ -1,6 +1,6 @@
 # A view that is chosen late seats a run that is gone
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** After the [witnesses](revived-views.md) were added, 2 of 2,560 seeds ended with a range that refused for ever, and
 reported that witnesses object.

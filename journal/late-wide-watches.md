@@ -2,8 +2,6 @@
 
 This is one of [several bugs](wide-watches.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** With the pace alone, each of those 3,000 ranges was swept only every few minutes, and creating the watches took as long.
 
 **The cause.** Each of them asked all its segments for itself, although they were the same segments. Thousands of wide ranges cannot help overlapping.

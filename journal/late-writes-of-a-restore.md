@@ -1,6 +1,6 @@
 # A late write of a restore
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 **How it showed.** The documents stated it as a limit. A node that hung with a batch of `torc restore` or `torc import` could run it long after the command had
 sent it elsewhere and ended. If the batch's keys had been deleted since, they came back.

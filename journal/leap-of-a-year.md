@@ -2,8 +2,6 @@
 
 This is one of [several bugs](given-up-history.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A watcher or a paged read still went on in two cases: if its majority had served beyond its recovery, and if the survivors had been down while most wall clocks were behind. A follower noticed both
 from the nodes' reports, but not with a certificate that is limited to prefixes, nor when the reports could not be had. A restore then gave a state in which the ring had never been.
 

@@ -1,6 +1,6 @@
 # An outage of the leases' own rows counted
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** The segment with the `lease/` rows had no majority for 15 s, while that of the `renewal/` rows served. No renewal
 got through. Within half a second of its return, up to 20 of 20 leases of 10 s were gone, although their holders were alive.

@@ -1,7 +1,5 @@
 # A lease ended late after its segment moved
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** On 20 healthy nodes, a lease of 40 s ended 8 s late while other leases made its segment split and spread. At most one second is promised.
 
 **The cause.** A node stopped counting in a range as soon as it lost a seat anywhere in it, and began anew in the part that it kept. New members begin anew too, and no

@@ -1,6 +1,6 @@
 # A refused `Lock` left a lease behind
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** A `Lock` or `Campaign` without a lease, for a name outside the certificate's prefix, got "permission denied". Each such call added a lease for a minute.
 

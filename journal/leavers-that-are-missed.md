@@ -1,7 +1,5 @@
 # A node left, and was then needed for a roll call
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In the simulator, a ring was terminated as a whole and started again after a reboot. In three of 57 seeds a segment never served again, although every node had kept its data or said that others held it.
 
 **The cause.** A candidate had asked the members to accept it for a seat, and was then told to leave. It dropped its proposal, found that it had no seat, and wiped its disk. But Paxos obliged the next proposer to finish that

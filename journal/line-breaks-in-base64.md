@@ -1,6 +1,6 @@
 # JSON with line breaks in its base64 was refused
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** A value that was encoded by the `base64` command or by Ruby's `encode64` got the status 400. etcd accepts it.
 

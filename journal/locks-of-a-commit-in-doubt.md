@@ -1,10 +1,10 @@
 # A commit in doubt keeps its locks in healthy segments
 
-**Who found it.** The audit found it, on real processes.
+**How it was found.** The audit found it, on real processes.
 
 **How it showed.** In the audit's fault `lost-majority`, a transaction had just read a range in one segment and was writing a key in another, which then lost its majority. For the whole outage, every write to that range was refused,
 although its own segment was healthy. Reads were answered, and no answer was wrong. The transaction was aborted 0.3 s after the dead nodes were back. That breaks promise 86.
-It was found by an independent tester on real processes.
+It showed on real processes.
 
 **The cause.** The transaction's record was in the segment that was lost, so nobody could learn whether it had committed, or at which timestamp. A write to the range that it had read might have come to lie below that timestamp.
 

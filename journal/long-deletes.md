@@ -1,7 +1,5 @@
 # A large delete kept nodes silent for seconds
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** During a `DeleteRange` of 200,000 keys, nodes answered nobody for up to 3.5 s on crowded cores. With 4,000 watches of the range, or 1,000 quiet watches of other ranges, it was 2 to 3 s on cores to spare.
 
 **The causes and their fixes.**

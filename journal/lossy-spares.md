@@ -1,7 +1,5 @@
 # Repairs kept choosing spares that lose packets
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A member died in a simulated ring of twenty, in which 60% of the packets between the members and all spares but one were lost. In 8 of 24 seeds the group was still short after two minutes, and in one after twenty.
 
 **The cause.** Nothing was stuck, but nothing was learned either. Five of six round trips to such a spare fail, so it hardly ever finishes a catch-up. But one answered probe clears it of suspicion, and an offer that

@@ -1,6 +1,6 @@
 # A stall in mid-turn lost a mark
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A replica took in a read, stood still for two seconds before it sent its answer, and then granted a lock. The write
 was acknowledged, and committed up to 170 ms below the revision of the read, which had not shown it. A second read at that revision

@@ -1,6 +1,6 @@
 # Kills alone called for an operator
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Two members were gone, a third was down, and a fourth restarted 260 times. When the third was back, the range refused, although all three had intact disks and
 good boot tokens. In a container that was started as the documents said, every restart counted as a reboot.

@@ -1,7 +1,5 @@
 # Many splits at once kept nodes silent
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** With `--segment-kib 4`, loading 10 MB made thousands of segments split at once. Nodes answered nobody for up to 30 s.
 
 **The causes and their fixes.**

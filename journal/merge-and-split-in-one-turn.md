@@ -1,6 +1,6 @@
 # A merge and a split in one turn
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** Seed 2191 broke the invariant that a replica's resolved timestamp never falls.
 

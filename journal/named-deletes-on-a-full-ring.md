@@ -1,6 +1,6 @@
 # A full ring refused a delete that had a name
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** On a ring at its `--max-data-gib`, a `DeleteRange` with `torc-request-id` got `database space exceeded`, while plain deletes worked.
 

@@ -1,7 +1,7 @@
 # A newcomer's trial
 
-Somebody who had not seen the project or its code was given the README, the documents that it leads to, and `--help`. They were to
-set up a ring with TLS, join it from behind a router, undo a bad bot's work, and type wrong things wherever they could.
+This trial used only the README, the documents that it leads to, and `--help`, and not the code. The task was to
+set up a ring with TLS, join it from behind a router, undo a bad bot's work, and type wrong things wherever possible.
 
 ## The machines
 
@@ -20,7 +20,7 @@ nftables. There was no systemd, so the nodes were started with the command that 
   a key that differs from the prefix only in its slash.
 - About a hundred wrong commands were tried. None changed a key, and none that was refused left a file behind.
 
-## What tripped them
+## What got in the way
 
 | what happened | what was done |
 |---|---|

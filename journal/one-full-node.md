@@ -1,6 +1,6 @@
 # One full node stopped all writes, and all was called well
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** One node had `--max-data-gib 1`, and the others 30. After 1.03 GiB every put was refused, and `torc status` said that nothing needed a person.
 

@@ -1,6 +1,6 @@
 # Doomed creations made a healthy listing unreadable
 
-**Who found it.** An independent tester found it on real processes. It came with [the residues](shared-revisions.md).
+**How it was found.** It showed on real processes. It came with [the residues](shared-revisions.md).
 
 **How it showed.** The segment with the rows of the residues had lost its majority, so no key could be created with a lease. While four clients kept trying to create such keys
 in a healthy listing, every read of that listing ran out of time, and so did a revocation of their lease. That broke promise 86. No answer was wrong.

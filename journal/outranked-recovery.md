@@ -1,6 +1,6 @@
 # A recovery that was outranked
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** An operator recovered a range from survivors that had missed its last views. A node with one of those views in its cache
 then refused the range for good. If a member of a later view came back, a second recovery made two groups that both served.

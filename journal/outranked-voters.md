@@ -1,7 +1,5 @@
 # A member that served nothing was counted as a voter
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Three of five members had seen a higher view of another line, and refused every read. Their reports still said that they voted, and `torc status` and `torc safe-to-stop` count voters by those.
 
 **The cause.** The report asked only whether the member had caught up and was not halted. A request is also refused if the member is outranked.

@@ -1,7 +1,7 @@
 # A wait for an overloaded peer was called a round trip
 
 **How it showed.** `an_overload_does_not_hide_a_pause` failed with 26 of 79 other seeds. Reads that had waited 50 or 800 ms within one site were put down to `round_trip`.
-It was found by the author of the fix, who ran the stories of traces with other seeds.
+It was found during the fix, by running the stories of traces with other seeds.
 
 **The cause.** [An overloaded peer that had been silent](pause-called-overload.md) was next asked whether it had answered within its timeout. That is tripled by the overload, and raised by the very replies that a pause holds up.
 

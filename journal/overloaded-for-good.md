@@ -1,6 +1,6 @@
 # A node could stay overloaded for good
 
-**Who found it.** The audit found it, on real processes.
+**How it was found.** The audit found it, on real processes.
 
 **How it showed.** In an audit of 100 nodes on three crowded cores, `/health` still said that the ring was overloaded two minutes after a storm of wrong suspicions.
 

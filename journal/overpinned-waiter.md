@@ -1,6 +1,6 @@
 # A waiter's key was kept although nobody was shown it
 
-**How it showed.** It was found by an independent tester on real processes. The holder of a lock sent a `Txn` that put its own key and asked for the first key of the queue with `min_mod_revision` 1, and was shown its own key.
+**How it showed.** It showed on real processes. The holder of a lock sent a `Txn` that put its own key and asked for the first key of the queue with `min_mod_revision` 1, and was shown its own key.
 The waiter behind it then cancelled its call, but stayed in the queue. That breaks promise 49.
 
 **The cause.** It came with [the pins for reads with filters](filtered-first-key.md). A key that the transaction has written has no revision yet, so any filter was taken as one that might hide it, and the next key was pinned.

@@ -1,6 +1,6 @@
 # A node kept the aborts of a line that had been overruled
 
-**How it showed.** It was found by a reviewer who read the code, and then shown in the simulator. One line had acknowledged a commit, and the other, which had never heard of it, recorded it as aborted. An operator kept the first line,
+**How it showed.** It was found by reading the code, and then shown in the simulator. One line had acknowledged a commit, and the other, which had never heard of it, recorded it as aborted. An operator kept the first line,
 and the ruling seated nodes of the second. They answered that the commit was aborted, and the line that was kept lost it.
 
 **The cause.** A node that is overruled deletes its versions, but its transaction records stayed, and one closed record is taken as the outcome.

@@ -3,7 +3,7 @@
 **How it showed.** One line had committed a transaction over two segments, and had been unable to tell the other segment, so its managers retained the commit. An operator kept the rival line, which deleted the first part.
 The overruled managers were seated again, and went on announcing, so the other part was stored without it.
 
-**Who found it.** It was found by a reviewer who read the code, and then brought about in the simulator.
+**How it was found.** It was found by reading the code, and then brought about in the simulator.
 
 **The cause.** An overruled node [deleted its transaction records](overruled-aborts.md), but retained commits are kept apart from those.
 

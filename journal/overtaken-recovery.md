@@ -1,8 +1,8 @@
 # Nodes that return in the midst of their recovery
 
 **How it showed.** An operator gives up a majority, and those nodes come back after the survivors have accepted the recovery, but before it is known to be chosen. The group serves again. Its next change of view, such as a restart,
-finishes the recovery, and the range then refuses until `torc recover --keep-group-of`. That breaks promise 13. It was found by the author of [an earlier fix](unfinished-views.md),
-and a reviewer who read the documents found that it was missing from the known issues.
+finishes the recovery, and the range then refuses until `torc recover --keep-group-of`. That breaks promise 13. It was found during [an earlier fix](unfinished-views.md),
+and a reading of the documents showed that it was missing from the known issues.
 
 **The cause.** The recovery needs only the survivors' acceptances. Once they are given, its proposer may have heard them, and the new group may have served. To the next proposer that run looks the same as one in which nobody has heard them,
 so it has to finish the recovery. The returned majority has acknowledged writes meanwhile, which the recovery's view lacks. Either group may thus have writes that the other has not, and to choose one unasked could lose them.

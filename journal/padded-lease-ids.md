@@ -1,6 +1,6 @@
 # Waiters with padded ids shared a revision
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** `etcdctl` prints a lease's id with 16 digits. Of 15,000 pairs of keys that ended in ids spelled like that, 3 had
 one `create_revision`, so that both waiters would have held the lock.

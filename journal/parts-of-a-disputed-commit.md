@@ -1,6 +1,6 @@
 # A disputed commit was kept only in part
 
-A commit is *disputed* if a member has accepted it, and [holds out](forgotten-promises.md) against a line of views that has never heard of it. A reviewer who read the code suspected that its other parts could be dropped meanwhile.
+A commit is *disputed* if a member has accepted it, and [holds out](forgotten-promises.md) against a line of views that has never heard of it. A reading of the code suggested that its other parts could be dropped meanwhile.
 The stories in `holes/disputed_commits.rs` show two ways.
 
 **The holdout gave up a part itself.** A rebooted member compared an accepted commit only in the segment with its record. In another segment that had gone on without it, it found nothing to ask for, gave way, and deleted the intent.
@@ -14,7 +14,7 @@ It now asks there too, under the same rule: only for a commit that is later than
 No rule can prevent this if the abort comes before the lines meet. Until then, the healthy segment and the line that it asks see just what they would if the holdouts were really lost. In that case the recovery has to free the locks,
 and an abort is the only outcome that it can give. From then on clients read the healthy segment without the commit, so it cannot be brought back there. Nor can it always be taken back in the kept line, where clients may have read it.
 
-A second reader has checked that argument, and found two limits to it. Neither gives a fix.
+A second reading of that argument found two limits to it. Neither gives a fix.
 
 - In the story the lines have met before the abort. A line that knew of a holdout could refuse to abort what it has never heard of. But that would stop every recovery of a dead coordinator's transaction in a range that is
   promised to go on serving, and a real partition mostly lasts far longer than the seconds after which the healthy segment asks.

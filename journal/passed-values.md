@@ -1,7 +1,5 @@
 # Values that a read of the past went by
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** 500 small values were overwritten with values of 4 MiB, and then read at the earlier revision. The answer had a few kilobytes, but each replica
 read about 150 of the large values for one page, on the node's thread. A page may have 2,048 keys, so a cold disk could have held up a whole group for many seconds.
 

@@ -1,6 +1,6 @@
 # Spares that come and die can outnumber the live witnesses
 
-**How it showed.** An independent tester guessed that short-lived spares could leave most witnesses dead, and a story in the simulator confirmed it. Empty spares joined a ring with five replicas, ran for a second each, and were destroyed.
+**How it showed.** It began as a guess that short-lived spares could leave most witnesses dead, and a story in the simulator confirmed it. Empty spares joined a ring with five replicas, ran for a second each, and were destroyed.
 Then the power failed. The table says in how many of three seeds the ring did not start by itself.
 
 | Lasting nodes | Dead spares | Power cut at once | Two minutes later |

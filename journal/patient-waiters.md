@@ -1,6 +1,6 @@
 # A patient waiter failed as compacted
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** `etcdctl lock` had waited for longer than the history when its node restarted. It ended with "required revision
 has been compacted".

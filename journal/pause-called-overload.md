@@ -1,6 +1,6 @@
 # A pause was called an overload
 
-**Who found it.** One of the project's own tests found it, by failing now and then or with other seeds.
+**How it was found.** One of the project's own tests found it, by failing now and then or with other seeds.
 
 **How it showed.** On crowded cores, `the_benchmark_gives_every_miss_a_cause` failed in five of 24 runs. It pauses a majority for half a second at a time, and every late read was put down to `peer_overloaded`.
 

@@ -2,8 +2,6 @@
 
 This is one of [several bugs](given-up-history.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A majority was cut off and paused for ten seconds, and was then given up. It acknowledged a write, lost power, met the recovered group, and gave that write up unasked.
 
 **The cause.** Its members took their writes for older than the recovery if the timestamps were lower. Leaving out the survivors' jumps was not enough, since the majority's time stands still while it is paused.

@@ -58,8 +58,8 @@ A lightly loaded ring still costs far more an operation, since little shares a p
 | etcd | 17,000 | 41.7% | 7,100 | 1,676 |
 | torc | 85,000 | 99.979% | 84,900 | 194 |
 
-That is seven times etcd's best, at an eighth of its CPU. The host held cores back during the first two runs. Others have measured etcd
-at 18,700 a second and 640 µs on a similar mix; against that it would be four and a half times the operations, at three tenths of the CPU.
+That is seven times etcd's best, at an eighth of its CPU. The host held cores back during the first two runs. etcd's own runs were short,
+and may understate it.
 
 ## Bursts and overload
 

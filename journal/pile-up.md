@@ -1,6 +1,6 @@
 # Walks of a timeline that had no end
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** When one node of five came back after 12 hours, the others stood still for 14 to 24 s at a time, and no write was
 confirmed for minutes. A node that dropped a segment once stood still for two minutes.

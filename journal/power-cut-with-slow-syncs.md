@@ -1,7 +1,5 @@
 # A power cut with very slow syncs
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Nine real processes under load lost power together with 200 commits in flight. With syncs of 500 ms, the keys of those commits could not be read for 12.6 and 14.0 s,
 counted from when all nodes listened again. `torc-lab audit --seed 17 --duration 4m --faults orphans-in-blackout` showed this from about 350 ms on.
 

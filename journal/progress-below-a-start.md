@@ -1,6 +1,6 @@
 # A notice of progress went back below the start of a watch
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** A watch from now and a request for progress were sent together. The notice had a lower revision than the `created` response, so a client that resumed from it got events from before its watch.
 

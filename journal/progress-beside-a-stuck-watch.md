@@ -1,6 +1,6 @@
 # Requests for progress froze the healthy watches of a stream
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** One stream watched a healthy key and one without a majority, and asked for progress every second. The healthy watch got nothing for 48 seconds, and with a short history it was then cancelled as compacted.
 

@@ -1,7 +1,5 @@
 # Proof of descent
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Of [two groups for one range](rival-groups.md), the lower could still give way and delete acknowledged writes. That happened if the other had begun on machines that were restored with their
 memory, or if merges had crowded out the mark of the parting. And [a very old disk](very-old-disk.md) of a sound ring was taken for a rival if its former group was gone.
 
@@ -30,7 +28,7 @@ group, and in this one it makes the second line visible. At first an acceptor of
 
 Members that meet the real line while they hear no such majority are caught by [comparing their copies](forgotten-promises.md).
 
-**Two faults of old rings were found by review.** A full pedigree dropped its lowest epochs, so a quiet segment that merged with a busy one lost even its latest views, and a node that had missed a few called for a person.
+**Two faults of old rings were found later.** A full pedigree dropped its lowest epochs, so a quiet segment that merged with a busy one lost even its latest views, and a node that had missed a few called for a person.
 It now drops what it has had for longest (`a_merge_with_a_busy_neighbour_keeps_the_recent_views_of_a_quiet_segment`). And a member asked four others at every tick for each pedigree that it lacked, which for 700 segments
 is 150 MB a tick until the answers get through. It now repeats the question for eight segments a tick (`a_member_asks_again_for_only_a_few_pedigrees_at_a_time`).
 

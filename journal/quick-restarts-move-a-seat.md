@@ -1,7 +1,5 @@
 # Quick restarts of a whole ring move a seat
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** `torc up` was stopped and started every twelve seconds. After the third restart, the first node's seat had gone to a spare, although promise 89 says that stopping the ring reshapes nothing.
 In another run, `torc status` said of three nodes that had been dead for six minutes that they keep restarting.
 

@@ -1,6 +1,6 @@
 # A restore let every user read the changes
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** While a folder with 150 MB of changes was restored, another user of the machine read 134 of its 150 values from a folder in `TMPDIR`.
 

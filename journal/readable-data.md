@@ -1,6 +1,6 @@
 # Data that every user could read
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** `torc node --data DIR` made its folders 0755 and its files 0644.
 

@@ -1,6 +1,6 @@
 # A restore to a time of day trusted one segment's clock
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Two of a segment's three nodes were down for 40 s, and came back before their link to the ring did. They took a write. `torc restore --until` with a time 15 s before that write restored it, without a warning.
 

@@ -1,6 +1,6 @@
 # A page of records that was too large to send
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One of five nodes was stopped while a client overwrote 1,000 keys 800 times. The node came back and never voted, nor did
 any member that restarted after it, so three restarts took the range down for good. The logs said "dropped a packet of 88778785 bytes".

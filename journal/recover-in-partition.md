@@ -1,6 +1,6 @@
 # A recovery at a site that was only cut off
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One site of three was cut off, on 15 real processes. After ten seconds `torc status` there pointed to `torc recover`, which gave up the
 other two sites with no word on how much of the ring was silent. A write that those two had acknowledged was gone after the cut had healed, or

@@ -1,7 +1,5 @@
 # A recovery of keys that another group still served
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A segment was split after two members had gone away. The group of its first keys was then destroyed, while that of its last keys stayed whole. The two came back, and an operator gave up their
 fellows. They recovered the whole former range with an epoch from the clock, and reads on a whole network missed an acknowledged key. Five former members on old disks did the same after `--overrule-witnesses`.
 

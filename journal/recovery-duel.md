@@ -1,6 +1,6 @@
 # Rival recoveries outbid each other on slow disks
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With syncs of 500 ms, one edit whose coordinator had died stayed undecided for up to 82 s in the simulator, and keys
 were locked for 28 s on real processes. After a power cut, the members' rival view changes added to that.

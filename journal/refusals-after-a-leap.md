@@ -1,7 +1,7 @@
 # Two refusals that came with the leap of a year
 
 A recovery that may lose writes makes [revisions leap by a year](leap-of-a-year.md). Two refusals came with that, which etcd does not have, and which break promises 37 and 43.
-They were found by a reviewer who compared the documents with their earlier state.
+They were found by comparing the documents with their earlier state.
 
 ## The remaining time of a lease
 

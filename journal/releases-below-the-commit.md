@@ -1,6 +1,6 @@
 # Read locks were released below their commit
 
-**Who found it.** An independent tester found it by reading the code.
+**How it was found.** It was found by reading the code.
 
 **How it showed.** A transaction that created a key with a lease, and whose outcome was slow to come, released its read locks at a timestamp up to 1,023 microseconds below that of its commit.
 The argument for such a release needs every later writer to go above the commit. Nobody has seen a wrong answer. The release is sent 400 ms later, in a packet whose clock has passed the commit, and that hid the bug.

@@ -1,6 +1,6 @@
 # One stuck renewal withheld the answers of the others
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** On one `LeaseKeepAlive` stream, the renewal of a healthy lease followed that of a lease whose range had no majority. It was never answered, and the stream ended after five seconds.
 

@@ -1,7 +1,5 @@
 # No repair ended while syncs took seconds
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In the simulator, one of three members was destroyed. If every sync took 1.8 s or more, the group often stayed short of a member for as long as anybody watched.
 Once a candidate [waited for its own disk](forgotten-candidacy.md), it was enough that the spares' syncs took 2.6 s.
 

@@ -1,7 +1,5 @@
 # A transaction was refused for going over the same rows too often
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A transaction that compared, counted or deleted one range of more than 32,000 keys in each of its 1,024 operations was refused as too large, although it was within every documented limit.
 
 **The cause.** Each operation went through all the rows of its range, and [to keep the node from freezing](txn-freeze.md) the evaluation gave up after 33 million.

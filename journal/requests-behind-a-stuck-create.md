@@ -1,6 +1,6 @@
 # A watch that could not begin held up its stream's other requests
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** One stream asked for a watch from now of a key without a majority, then for a watch of a healthy key, and then cancelled an older watch. Nothing was answered until the outage ended. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # The reserve lay beyond the bound on memory
 
-**How it showed.** Requests and unread answers could take 576 MiB, where promise 64 allows 512. It was found by a reviewer who compared the documents with their earlier state.
+**How it showed.** Requests and unread answers could take 576 MiB, where promise 64 allows 512. It was found by comparing the documents with their earlier state.
 
 **The cause.** [The reserve for connections that hold little](unread-answers.md) had been put on top of the budget.
 

@@ -1,6 +1,6 @@
 # Restarts with a wall clock that steps ahead
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One node restarted every five seconds, with its wall clock two seconds further ahead each time. The whole ring's history of 30 s ended after 25 s.
 

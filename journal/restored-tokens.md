@@ -1,6 +1,6 @@
 # A boot token that vouched for an old disk
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A machine was restored from a snapshot that included its memory, and its node was started. With two members that had been
 stopped earlier, it made up a majority and answered without an acknowledged write. Three folders that had been carried to new machines, and were started again on the

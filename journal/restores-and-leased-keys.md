@@ -1,6 +1,6 @@
 # Restores and bulk deletes of keys with leases
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** `torc delete-range` said "There are no such keys" and left every key that had a lease. `torc restore --overwrite` skipped a key that had the
 right value and a lease, which then deleted it. And it deleted a key that had got a lease between its read and its write.

@@ -1,6 +1,6 @@
 # Restores of folders that are not whole
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With one file of changes missing, `torc restore FOLDER --check` succeeded, and `--overwrite` went back to the moment before the hole and
 deleted 16 of 21 keys. With a bit flipped in an old full backup, `--check` listed a span that was then refused. If the bit was in the file's first

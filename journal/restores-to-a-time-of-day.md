@@ -1,6 +1,6 @@
 # A restore to a time of day had later writes
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** After an outage that one node had run through, `torc restore --until` gave a write that was made four seconds after the time that was asked for.
 

@@ -1,6 +1,6 @@
 # A returning manager committed half of a transaction
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One manager alone accepted a transaction's votes, and then lost its seat to a thin member. No member of that view had
 a record, so another manager raised its transaction GC timestamp past the transaction, and stalled. The first came back, and a recovery

@@ -1,7 +1,5 @@
 # Witnesses that came back, and were never told
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Both spares of a ring of seven were down while new machines took all the seats. They came back, and ran in the ring for minutes. Later they were started with the former members, behind a
 partition, and vouched for their old disks. The group answered without an acknowledged key.
 

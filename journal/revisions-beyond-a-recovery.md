@@ -2,8 +2,6 @@
 
 This is one of [several bugs](given-up-history.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** That fix refused only the revisions below the time of the recovery. The survivors' time stands still while they are down, so a watcher could be beyond it, and went on once the ring's time had passed
 its revision again. So did a follower of a majority that had served on. And a watch of one key was carried past any recovery, because a key whose last write was lost looks unchanged.
 

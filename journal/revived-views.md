@@ -1,6 +1,6 @@
 # A view that came back
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 Members of a view that had long ended could come back on old disks, choose a second successor for it, and serve beside the real
 group. [Witnesses](../docs/design/membership.md#witnesses) now prevent that, except in one case that no protocol can tell from a power cut.

@@ -1,7 +1,5 @@
 # Four gaps in how two groups meet
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 All of these take [two groups for one range](rival-groups.md). The stories are in `holes/rival_groups.rs`.
 
 **A line that had forgotten where it parted.** A view lists only its last eight forks. After more power cuts than that, a false line passed for the successor of the real one, whose members

@@ -1,7 +1,5 @@
 # Two groups that meet
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A range had got two groups, by [a recovery in a partition](recover-in-partition.md) or by [a former group that came back](revived-views.md) while it
 was cut off. Once the network was whole, either both went on serving for good, or the one with the lower epoch adopted the other's view and deleted its
 data. That could be the real group.

@@ -1,6 +1,6 @@
 # A node was safe to stop while another was leaving
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** In a ring of three, one node got SIGTERM and had no successor. `torc safe-to-stop` agreed to the stop of a second. The first then gave up and exited, and writes failed.
 

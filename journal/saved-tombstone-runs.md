@@ -1,7 +1,5 @@
 # The first read after a restart walked every tombstone
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A million keys were deleted, and the nodes were restarted. The first page of that range timed out after 10 s, and a retry took 2.5 s.
 
 **The cause.** A node hops over [long runs of tombstones](tombstones.md), but knew them only in memory. After a restart the first reader had to find them again, 2,048 tombstones in each round.

@@ -1,7 +1,5 @@
 # A member that was given up stood still when it came back
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A node with 86 quiet segments and ten minutes of history met the views of a recovery that had given it up. In the simulator, one turn scanned the store 297,000 times.
 
 **The cause.** Such a member keeps a copy that has later writes than the survivors'. To find that it has none, it passes every bucket of its change index, and it did so for all its segments at once.

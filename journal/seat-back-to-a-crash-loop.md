@@ -1,6 +1,6 @@
 # A seat went back to a node that kept restarting, again and again
 
-**Who found it.** One of the project's own tests found it, by failing now and then or with other seeds.
+**How it was found.** One of the project's own tests found it, by failing now and then or with other seeds.
 
 **How it showed.** `a_dead_member_is_replaced_and_then_the_one_that_keeps_restarting` passed with its own seed, and failed with 11 of 30 others. A member that ran for two seconds in every twelve still had its seat after ten minutes.
 

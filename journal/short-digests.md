@@ -1,7 +1,7 @@
 # Digests that were too short
 
 **How it showed.** Promise 10 had come to rest on a new assumption: that two rival views of one epoch never have the same digest of 32 bits. Otherwise a group takes its rival for its successor, and gives its copies up.
-It was found by a reviewer who compared the documents with their earlier state. The author of the fix found that the ballot by which a view was ended had a digest of only 16 bits. No run has shown either collision.
+It was found by comparing the documents with their earlier state. During the fix it turned out that the ballot by which a view was ended had a digest of only 16 bits. No run has shown either collision.
 
 **The cause.** Both had been cut short to keep packets and [pedigrees](proof-of-descent.md) small.
 

@@ -1,7 +1,5 @@
 # A node with many seats called itself sick
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In `scripts/scale pages 15 1000 7`, one node could find its packets late for two minutes, although its machine was no worse than the others'. It then gave up its seats and sent its clients elsewhere,
 as a sick node should. No answer was wrong, and the other nodes served. This was [first seen](three-sites.md#a-listing-of-1100-segments) on eight quiet cores. On four crowded ones, the founder stayed slow for minutes in two of three runs.
 

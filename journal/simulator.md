@@ -1,6 +1,6 @@
 # What the simulator found
 
-`docs/simulator.md` says how it works. Seeds name runs only for one version of the code: any change to timing deals
+[The page on testing](../docs/testing.md#the-simulator) says how it works. Seeds name runs only for one version of the code: any change to timing deals
 them anew. So whatever a seed has shown is kept as a script or a check, and the numbers here are only a guide.
 
 ## In the protocol

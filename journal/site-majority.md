@@ -1,6 +1,6 @@
 # Restarts gave another site a majority
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 **How it showed.** On sites of three, two and one nodes, four restarts of one node at the middle site left the largest site with three of five seats for two minutes,
 although every node ran. The loss of that site then stopped the range.

@@ -1,7 +1,5 @@
 # Large writes and watches on a slow line
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A request of 8 MiB, sent to a node with a line of 100 Mbit/s, timed out on each of three tries, and put 133 MiB on that line each time. In the simulator, a watch
 of 12 MiB drew 200 MiB over such a line. At 10 Mbit/s it had not ended after 200 s.
 

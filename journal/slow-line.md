@@ -1,6 +1,6 @@
 # Copies that never ended on a slow line
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Over a line of 100 Mbit/s, a repair of 160 MiB had not ended after 150 s, and had sent 1,750 MiB. With values of 4 MiB it was the same on
 slower lines even with the advised `--copy-mib-per-second`.

@@ -1,6 +1,6 @@
 # Wrong advice on snapshots of memory
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** The operator's page said to stop torc before taking a snapshot of a machine with its memory, and to restart torc if such a snapshot had been
 resumed by mistake. With either advice, on five real processes, a read returned a value that had been overwritten. Two members had been stopped

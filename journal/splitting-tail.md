@@ -1,6 +1,6 @@
 # A tail that split too often to be repaired
 
-**Who found it.** One of the project's own tests found it, by failing now and then or with other seeds.
+**How it was found.** One of the project's own tests found it, by failing now and then or with other seeds.
 
 **How it showed.** `a_tail_that_keeps_splitting_is_filled` passed with its own seed, and failed with 6 of 20 others. The tail stayed a member short for as long as it was written.
 

@@ -1,6 +1,6 @@
 # A stuck ring that was said to be mending itself
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** While [a page was too large to send](record-page.md), or [a copy kept beginning anew](slow-line.md), `torc status` said for as long as anybody
 looked that nothing needed a person, even with a range down.

@@ -1,6 +1,6 @@
 # Segments that were never collected
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** On a node with more than about 60 segments that were written now and then, the last ones in key order kept their old
 versions and tombstones for as long as the writes went on. The disk filled, with no fault at all.

@@ -1,6 +1,6 @@
 # Wipes that starve each other of the cache
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** A random run with a forced leap of the ring's time ended with an expired intent and an open transaction record at a former member. They go when its copy has been wiped, and that node still had 56 such copies after 100 quiet seconds.
 The run's disks had nothing in memory but their last 16 loads. It was found by the simulator's random runs.

@@ -1,6 +1,6 @@
 # A renewal that failed over JSON had the status 200
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Without a majority, `/v3/lease/keepalive` answered with the status 200 and a line with an error. etcd gives 503, and a client that goes by the status took it for a renewal.
 

@@ -1,6 +1,6 @@
 # Leases that were stuck held up all others
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One segment had no majority, and 100 leases with a key there ran out. A lease of 3 s in healthy segments was still
 there two minutes later.

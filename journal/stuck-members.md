@@ -1,6 +1,6 @@
 # A member that could not catch up kept its seat
 
-**Who found it.** One of the project's own tests found it, by failing now and then or with other seeds.
+**How it was found.** One of the project's own tests found it, by failing now and then or with other seeds.
 
 **How it showed.** In the story of [the lossy spares](lossy-spares.md), four of 500 seeds took 157 to 892 s to make the group whole. A node behind a lossy line had a full seat and no vote, while a sound spare was free.
 

@@ -1,7 +1,5 @@
 # The syncs of a start used up the time for orphaned commits
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** With `fsync` at 500 ms too, a dead coordinator's keys could be read 9.0 to 12.0 s after a power cut of all nodes, in seven runs. Opening the store took 3.6 to 6.5 s of that.
 
 **The cause.** The start made its syncs one after another: five of RocksDB's, up to two for the old WAL and the sync point, two for the new WAL file, and two for each file of values, with one more for each MiB in it.

@@ -1,6 +1,6 @@
 # The base of a lost thin member
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Two seats of a group became thin at different times. All members but the later thin one were then lost, and the first
 holder came back. `torc recover` went through without `--give-up-older-data`. A key that had been written between the two bases was gone,

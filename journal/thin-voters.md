@@ -219,9 +219,9 @@ That failed 6 of 6,000 seeds. A candidate now keeps the offer for as long as it 
 
 ## What an attack and 100,000 seeds found
 
-A reviewer who had not written the code found no wrong answer in the thin voters themselves, but four faults of policy. One wrong
+A reading of the code found no wrong answer in the thin voters themselves, but four faults of policy. One wrong
 suspicion ended the wait for a holder. A holder's slow return kept a second dead seat waiting. A member that was paused again and
-again kept its seat for ever, at the cost of endless copying. And a ring with one spare got a thin member only once. A second reviewer
+again kept its seat for ever, at the cost of endless copying. And a ring with one spare got a thin member only once. A second reading
 found a wrong answer: a holder that came home kept the timestamp of a late lock, and let readers pass a committed write.
 
 The first 100,000 seeds then had six failures, none of them a wrong answer.

@@ -1,6 +1,6 @@
 # A restore took another zone's time for UTC
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** `torc restore --until 2027-01-06T07:25:37.812+02:00` succeeded, and restored the ring as of 07:25 UTC, which is two hours later than was asked.
 

@@ -1,7 +1,5 @@
 # The connections to peers had no common budget
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** 300 peers that were each part of the way through a large packet took a node past 2.5 GiB within seconds.
 
 **The cause.** Each connection could hold a frame of 64 MiB while it was read, and the inbox was bounded only by its 1,024 packets. In the other direction each outbox could hold 32 MiB,

@@ -1,6 +1,6 @@
 # The members of a healthy segment took different outcomes of one commit
 
-**How it showed.** It was found by a reviewer who read the code, and then shown in the simulator. A member held out for [a disputed commit](parts-of-a-disputed-commit.md), and also sat in a healthy segment that the commit writes. The others there
+**How it showed.** It was found by reading the code, and then shown in the simulator. A member held out for [a disputed commit](parts-of-a-disputed-commit.md), and also sat in a healthy segment that the commit writes. The others there
 took the rival line's abort, and it kept its intent. After a ruling for its line it stored the version alone. The replicas differed for good, so a read's answer depended on which of them it asked.
 
 **The cause.** A holdout takes no abort for such a commit. Nothing else made it let go, and anti-entropy never looks below a resolved timestamp.
@@ -12,7 +12,7 @@ and drops the intent, as it does with one whose record is forgotten. That is saf
 
 ## A member that had missed the abort
 
-**How it showed.** The author of the first fix found that any member which has missed the abort could still hear of the commit after the ruling, and store it alone. So could the holdout, if the ruling came within the seconds
+**How it showed.** During the first fix it turned out that any member which has missed the abort could still hear of the commit after the ruling, and store it alone. So could the holdout, if the ruling came within the seconds
 that its group needs to resolve the timestamp. To such a member it looks like any commit that it hears of late, and the outcome can arrive before any heartbeat.
 
 **The fix.** The member cannot tell, but whoever brings the outcome can. A ruling now records its time, and a transaction that began before that is *challenged*. Nobody who knows of the ruling applies or announces its commit without

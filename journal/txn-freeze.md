@@ -1,6 +1,6 @@
 # One transaction froze a node
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** One read-only transaction with 1,024 reads of a range of 500,000 keys kept a node's only thread busy for 35 s.
 

@@ -1,6 +1,6 @@
 # A load without a bound
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With 700 values of 4 MiB stored, one `DeleteRange` of them, or one transaction that counted them, took most replicas past 2 GiB.
 

@@ -1,6 +1,6 @@
 # Reads escaped the budget of memory
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Sixty ordinary scans of 120 MB at once took a node past 3 GiB. So did one read-only transaction of 105 kB that read
 15 MB at 1,024 different revisions.

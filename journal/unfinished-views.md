@@ -1,7 +1,5 @@
 # An unfinished proposal waited for the worst moment
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A candidate or a twin had its proposal accepted, and went away before it heard so. The group went on, with all its members healthy. A minute later, or any time later, one member
 started on an old disk, and the range refused until an operator came. So two faults that were far apart added up. One of them could even be a proper leave that had given up.
 

@@ -1,7 +1,5 @@
 # An acceptance of which no witness had heard
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Two members lost power, and were replaced. A third had accepted that, but its milestones were lost, and its disk was rolled back. Later all five former members were started, and reached
 every node but the real members. They answered without an acknowledged key.
 

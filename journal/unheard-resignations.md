@@ -1,6 +1,6 @@
 # A spare wiped itself although nobody had heard it resign
 
-**How it showed.** It was found by an independent tester on real processes. In a planned shutdown of a ring of six, the members got SIGINT and then the spare got SIGTERM. The spare said that it had left, and wiped its folder.
+**How it showed.** It showed on real processes. In a planned shutdown of a ring of six, the members got SIGINT and then the spare got SIGTERM. The spare said that it had left, and wiped its folder.
 After a reboot all six ran, but the ring served nothing until an operator gave up the spare's former self. The same followed when a spare was cut off for the two seconds of its leave, and the members lost power later. Nothing was lost.
 
 **The cause.** A leave ended well as soon as none of the node's replicas was needed. But a spare is also [a witness](last-witness.md), and the members need it after a reboot unless they have dropped it. The leaver sent its
@@ -22,7 +22,7 @@ and `a_spare_is_not_released_by_members_that_wait_for_a_roll_call` failed before
 A leaver knows nothing of a group whose members are all silent. If every other group that it hears of has a majority, it goes. With five replicas, that takes at least three running nodes outside the silent group besides the leaver, and the
 group misses the leavers only if they were half of its witnesses outside the view. A spare that has kept its folder must be started again, or given up, like [any other that is away](last-witness.md).
 
-This was found by the author of the fix. `spares_that_leave_while_one_whole_group_is_stopped_are_not_missed` shows it, and is expected to fail. In its control the spares only stop, and the group serves again.
+This was found during the fix. `spares_that_leave_while_one_whole_group_is_stopped_are_not_missed` shows it, and is expected to fail. In its control the spares only stop, and the group serves again.
 
 To the leaver, the silent members look like spares that are dead for good, whose rows [it keeps as well](witness-rows.md). If it waited for those, one dead node would keep every later leaver from wiping its disk. Milestones could name their senders' groups,
 but the leaver would also have to learn when such a group has been replaced or recovered. That has not been tried.

@@ -1,7 +1,5 @@
 # Witnesses that ran, and were not told
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 A former group that is cut off [cannot be stopped](revived-views.md#what-stays-impossible) if its witnesses were away while it ended. In several cases it served its old data although they could have been told, and in one they were dropped too readily.
 The tests are in `holes/witness_gaps.rs`, and each failed before its fix.
 

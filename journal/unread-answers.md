@@ -1,6 +1,6 @@
 # Connections held more than the budget
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Thirteen connections that did not read their answers took a node past 3 GiB. So did 200 `Observe` streams of a name with 20 MB under it. Small
 DATA frames on streams that the node was not reading took 512 MiB for each connection.

@@ -1,6 +1,6 @@
 # Values that nobody had asked for
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A `DeleteRange` of 200,000 articles of 15 kB timed out at every attempt, and made other keys unreadable for up to 15 s. Once
 [loads were bounded](unbounded-loads.md), so did a deletion or an overwrite of some hundreds of values of 4 MiB.

@@ -22,7 +22,7 @@ cannot read.
 ## Seeing them fail
 
 A release was made in a copy of the repository with `scripts/tag-release`, and its binary was built from the tag with `scripts/test-upgrade`.
-Each of these changes was then made in turn, with the present shapes recorded anew, as a hurried developer would. A blank means that the test was not run.
+Each of these changes was then made in turn, with the present shapes recorded anew, as might happen in a hurry. A blank means that the test was not run.
 
 | change | packets and shapes | kept folders | mixed ring |
 |---|---|---|---|

@@ -2,8 +2,6 @@
 
 This is one of [several bugs](slow-line-requests.md#later-bugs) that came to light one after another, and it builds on the entries before it.
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** At 50 Mbit/s, four of five writes of 4 MiB still timed out, and each filled the line for seconds.
 
 **The causes.** The timer still repeated the prepares too soon, and a slower one would only have moved that limit. At 10 Mbit/s four copies of such a value take 13 s. The managers refuse a commit

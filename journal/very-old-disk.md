@@ -1,6 +1,6 @@
 # A very old disk was taken for a rival
 
-**Who found it.** The simulator's random runs found it.
+**How it was found.** The simulator's random runs found it.
 
 **How it showed.** In the long life of seed 2, a present member came back on an old disk, and halted its copy as if it had met a second group.
 

@@ -1,7 +1,5 @@
 # Waiters for a lock kept whole pages
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** Four thousand `Lock` calls that waited in one queue took their node to 1.6 GiB, and it grew with each further one.
 
 **The cause.** A waiter keeps three entries of its last read. They were slices of the replica's reply, and so kept all of that alive. No budget knew of it.

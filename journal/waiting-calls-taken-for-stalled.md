@@ -1,6 +1,6 @@
 # A quiet `Lock` or `Observe` was closed after 20 minutes
 
-**Who found it.** An independent tester found it on real processes.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Two `Lock` calls and an `Observe` waited over gRPC, each on a connection of its own. After 20 minutes all three connections were closed, and the waiters lost their places. Any other call on a connection hid the fault.
 

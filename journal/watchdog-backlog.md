@@ -1,6 +1,6 @@
 # Many orphans were recovered too slowly
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A coordinator died with 1,000 transactions of 60 keys in flight. Their keys stayed locked for 23 s in the simulator, and for
 more than a minute on real processes.

@@ -1,6 +1,6 @@
 # One write killed the watchers' node
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** With 1,000 watches of different, overlapping ranges, one put of 4 MiB took their node past 2 GiB, and then the node at which they
 resumed. Replicas without any watcher died too.

@@ -1,7 +1,5 @@
 # Transactions of many ranges held up their node
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** On a ring of some hundreds of segments, one transaction with 1,024 wide pages had all other wide reads at its node refused for over a minute. One with 1,024 wide compares and a put took
 its node to 1.6 GiB, stopped it for 4 s, and timed out. And 300 transactions of 1,024 gets each stopped a node for 3 s.
 

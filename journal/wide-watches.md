@@ -1,7 +1,5 @@
 # Wide watches killed their node
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** 3,000 watches of different ranges, each over some hundreds of segments, kept their node silent for 10 s and took it past 2.5 GiB. Nothing had to be written.
 
 **The causes and their fixes.**

@@ -1,6 +1,6 @@
 # A cancelled call took the key from a holder
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Two clients held one lock. A `Lock` call reached a node that was then cut off, and the client called again
 elsewhere, or went on with Go's mutex on the same lease. The first node came back, put the key, heard that its client had gone,

@@ -1,7 +1,5 @@
 # Gaps in the witnesses
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 Hostile stories and fresh seeds found these in the first version of the [witnesses](revived-views.md). The tests are in `holes/witness_gaps.rs` and
 `holes/witness_progress.rs`, and each failed before its fix.
 

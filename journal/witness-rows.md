@@ -1,7 +1,5 @@
 # A witness never forgets a node
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it shows.** A witness keeps a row of about 50 bytes for each node that has ever asked it. In a small ring that is every node, so a million nodes that come and go leave 50 MB on each disk. A witness that leaves
 also sends a resignation to each of them.
 

@@ -17,7 +17,8 @@ fn large() -> Plain {
 #[tokio::test]
 async fn the_outboxes_of_many_slow_peers_keep_to_one_budget() {
     let unsent = Arc::new(Unsent::at_most(BUDGET));
-    let outboxes: Vec<Outbox> = (0..PEERS).map(|_| Outbox::new(unsent.clone())).collect();
+    let outboxes: Vec<Outbox> =
+        (0..PEERS).map(|_| Outbox::new(Lane::Main, unsent.clone(), Counter::default())).collect();
     let mut queued = 0;
     for outbox in &outboxes {
         for _ in 0..2 {
@@ -35,7 +36,7 @@ async fn the_outboxes_of_many_slow_peers_keep_to_one_budget() {
     for outbox in &outboxes[..4] {
         while outbox.take_into(&mut Vec::new()).now_or_never().is_some() {}
     }
-    outboxes[4..8].iter().for_each(|outbox| _ = outbox.discard());
+    outboxes[4..8].iter().for_each(Outbox::discard);
     let kept: Vec<Outbox> = outboxes.into_iter().take(8).collect();
     assert_eq!((0..100).filter(|_| kept[0].push(&large())).count(), (BUDGET / 3).div_ceil(LARGE));
 }
@@ -43,7 +44,8 @@ async fn the_outboxes_of_many_slow_peers_keep_to_one_budget() {
 #[test]
 fn a_few_slow_peers_leave_room_for_the_others() {
     let unsent = Arc::new(Unsent::at_most(BUDGET));
-    let outboxes: Vec<Outbox> = (0..4).map(|_| Outbox::new(unsent.clone())).collect();
+    let outboxes: Vec<Outbox> =
+        (0..4).map(|_| Outbox::new(Lane::Main, unsent.clone(), Counter::default())).collect();
     for outbox in &outboxes {
         assert!(outbox.push(&large()) && outbox.push(&large()));
         while outbox.push(&large()) {}

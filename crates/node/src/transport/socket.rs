@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -16,6 +17,8 @@ use crate::listener::socket_for;
 const NEXT_ATTEMPT_AFTER: Duration = Duration::from_millis(200);
 const ATTEMPTS: usize = 10;
 const LONGEST_STALL_MS: u32 = 2000;
+/// The kernel would take megabytes, which can neither expire nor be seen to wait. This does not limit the bytes in flight.
+const MOST_UNSENT_BYTES: u32 = 32 << 10;
 
 pub async fn dial(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
@@ -44,7 +47,8 @@ async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Breaks the connection when written bytes stay unacknowledged for too long.
+/// Keeps what has to wait in the outbox, and breaks the connection when bytes stay unacknowledged for too long.
 pub fn limit_stalls(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     Ok(setsockopt(stream, sockopt::TcpUserTimeout, &LONGEST_STALL_MS)?)
 }

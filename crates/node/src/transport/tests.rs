@@ -20,6 +20,10 @@ impl Payload for Plain {
     fn is_from(&self, _: SocketAddr) -> bool {
         self.0 != "from elsewhere"
     }
+
+    fn split_off_liveness(&mut self) -> Option<Self> {
+        (self.0 == "probe").then(|| Self(std::mem::take(&mut self.0)))
+    }
 }
 
 /// Arrives as the version in which it was written.
@@ -70,7 +74,7 @@ impl Peer {
     }
 
     fn send(&self, peer: SocketAddr, packet: impl Into<Bytes>) {
-        self.transport.send(Route { peer, bulk: false }, &Plain(packet.into()));
+        self.transport.send(Route { peer, lane: Lane::Main }, Plain(packet.into()));
     }
 
     async fn receive(&mut self) -> Bytes {
@@ -96,7 +100,7 @@ async fn replies_share_the_connection_and_bulk_gets_its_own() {
     assert_eq!(a.receive().await, "pong");
     assert_eq!((a.connections(), b.connections()), (1, 1));
 
-    a.transport.send(Route { peer: b.address(), bulk: true }, &Plain("copy".into()));
+    a.transport.send(Route { peer: b.address(), lane: Lane::Bulk }, Plain("copy".into()));
     assert_eq!(b.receive().await, "copy");
     assert_eq!((a.connections(), b.connections()), (2, 2));
 }
@@ -160,6 +164,53 @@ async fn a_full_queue_drops_packets() {
     assert_eq!(a.transport.traffic.packets_dropped.get(), 6);
 }
 
+#[tokio::test(start_paused = true)]
+async fn packets_expire_behind_a_slow_write_but_chunks_and_notices_do_not() {
+    for (lane, expected) in
+        [(Lane::Main, &["notice", "fresh"][..]), (Lane::Bulk, &["notice", "old", "fresh"])]
+    {
+        let dropped = Counter::default();
+        let outbox = Outbox::new(lane, Arc::default(), dropped.clone());
+        // However long this one waits for its connection to open, it has not waited behind others.
+        outbox.push(&Plain("first".into()));
+        sleep(Duration::from_secs(1)).await;
+        assert!(soon(outbox.take_into(&mut Vec::new())).await);
+        outbox.push(&Plain("old".into()));
+        outbox.notify(&Notice::Fingerprint(0));
+        sleep(Duration::from_secs(1)).await;
+        outbox.push(&Plain("fresh".into()));
+        outbox.close();
+
+        let (mut buffer, mut written) = (Vec::new(), Vec::new());
+        while outbox.take_into(&mut buffer).await {
+            written.append(&mut buffer);
+        }
+        let mut unread = &written[..];
+        let frames =
+            std::iter::from_fn(|| wire::take_frame(&mut unread, 1).unwrap()).map(|frame| match frame {
+                wire::Frame::Packet(Plain(bytes)) => bytes,
+                _ => "notice".into(),
+            });
+        assert_eq!(Vec::from_iter(frames), expected);
+        assert_eq!(dropped.get(), u64::from(lane == Lane::Main));
+    }
+}
+
+/// The kernel would take the whole large packet, and the probe would then wait behind it.
+#[tokio::test]
+async fn a_probe_passes_a_connection_that_is_backed_up() {
+    let (a, listener) = (Peer::new(), Listener::bind(anywhere()).unwrap());
+    a.send(listener.address(), vec![0; 1 << 20]);
+    let (_unread, _) = soon(listener.accept()).await;
+    sleep(2 * Lane::BACKED_UP_AFTER).await;
+    a.send(listener.address(), "probe");
+    let (mut stream, _) = soon(listener.accept()).await;
+    assert_eq!(Hello::read(&mut stream).await.unwrap().purpose, Purpose::LivenessPackets);
+    let mut frame = [0; 11];
+    soon(stream.read_exact(&mut frame)).await.unwrap();
+    assert!(frame.ends_with(b"probe"));
+}
+
 #[tokio::test]
 async fn a_dead_peer_is_reached_once_it_returns() {
     let a = Peer::new();
@@ -216,8 +267,8 @@ async fn neighbouring_releases_get_each_packet_once_in_the_newest_version_that_b
     let (old, mut at_old) = start::<Witness<1, 3>>(anywhere());
     let (new, mut at_new) = start::<Witness<2, 4>>(anywhere());
     for _ in 0..2 {
-        old.send(Route { peer: new.advertised, bulk: false }, &Witness(0));
-        new.send(Route { peer: old.advertised, bulk: true }, &Witness(0));
+        old.send(Route { peer: new.advertised, lane: Lane::Main }, Witness(0));
+        new.send(Route { peer: old.advertised, lane: Lane::Bulk }, Witness(0));
         assert_eq!(soon(at_new.recv()).await, Some(Witness(3)));
         assert_eq!(soon(at_old.recv()).await, Some(Witness(3)));
     }
@@ -228,7 +279,7 @@ async fn neighbouring_releases_get_each_packet_once_in_the_newest_version_that_b
 async fn releases_with_no_version_in_common_both_know_it() {
     let (old, _arrivals) = start::<Witness<1, 2>>(anywhere());
     let (new, arrivals) = start::<Witness<3, 4>>(anywhere());
-    old.send(Route { peer: new.advertised, bulk: false }, &Witness(0));
+    old.send(Route { peer: new.advertised, lane: Lane::Main }, Witness(0));
     soon(async {
         while old.strangers.recent().is_empty() {
             sleep(Duration::from_millis(10)).await;

@@ -10,7 +10,7 @@ use crate::types::store::LoadRequest;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
 use crate::types::{Answer, KeyRange, Refusal, Report};
-use crate::wire::Packet;
+use crate::wire::{Lane, Packet};
 
 /// Chosen by the driver, to match answers to requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,11 +18,10 @@ pub struct RequestId(pub u64);
 
 #[derive(Debug)]
 pub enum Output {
-    /// Bulk packets are large and in no hurry, so they should not queue in front of others.
     Send {
         to: SocketAddr,
         packet: Packet,
-        bulk: bool,
+        lane: Lane,
     },
     /// Every request gets exactly one, by its timeout at the latest.
     Answer {

@@ -6,7 +6,7 @@ use super::state_machine::Node;
 use crate::io::Output;
 use crate::types::transitions::Transition;
 use crate::types::{Ailment, Change, Event, Instant, Table};
-use crate::wire::{Message, Packet};
+use crate::wire::{Lane, Message, Packet};
 
 /// The row is never read. Writing it only gives an idle disk something to sync.
 const DISK_TRIAL_KEY: &[u8] = b"disk trial";
@@ -40,7 +40,7 @@ impl Node {
 
     pub(super) fn report_late_packets(&mut self, outputs: &mut [Output]) {
         for output in outputs {
-            if let Output::Send { packet, bulk: false, .. } = output
+            if let Output::Send { packet, lane: Lane::Main, .. } = output
                 && let Some(to) = packet.to
             {
                 packet.pulse.late_packets = self.cx.flow.checkup.lateness.note_departure(to);

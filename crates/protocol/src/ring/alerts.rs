@@ -10,7 +10,7 @@ use super::contacts::Contacts;
 use crate::io::Output;
 use crate::quorum::Context;
 use crate::types::{Event, Instant, NodeId};
-use crate::wire::{Alert, Message, Reach};
+use crate::wire::{Alert, Lane, Message, Reach};
 
 /// Each node adds an alert for busy nodes to this many of its packets.
 const PACKETS: u32 = 16;
@@ -106,7 +106,7 @@ impl Alerts {
             if self.riding.is_empty() {
                 return;
             }
-            if let Output::Send { packet, bulk: false, .. } = output
+            if let Output::Send { packet, lane: Lane::Main, .. } = output
                 && packet.to.is_some_and(|node| !cx.peers.detector.is_doubtful(node))
             {
                 let oldest = packet.clock - cx.io.tuning.probe_interval * LIFETIME;

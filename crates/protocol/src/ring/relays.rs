@@ -15,7 +15,7 @@ use crate::io::Output;
 use crate::quorum::Context;
 use crate::types::formats::Versioned;
 use crate::types::{Event, Instant, NodeId, Peer, WIRE};
-use crate::wire::{Message, Packet};
+use crate::wire::{Lane, Message, Packet};
 
 const RELAYS: usize = 8;
 /// A peer that sends more packets a second than this already puts several messages in each.
@@ -75,7 +75,7 @@ impl Relays {
     /// If the packet should go through a relay, puts it back into the outbox addressed to that. Returns whether it
     /// did.
     pub fn divert(&self, cx: &mut Context, output: &Output) -> bool {
-        let &Output::Send { to: address, packet: ref packet @ Packet { to: Some(id), .. }, bulk: false } =
+        let &Output::Send { to: address, packet: ref packet @ Packet { to: Some(id), .. }, lane: Lane::Main } =
             output
         else {
             return false;

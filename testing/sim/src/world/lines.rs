@@ -2,13 +2,16 @@
 //!
 //! Bulk packets queue behind each other. The others have connections of their own, which TCP gives their share of the line
 //! at once, so they queue only among themselves and put the bulk packets off.
+//!
+//! The first part of a queue is in the network, where all packets wait alike. The rest stands for the senders' outboxes,
+//! where packets expire and liveness has its own lane.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postcard::experimental::serialized_size;
-use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
+use torc_protocol::{Lane, ReplyKind};
 
 use super::{Envelope, MachineId, World};
 
@@ -17,8 +20,20 @@ pub(super) struct Lines {
     by_machine: BTreeMap<MachineId, Line>,
     /// If set, each chunk counts this many times its bytes, as it would have with chunks of the default size.
     chunk_scale: Option<u64>,
-    /// By sender, receiver and whether they are bulk packets. A connection keeps its order.
-    last_arrivals: BTreeMap<(MachineId, MachineId, bool), Duration>,
+    /// How much of a queue the network holds.
+    depth: Duration,
+    /// By sender, receiver and lane.
+    connections: BTreeMap<(MachineId, MachineId, Lane), Connection>,
+}
+
+/// The times of its latest packet.
+#[derive(Default)]
+struct Connection {
+    sent: Duration,
+    /// When the network has taken all of it.
+    written: Duration,
+    /// A connection keeps its order.
+    arrival: Duration,
 }
 
 struct Line {
@@ -36,9 +51,9 @@ struct Queue {
 
 impl Queue {
     /// When a packet has passed that needs the line for `span`.
-    fn pass(&mut self, now: Duration, span: Duration, bulk: bool) -> Duration {
+    fn pass(&mut self, now: Duration, span: Duration, lane: Lane, depth: Duration) -> Duration {
         let is_shared = self.bulk_until > now;
-        if bulk {
+        if lane == Lane::Bulk {
             self.bulk_until = self.bulk_until.max(self.busy_until).max(now) + span;
             return self.bulk_until;
         }
@@ -46,18 +61,35 @@ impl Queue {
             self.bulk_until += span;
         }
         self.busy_until = self.busy_until.max(now) + if is_shared { 2 * span } else { span };
-        self.busy_until
+        if lane == Lane::Liveness { self.busy_until.min(now + depth + span) } else { self.busy_until }
     }
 }
 
 impl Lines {
-    /// When a packet arrives that would take `delay` if no line were limited.
-    pub fn arrival(&mut self, envelope: &Envelope, now: Duration, delay: Duration) -> Duration {
-        let &Envelope { from, to, bulk, ref packet } = envelope;
-        if !self.by_machine.contains_key(&from) && !self.by_machine.contains_key(&to) {
-            return now + delay;
+    pub fn split_off_liveness(&self, envelope: &mut Envelope, now: Duration) -> Option<Envelope> {
+        let &mut Envelope { from, to, lane, .. } = envelope;
+        let connection = self.connections.get(&(from, to, lane))?;
+        if lane != Lane::Main || connection.written < now + Lane::BACKED_UP_AFTER {
+            return None;
         }
-        let scale = self.chunk_scale.filter(|_| bulk && envelope.carries(ReplyKind::Chunk)).unwrap_or(1);
+        Some(Envelope { from, to, packet: envelope.packet.split_off_liveness()?, lane: Lane::Liveness })
+    }
+
+    /// When a packet arrives that would take `delay` if no line were limited. Gives nothing if it expires.
+    fn arrival(&mut self, envelope: &Envelope, now: Duration, delay: Duration) -> Option<Duration> {
+        let &Envelope { from, to, lane, ref packet } = envelope;
+        if !self.by_machine.contains_key(&from) && !self.by_machine.contains_key(&to) {
+            return Some(now + delay);
+        }
+        let connection = self.connections.entry((from, to, lane)).or_default();
+        // The packets of one turn leave together.
+        if connection.sent < now && lane.has_expired(connection.written.saturating_sub(now)) {
+            return None;
+        }
+        let scale = self
+            .chunk_scale
+            .filter(|_| lane == Lane::Bulk && envelope.carries(ReplyKind::Chunk))
+            .unwrap_or(1);
         let bytes = scale * serialized_size(packet).expect("a packet can be encoded") as u64;
         let mut passed = now;
         for id in [from, to] {
@@ -65,16 +97,29 @@ impl Lines {
                 line.bytes += bytes;
                 let span = Duration::from_micros(8_000_000 * bytes / line.bits_a_second);
                 let queue = if id == from { &mut line.outgoing } else { &mut line.incoming };
-                passed = passed.max(queue.pass(now, span, bulk));
+                passed = passed.max(queue.pass(now, span, lane, self.depth));
             }
         }
-        let last = self.last_arrivals.entry((from, to, bulk)).or_default();
-        *last = (passed + delay).max(*last);
-        *last
+        let arrival = (passed + delay).max(connection.arrival);
+        *connection = Connection { sent: now, written: passed.saturating_sub(self.depth), arrival };
+        Some(arrival)
     }
 }
 
 impl World {
+    pub(super) fn cross_lines(&mut self, envelope: &Envelope, delay: Duration) -> Option<Duration> {
+        let arrival = self.network.lines.arrival(envelope, self.now, delay);
+        if arrival.is_none() {
+            self.trace_packet(envelope, format_args!("expired"));
+        }
+        arrival
+    }
+
+    /// From now on the network holds this much of the queue of each limited line.
+    pub fn deepen_lines(&mut self, depth: Duration) {
+        self.network.lines.depth = depth;
+    }
+
     /// From now on the machine sends at most this much, and receives at most as much.
     pub fn limit_line(&mut self, id: MachineId, bits_a_second: u64) {
         self.note(format_args!("{id:?} has a line of {bits_a_second} bit/s"));

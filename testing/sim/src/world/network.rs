@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use torc_protocol::{Kind, MessageKind, Packet, RequestKind};
+use torc_protocol::{Kind, Lane, MessageKind, Packet, RequestKind};
 
 use super::lines::Lines;
 use super::schedule::Slot;
@@ -16,7 +16,7 @@ pub struct Envelope {
     pub from: MachineId,
     pub to: MachineId,
     pub packet: Packet,
-    pub bulk: bool,
+    pub lane: Lane,
 }
 
 impl Envelope {
@@ -182,17 +182,17 @@ impl World {
             self.trace_packet(&envelope, format_args!("lost"));
         } else {
             let duplicate = self.dice.chance(self.weather.duplication).then(|| envelope.clone());
-            arrivals = [Some(self.launch(envelope)), duplicate.map(|duplicate| self.launch(duplicate))];
+            arrivals = [self.launch(envelope), duplicate.and_then(|duplicate| self.launch(duplicate))];
         }
         arrivals.into_iter().flatten()
     }
 
-    fn launch(&mut self, envelope: Envelope) -> Slot {
+    fn launch(&mut self, envelope: Envelope) -> Option<Slot> {
         let extra_delay = self.network.message_fault_for(&envelope, self.now).and_then(|fault| fault.delay);
         let delay = self.delay(&envelope);
-        let at = self.network.lines.arrival(&envelope, self.now, delay) + extra_delay.unwrap_or_default();
+        let at = self.cross_lines(&envelope, delay)? + extra_delay.unwrap_or_default();
         self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
-        self.schedule.plan(at, WorldEvent::Arrival(envelope))
+        Some(self.schedule.plan(at, WorldEvent::Arrival(envelope)))
     }
 
     pub fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
@@ -202,10 +202,10 @@ impl World {
         Duration::from_micros(100) + self.spec.site_latency * distance
     }
 
-    fn delay(&mut self, &Envelope { from, to, bulk, ref packet }: &Envelope) -> Duration {
+    fn delay(&mut self, &Envelope { from, to, lane, ref packet }: &Envelope) -> Duration {
         let base = self.least_delay(from, to);
         let mut delay = Duration::from_micros((base.as_micros() as f64 * self.dice.between(1.0, 1.5)) as u64);
-        if bulk || self.dice.chance(self.weather.reordering) {
+        if lane == Lane::Bulk || self.dice.chance(self.weather.reordering) {
             delay += self.dice.millis(0.1, 30.0);
         }
         if (Links { share: self.weather.slow_links, salt: self.network.slow_link_salt }).include(from, to) {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torc_protocol::Lane;
 
 use super::schedule::{Schedule, Slot};
 use super::{Envelope, MachineId, World, WorldEvent};
@@ -22,8 +23,8 @@ const MOST_JITTER_MICROS: usize = 300;
 
 #[derive(Default)]
 pub(super) struct Tcp {
-    /// By the lower machine, the higher one, and whether it is for bulk packets.
-    connections: FxHashMap<(MachineId, MachineId, bool), Connection>,
+    /// By the lower machine, the higher one, and the lane.
+    connections: FxHashMap<(MachineId, MachineId, Lane), Connection>,
     /// The share of the packets that each of these machines sends which are lost.
     losses: FxHashMap<MachineId, f64>,
     /// These machines and the others cannot reach each other until `cut_until`.
@@ -142,12 +143,13 @@ impl World {
     }
 
     pub(super) fn send_over_tcp(&mut self, envelope: Envelope) -> Option<Slot> {
-        let Envelope { from, to, bulk, .. } = envelope;
+        let Envelope { from, to, lane, .. } = envelope;
         let one_way = self.least_delay(from, to);
+        let on_lines = self.cross_lines(&envelope, Duration::ZERO)? - self.now;
         let tcp = self.network.tcp.as_mut()?;
         let is_cut = self.now < tcp.cut_until && tcp.cut_off.contains(&from) != tcp.cut_off.contains(&to);
         let cut_until = if is_cut { tcp.cut_until } else { self.now };
-        let connection = tcp.connections.entry((from.min(to), from.max(to), bulk)).or_default();
+        let connection = tcp.connections.entry((from.min(to), from.max(to), lane)).or_default();
         let Some(departure) = connection.departure(self.now, 2 * one_way, cut_until) else {
             self.trace_packet(&envelope, format_args!("cut off"));
             return None;
@@ -159,7 +161,7 @@ impl World {
         while tcp.losses.get(&from).is_some_and(|&loss| self.dice.chance(loss)) {
             losses += 1;
         }
-        let arrival = departure + timeouts(losses, one_way) + one_way + jitter;
+        let arrival = departure + on_lines + timeouts(losses, one_way) + one_way + jitter;
         if losses == 0 {
             stream.hasten(departure, one_way, self.now, &mut self.schedule);
         }

@@ -1,0 +1,47 @@
+//! How packets share a link: liveness first, and no standing queue of requests or replies.
+
+use std::time::Duration;
+
+use super::message::{Message, Packet};
+
+/// Each lane has a connection of its own, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Probes and heartbeats, but only while the main lane to their peer is backed up. Otherwise they share its packets.
+    Liveness,
+    Main,
+    /// Large packets that are in no hurry. Their senders wait for answers before they send more, so they never expire.
+    Bulk,
+}
+
+impl Lane {
+    /// The main lane is backed up once a packet has waited this long for its connection.
+    pub const BACKED_UP_AFTER: Duration = Duration::from_millis(50);
+    /// By then the caller has asked another member, or will ask again.
+    const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+    /// Whether a packet that has waited this long behind others is dropped.
+    pub fn has_expired(self, waited: Duration) -> bool {
+        self != Self::Bulk && waited > Self::LONGEST_WAIT
+    }
+}
+
+impl Packet {
+    /// Moves its probes and heartbeats, if it has any, into a packet of their own.
+    pub fn split_off_liveness(&mut self) -> Option<Self> {
+        if !self.messages.iter().any(shows_liveness) {
+            return None;
+        }
+        let (messages, others) = std::mem::take(&mut self.messages).into_iter().partition(shows_liveness);
+        let liveness = Self { messages, ..self.clone() };
+        (self.messages, self.pulse.late_packets) = (others, 0);
+        Some(liveness)
+    }
+}
+
+fn shows_liveness(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Probe(_) | Message::ProbeReply(_) | Message::Heartbeats(_) | Message::Alerts(_)
+    )
+}

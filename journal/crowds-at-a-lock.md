@@ -1,6 +1,6 @@
 # A crowd of `Lock` calls failed instead of waiting
 
-**Who found it.** An independent tester found it on real processes, and a reviewer narrowed it down.
+**How it was found.** It showed on real processes.
 
 **How it showed.** Of 300 simultaneous `Lock` calls for one name, on a healthy ring with loaded cores, 75 failed, and of 500, 356 did. They got
 "nothing was changed" after ten seconds, or "too many requests". In etcd all of them wait. The lock always had one holder.
@@ -8,7 +8,7 @@
 **The cause.** Every join writes the row `queue/NAME`, so they all conflict. Each call ran its own transaction at once, these kept each
 other from their locks and overloaded the nodes, and a refusal went straight to the client.
 
-**The fix.** The joins of one name [take turns at each node](../docs/protocol/leases.md#joining-a-queue), so the ring sees about as many as it has nodes.
+**The fix.** The joins of one name [take turns at each node](../docs/design/watches-and-leases.md#why-a-lock-has-one-holder), so the ring sees about as many as it has nodes.
 A join that is refused for overload is tried up to five times more. Retries alone would have kept up the contention, and endless ones would have hidden an outage.
 
 On five processes that shared three cores, all of 500 calls then joined, in 14 s with a development build. Without the fix, 318 of them failed there.

@@ -1,6 +1,6 @@
 # Seats were taken from nodes that were alive
 
-**Who found it.** It was known at `fd46961`, and an independent review of that commit took it up again.
+**Where it was found.** It was already known at commit `fd46961`.
 
 **How it showed.** In [30 minutes of churn on 1,000 processes](thousand-nodes.md#thirty-minutes), 497 seats were taken from live nodes. That cost copies, and no data.
 
@@ -12,4 +12,4 @@ that has gone quiet. The same rule was in force in that run, but nothing shows h
 
 **The test.** `a_suspect_has_time_for_its_first_heartbeat_in_a_new_view` is in `testing/sim/tests/holes/suspects.rs`.
 
-**The cost.** A node that dies just as it gets a seat, and was a suspect before, is replaced up to two seconds later. A node that really stands still for a second still loses its seats to [thin members](../docs/protocol/thin-voters.md), and gets them back.
+**The cost.** A node that dies just as it gets a seat, and was a suspect before, is replaced up to two seconds later. A node that really stands still for a second still loses its seats to [thin members](../docs/design/membership.md#thin-voters), and gets them back.

@@ -1,7 +1,5 @@
 # No repair ended while syncs took seconds
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** In the simulator, one of three members was destroyed. If every sync took 1.8 s or more, the group often stayed short of a member for as long as anybody watched.
 Once a candidate [waited for its own disk](forgotten-candidacy.md), it was enough that the spares' syncs took 2.6 s.
 
@@ -15,4 +13,4 @@ With every sync at 2.6 s, eight such repairs took under a minute each.
 **The cost.** A proposer whose disk has just stalled waits up to 14 s longer for a phase that cannot succeed.
 
 **What is left.** With every sync at 3 s, most repairs still had not ended after 150 s. A proposer also knows only its own disk, so one with a fast disk allows nothing for slow members.
-Both lie far beyond the 500 ms that [the assumptions](../docs/assumptions.md) name.
+Both lie far beyond the 500 ms that [the assumptions](../docs/promises.md#assumptions) name.

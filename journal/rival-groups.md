@@ -1,14 +1,12 @@
 # Two groups that meet
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A range had got two groups, by [a recovery in a partition](recover-in-partition.md) or by [a former group that came back](revived-views.md) while it
 was cut off. Once the network was whole, either both went on serving for good, or the one with the lower epoch adopted the other's view and deleted its
 data. That could be the real group.
 
 **The cause.** Views were compared only by their epochs, and two groups without a common member never looked at each other.
 
-**The fix.** Views list their forks, which proves when two are [of different lines](../docs/protocol/membership.md#two-lines-of-views). Members keep their copies against such a view,
+**The fix.** Views list their forks, which proves when two are [of different lines](../docs/design/membership.md). Members keep their copies against such a view,
 both groups stop if both could serve, and `torc recover --keep-group-of` chooses one. A node now announces even the seats at its own place on the ring, which sends a packet only if
 another node is in that place too.
 

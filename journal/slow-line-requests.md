@@ -1,7 +1,5 @@
 # Large writes and watches on a slow line
 
-**Who found it.** It came to light while other bugs were fixed and those fixes were attacked. Who saw it first was not recorded.
-
 **How it showed.** A request of 8 MiB, sent to a node with a line of 100 Mbit/s, timed out on each of three tries, and put 133 MiB on that line each time. In the simulator, a watch
 of 12 MiB drew 200 MiB over such a line. At 10 Mbit/s it had not ended after 200 s.
 
@@ -10,7 +8,7 @@ got its copy early then probed the coordinator. The answer was late on the full 
 repeat brought the values again.
 
 **The fix.** The timeout allows for all the copies. A replica waits as long, up to three seconds, before it recovers a large part. An overdue request for changes is followed by
-[pings](../docs/protocol/tuning.md#copies-on-a-slow-line), as that of a copy is. The request of 8 MiB then committed five times in five, in 3 s and with 33 MiB sent.
+[pings](../docs/design/load.md), as that of a copy is. The request of 8 MiB then committed five times in five, in 3 s and with 33 MiB sent.
 
 **The tests.** `the_largest_request_commits_through_a_line_of_100_mbit` and `a_watch_of_the_largest_values_does_not_flood_its_line`, in `holes/slow_lines.rs`.
 

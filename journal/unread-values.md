@@ -1,6 +1,6 @@
 # Values that nobody had asked for
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** A `DeleteRange` of 200,000 articles of 15 kB timed out at every attempt, and made other keys unreadable for up to 15 s. Once
 [loads were bounded](unbounded-loads.md), so did a deletion or an overwrite of some hundreds of values of 4 MiB.
@@ -9,7 +9,7 @@
 key, again to validate it, and again to copy it into history, mostly on the node's thread.
 
 **The fix.** The pointer to a large value also holds its first 32 bytes, and the store gives such *heads* without the value. A new change, `Retire`, has the
-checkpoint hand a pointer from `Current` to `History`. [Storage](../docs/storage.md#large-values) has the details. The deletion now commits in 8 s, with five
+checkpoint hand a pointer from `Current` to `History`. [Storage](../docs/design/storage.md) has the details. The deletion now commits in 8 s, with five
 nodes on three cores. A limit on the bytes that a commit replaces would have been simpler, but would have lowered a documented limit.
 
 The tests are `testing/sim/tests/unread_values.rs`, which counts the bytes that replicas ask for, and `crates/storage/tests/heads.rs`. The simulator's

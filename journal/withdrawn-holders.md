@@ -1,6 +1,6 @@
 # A cancelled call took the key from a holder
 
-**Who found it.** An independent review of `fd46961` found it.
+**Where it was found.** In commit `fd46961`.
 
 **How it showed.** Two clients held one lock. A `Lock` call reached a node that was then cut off, and the client called again
 elsewhere, or went on with Go's mutex on the same lease. The first node came back, put the key, heard that its client had gone,
@@ -12,7 +12,7 @@ last, and that whoever relies on a key has written it. Go's recipes adopt a key 
 
 **The fix.** The row that attaches the key to its lease lists the calls that rely on it, and a transaction that may adopt the key
 pins it. A withdrawal deletes the key only if nobody else is left, and is repeated until it is answered.
-[The protocol's page](../docs/protocol/leases.md#leaving-a-queue) has the rules and the argument.
+[The protocol's page](../docs/design/watches-and-leases.md#leaving-a-queue) has the rules and the argument.
 
 **The tests** are in `crates/torc/tests/leases/withdrawals.rs`.
 

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use torc_protocol::formats::DISK as FORMAT;
+use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
 use torc_wal::Lsn;
 
 const FORMAT_FILE: &str = "FORMAT";
@@ -90,7 +90,9 @@ impl Folder {
             TryLockError::Error(error) => error.into(),
         })?;
         match fs::read(path.join(FORMAT_FILE)) {
-            Ok(text) => check_format(&text)?,
+            // An earlier release must not open what this one has written to.
+            Ok(text) if check_format(&text)? < FORMAT => folder.write_format()?,
+            Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::NotFound => folder.initialize()?,
             Err(error) => return Err(error.into()),
         }
@@ -105,6 +107,10 @@ impl Folder {
                 return Err(OpenError::Foreign);
             }
         }
+        self.write_format()
+    }
+
+    fn write_format(&self) -> Result<(), OpenError> {
         let draft = self.path.join(FORMAT_DRAFT);
         write_durably(&draft, &format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
         fs::rename(draft, self.path.join(FORMAT_FILE))?;
@@ -215,10 +221,10 @@ pub(crate) fn is_store_file(name: &str) -> bool {
     FIXED.contains(&name) || AROUND_A_NUMBER.iter().any(is_numbered)
 }
 
-fn check_format(text: &[u8]) -> Result<(), OpenError> {
+fn check_format(text: &[u8]) -> Result<u32, OpenError> {
     let text = String::from_utf8_lossy(text);
     match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
-        Some(FORMAT) => Ok(()),
+        Some(format @ OLDEST_DISK..=FORMAT) => Ok(format),
         Some(other) if other > FORMAT => Err(OpenError::TooNew(other)),
         Some(other) => Err(OpenError::TooOld(other)),
         None => Err(OpenError::Foreign),
@@ -268,7 +274,7 @@ mod tests {
 
     #[test]
     fn refuses_another_format_and_leaves_it_untouched() {
-        for (format, complaint) in [(FORMAT - 1, "too old"), (FORMAT + 1, "too new")] {
+        for (format, complaint) in [(OLDEST_DISK - 1, "too old"), (FORMAT + 1, "too new")] {
             let (dir, text) = (tempfile::tempdir().unwrap(), format!("{FORMAT_PREFIX}{format}\n"));
             fs::write(dir.path().join(FORMAT_FILE), &text).unwrap();
             assert!(Folder::claim(dir.path()).unwrap_err().to_string().contains(complaint));

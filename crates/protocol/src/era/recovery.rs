@@ -95,6 +95,8 @@ struct Installation {
 struct Target {
     client_address: Option<SocketAddr>,
     next_order: Instant,
+    /// A share is large, so in between the node is only polled.
+    next_share: Instant,
     /// Until when this stage waits for its answer.
     awaited_until: Instant,
 }
@@ -253,7 +255,7 @@ impl Recovery {
     /// Begins a stage in which the nodes that answered in the last one get the first wait, and the others the second.
     fn enter(&mut self, now: Instant, stage: Stage, state: State, waits: [Duration; 2]) {
         for (peer, target) in &mut self.targets {
-            target.next_order = now;
+            (target.next_order, target.next_share) = (now, now);
             target.awaited_until = now + waits[usize::from(!self.responses.contains_key(&peer.id))];
         }
         self.responses.clear();
@@ -409,7 +411,11 @@ impl Recovery {
                 (State::Installing(Installation { shares, .. }), _) => match shares.get(&peer.id) {
                     None => continue,
                     Some(share) if response.is_some_and(|it| it.era == share.summary.era) => Action::Poll,
-                    Some(share) => Action::Install(share.clone()),
+                    Some(_) if now < target.next_share => Action::Poll,
+                    Some(share) => {
+                        target.next_share = now + 2 * ASK_AGAIN_AFTER;
+                        Action::Install(share.clone())
+                    }
                 },
                 _ => continue,
             };

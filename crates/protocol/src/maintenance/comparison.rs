@@ -2,9 +2,9 @@
 //!
 //! It asks the later line for its newest versions. Whatever a majority writes after it has been restored is newer than what it
 //! had before, so if the line has those, it has everything. Unless it says so, the member asks for each of its keys, since an
-//! earlier write may have left a trace where the last ones have not. `docs/protocol/membership.md` has the argument.
+//! earlier write may have left a trace where the last ones have not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::quorum::Context;
@@ -133,26 +133,6 @@ impl Comparison {
     fn view_for<'a>(&'a self, cx: &'a Context, replica: &Replica, key: &Key) -> Option<&'a Arc<View>> {
         let known = [Some(&self.later), cx.peers.views.view_at(key)].into_iter().flatten();
         known.filter(|it| it.range.contains(key) && it.epoch > replica.view.epoch).max_by_key(|it| it.epoch)
-    }
-
-    /// Asks no more of a group whose majority an operator has given up, if that seats this member. Its copy goes on there, and
-    /// may be the only one from which the group can be recovered. The other parts of a line that has split are still asked.
-    pub fn give_up_on(&mut self, cx: &Context, replica: &Replica, lost: &BTreeSet<NodeId>) {
-        let is_given_up = |view: &&Arc<View>| {
-            view.arc_of(cx.io.me.peer.id).is_some()
-                && view.peers().filter(|peer| lost.contains(&peer.id)).count() > view.slack()
-        };
-        for version in Vec::from_iter(self.open.keys().cloned()) {
-            if let Some(view) = self.view_for(cx, replica, &version.key).filter(is_given_up).cloned() {
-                self.open.remove(&version);
-                if self.newest.take_if(|newest| *newest == version).is_some() {
-                    self.ask_for_all_keys(cx, replica);
-                }
-                if self.unasked.as_ref().is_some_and(|key| view.range.contains(key)) {
-                    self.unasked = view.range.end.key().filter(|end| replica.range.contains(end)).cloned();
-                }
-            }
-        }
     }
 
     pub fn take_in(&mut self, cx: &Context, replica: &Replica, version: &VersionId, finding: Finding) {

@@ -98,9 +98,9 @@ impl Maintenance {
         found: Option<Ancestor>,
     ) {
         let asked = replicas.overlapping(&later.range).filter(|replica| replica.view.id() == earlier);
-        let asked = Vec::from_iter(asked.map(|replica| (replica.range.start.clone(), replica.view.clone())));
-        for (key, own) in asked {
-            if let Some(entry) = found.filter(|&ancestor| later.accounts_for(ancestor, &own)) {
+        let asked = Vec::from_iter(asked.map(|replica| replica.range.start.clone()));
+        for key in asked {
+            if let Some(entry) = found.filter(|ancestor| ancestor.accounts_for(earlier)) {
                 replicas.note_descendant(&key, later.id(), entry);
             } else if let Some(reconciler) = self.reconcilers.get_mut(&key) {
                 reconciler.rivals.meet(io.now, later, true);

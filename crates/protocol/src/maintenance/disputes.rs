@@ -12,8 +12,8 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::Transition;
-use crate::types::{DisputeReport, Ruling, Sender};
-use crate::wire::{Epoch, Message, View};
+use crate::types::{DisputeReport, Sender};
+use crate::wire::{Message, View};
 
 impl Maintenance {
     /// Notes `view` for each copy here that is its rival. Returns whether any of them keeps this node from adopting it.
@@ -29,11 +29,11 @@ impl Maintenance {
             let resists = replica.resists(io, view);
             is_resisted |= resists && replica.view.epoch < view.epoch;
             let is_later = replica.view.epoch > view.epoch;
-            if (resists || is_later && replica.view.is_rival_of(view))
+            if (resists || is_later && replica.view.contradicts(view))
                 && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
             {
                 // A claim now could halt this member before the others have chosen a view, and they would give way.
-                let is_certain = is_later || !is_put_off && replica.is_at_odds_with(io, view);
+                let is_certain = is_later || !is_put_off && replica.is_at_odds_with(view);
                 // The group may be waiting for this node, so the first question does not wait for a tick.
                 if reconciler.rivals.meet(io.now, view, is_certain) && !is_certain {
                     let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
@@ -73,12 +73,6 @@ impl Maintenance {
         let mut outweighed = Vec::new();
         for replica in replicas.overlapping(&view.range) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
-            if replica.view.overrules(from.peer.id, view) {
-                // Most likely the claimant has only not heard of that yet. If it holds out for a ruling of its own, a person is needed.
-                reconciler.rivals.note_claim(view, from.peer, false);
-                io.send(from.peer, Message::Views(vec![replica.view.clone()]));
-                continue;
-            }
             // Most views of which it has lost track are this line's own, so it looks only if somebody stands by one.
             if replica.disowns(io, view) || is_outlived && replica.view.epoch > view.epoch {
                 #[cfg(feature = "invariants")]
@@ -121,18 +115,6 @@ impl Maintenance {
             if let Some(rival) = &replica.outranked_by {
                 let cached = cx.peers.views.later_than(&replica.range, replica.view.epoch);
                 cx.io.send(me.peer, Message::Views(cached.chain([rival.clone()]).collect()));
-            }
-        }
-    }
-
-    /// Takes an operator's word that one view's line is to keep its keys. It holds until the next view.
-    pub fn rule(&mut self, replicas: &Replicas, ruling: &Ruling) {
-        for replica in replicas.overlapping(&ruling.range) {
-            if replica.view.epoch == Epoch(ruling.epoch)
-                && replica.view.peers().map(|peer| peer.id).eq(ruling.members.iter().copied())
-                && let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start)
-            {
-                reconciler.ruling = Some(ruling.clone());
             }
         }
     }

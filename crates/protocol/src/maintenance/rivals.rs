@@ -53,7 +53,7 @@ impl Rivals {
         self.met.retain(|known| {
             known.view.epoch >= view.epoch
                 || !view.range.covers(&known.view.range)
-                || known.view.is_rival_of(view)
+                || known.view.contradicts(view)
         });
         let has_room = self.met.len() < MOST_RIVALS;
         self.met.extend(has_room.then(|| Rival {

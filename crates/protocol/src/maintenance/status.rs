@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::state::Maintenance;
-use super::transfer::catch_up::DiskVerdict;
 use super::transfer::handoff::Handoff;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -26,9 +25,7 @@ impl Maintenance {
 
     /// Whether a roll call has found most of the segment's disks too old to catch up from.
     pub fn is_outdated(&self, replica: &Replica) -> bool {
-        self.reconcilers
-            .get(&replica.range.start)
-            .is_some_and(|reconciler| reconciler.disk_verdict != DiskVerdict::Undoubted)
+        self.reconcilers.get(&replica.range.start).is_some_and(|reconciler| reconciler.is_outdated)
     }
 
     pub(super) fn note_shortages(&mut self, cx: &Context, replicas: &Replicas) {

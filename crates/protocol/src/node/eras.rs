@@ -17,7 +17,9 @@ use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, Key, NodeId, Peer, RingConfig, Table};
-use crate::wire::{Action, Assignment, Inventory, Message, Order, Packet, PlanSummary, Response, Share};
+use crate::wire::{
+    Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
+};
 
 const KEY: &[u8] = b"era";
 /// This node's share of the plan, for the signers that have missed theirs.
@@ -349,8 +351,11 @@ impl Node {
             outputs.push(match pending {
                 Pending::Output(output) => output,
                 Pending::Message(to, address, message) => {
+                    // Shares and inventories are large, and must not expire behind each other.
+                    let is_large = matches!(message, Message::Order { .. } | Message::Response { .. });
+                    let lane = if is_large { Lane::Bulk } else { Lane::Main };
                     let packet = Packet { to, messages: vec![message], ..blank.clone() };
-                    Output::Send { to: address, packet, bulk: false }
+                    Output::Send { to: address, packet, lane }
                 }
             });
         }

@@ -86,7 +86,7 @@ impl Node {
     }
 
     /// A view that is only in the cache is kept back. All its members may be lost, and the asker's copy the last one.
-    pub(super) fn on_about_to_recover(&mut self, from: Peer, theirs: &[(KeyRange, Epoch)]) {
+    pub(super) fn on_ask_later_views(&mut self, from: Peer, theirs: &[(KeyRange, Epoch)]) {
         let io = &mut self.cx.io;
         let mut later = Vec::new();
         for (range, epoch) in theirs {

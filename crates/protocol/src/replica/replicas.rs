@@ -152,7 +152,7 @@ impl Replicas {
         let mut pieces = self.0.carve(&range);
         for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
             // Such a copy is not even a head start. One that is still being made claims nothing, and may go on in doubt.
-            if old.is_foreign_to(io, view) && (old.contents == Contents::Whole || old.view.is_rival_of(view))
+            if old.is_foreign_to(io, view) && (old.contents == Contents::Whole || old.view.contradicts(view))
             {
                 old.invalidate(Contents::Fragments);
             }

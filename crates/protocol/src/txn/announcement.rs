@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::canvass::Canvass;
 use super::locking::Bystanders;
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
@@ -69,26 +68,13 @@ pub(crate) struct Announcement {
     id: TxnId,
     pub(super) decision: Decision,
     parts: Vec<Unconfirmed>,
-    /// For a challenged commit: the parts that may not be told yet.
-    canvass: Option<Canvass>,
     /// Whether some part was confirmed by other nodes than those that locked it.
     pub(super) straddled: bool,
 }
 
 impl Announcement {
     pub(super) fn new(id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
-        Self { id, decision, parts, canvass: None, straddled: false }
-    }
-
-    /// From now on a segment hears of a commit only if it can still take it.
-    pub(super) fn challenge(&mut self) {
-        if self.canvass.is_none() && self.decision != Decision::Abort {
-            self.canvass = Some(Canvass::of(self.parts.drain(..).map(|part| part.scope)));
-        }
-    }
-
-    fn open_scopes(&self) -> impl Iterator<Item = &KeyRange> {
-        self.parts.iter().map(|part| &part.scope).chain(self.canvass.iter().flat_map(Canvass::open_scopes))
+        Self { id, decision, parts, straddled: false }
     }
 
     pub fn of_retained(commit: &Retained) -> Self {
@@ -100,16 +86,13 @@ impl Announcement {
     }
 
     pub(super) fn to_retain(&self, anchor: &Key) -> Retained {
-        let unconfirmed = self.open_scopes().cloned().collect();
+        let unconfirmed = self.parts.iter().map(|part| part.scope.clone()).collect();
         Retained { id: self.id, anchor: anchor.clone(), decision: self.decision.clone(), unconfirmed }
     }
 
     /// A manager announces a commit for as long as it retains it, and releases it once every segment has confirmed.
     pub fn advance_retained(&mut self, cx: &mut Context, server: &mut Server) -> Poll<()> {
-        if let Some(anchor) = server.manager.anchor_of_retained(self.id) {
-            if server.is_challenged(self.id, anchor) {
-                self.challenge();
-            }
+        if server.manager.retains(self.id) {
             ready!(self.advance(cx));
             server.manager.release(&mut cx.io, |commit| commit.id == self.id);
         }
@@ -118,10 +101,7 @@ impl Announcement {
 
     /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        let Self { id, decision, parts, canvass, straddled } = self;
-        if let (Some(canvass), Decision::Commit { at, .. }) = (canvass, &*decision) {
-            parts.extend(canvass.advance(cx, *id, *at).iter().map(Unconfirmed::without_writes));
-        }
+        let Self { id, decision, parts, straddled } = self;
         let mut index = 0;
         while let Some(part) = parts.get_mut(index) {
             let Some(call) = &mut part.call else {
@@ -149,7 +129,8 @@ impl Announcement {
                 continue;
             }
             let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
-            match part.prepare.as_ref().filter(|(_, locked)| !call.view().disowns(locked)) {
+            // Another line never had the locks, so its resolved timestamps do not wait for these writes.
+            match part.prepare.as_ref().filter(|(_, locked)| !call.view().may_be_rival_of(locked)) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
                     decide(*id, &part.scope, decision, Some(prepare.part.writes_within(&part.scope).to_vec()))
                 }),
@@ -162,7 +143,7 @@ impl Announcement {
                 index += 1;
             }
         }
-        if self.open_scopes().next().is_none() { Poll::Ready(()) } else { Poll::Pending }
+        if parts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
 }
 

@@ -169,7 +169,7 @@ impl Commit {
                 Stage::Recovering(recovery) => {
                     let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, self.id, &self.anchor, &recovered, RecoveryCause::Interrupted);
-                    return Poll::Ready(recovery.certain_decision(&recovered));
+                    return Poll::Ready(recovered.decision());
                 }
             }
             self.stage = Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));

@@ -37,8 +37,6 @@ pub(crate) struct Finisher {
     /// Only the coordinator knows of these.
     read_locks: Option<Box<ReadLocks>>,
     stage: Stage,
-    /// Whether it has its outcome from a view that knows of a ruling since the transaction began.
-    is_challenged: bool,
 }
 
 impl Finisher {
@@ -48,7 +46,6 @@ impl Finisher {
             anchor: anchor.clone(),
             read_locks: None,
             stage: Stage::Deciding(Box::new(Recovery::new(id, anchor)), cause),
-            is_challenged: false,
         }
     }
 
@@ -63,24 +60,11 @@ impl Finisher {
         decision: Decision,
         parts: Vec<Unconfirmed>,
     ) -> Self {
-        Self {
-            id,
-            anchor,
-            read_locks: None,
-            stage: Stage::announcing(io, id, decision, parts),
-            is_challenged: false,
-        }
+        Self { id, anchor, read_locks: None, stage: Stage::announcing(io, id, decision, parts) }
     }
 
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server) -> Poll<()> {
         let id = self.id;
-        // An outcome from before a ruling may be that of the overruled line. The watchdogs will ask the kept one.
-        if !self.is_challenged
-            && !matches!(self.stage, Stage::Deciding(..))
-            && server.is_challenged(id, &self.anchor)
-        {
-            return Poll::Ready(());
-        }
         loop {
             self.stage = match &mut self.stage {
                 // The watchdog begins anew once this node has one line again.
@@ -91,44 +75,22 @@ impl Finisher {
                     }
                     let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, id, &self.anchor, &recovered, *cause);
-                    self.is_challenged = recovery.is_challenged;
-                    if !self.is_challenged && server.is_challenged(id, &self.anchor) {
-                        return Poll::Ready(());
+                    if matches!(recovered, Recovered::Forgotten) && recovery.is_orphan {
+                        log_orphan(&mut cx.io, server, id, &self.anchor);
                     }
-                    let is_commit = matches!(recovered.decision(), Some(Decision::Commit { .. }));
-                    let doubt = recovery.given_up_at.filter(|_| !is_commit);
-                    if let Some(given_up_at) = doubt {
-                        server.doubts.note_writes(&mut cx.io, &server.participant.intents, id, given_up_at);
-                        server.participant.forget_readers_behind(id);
-                    }
-                    let Some((decision, mut parts)) =
-                        apply(&mut cx.io, server, id, recovered, self.is_challenged)
-                    else {
+                    let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
                         return Poll::Ready(());
                     };
-                    if doubt.is_some() {
-                        // A member that was told would drop its intent without a note.
-                        parts.clear();
-                    }
                     Stage::announcing(&cx.io, id, decision, parts)
                 }
                 Stage::Announcing(announcement, retention) => {
-                    if self.is_challenged {
-                        announcement.challenge();
-                    }
                     if announcement.advance(cx).is_pending() {
                         ready!(retention.advance(cx, &self.anchor, announcement));
-                    } else if self.is_challenged {
-                        // Wherever this node still has an intent, a majority has the writes or never will.
-                        server.participant.intents.mark_expired(id);
                     }
                     cx.io.events.add(Event::CommitStraddledHandoff, announcement.straddled.into());
                     Stage::Closing(announcement.decision.clone())
                 }
                 Stage::Closing(decision) => {
-                    if self.is_challenged {
-                        server.close_record(&mut cx.io, id, &self.anchor, decision.clone());
-                    }
                     for manager in ready!(cx.view_of(&self.anchor)).peers() {
                         cx.io.send_unhurried(
                             manager,
@@ -183,7 +145,6 @@ fn apply(
     server: &mut Server,
     id: TxnId,
     recovered: Recovered,
-    is_challenged: bool,
 ) -> Option<(Decision, Vec<Unconfirmed>)> {
     let (decision, votes) = match recovered {
         Recovered::Decided(votes) => (votes.decision(), votes),
@@ -203,18 +164,7 @@ fn apply(
         let held = server.participant.intents.of(id);
         parts.extend(held.map(|intent| Unconfirmed::without_writes(&intent.part.scope)));
     }
-    if is_challenged && decision != Decision::Abort {
-        // A copy that holds out has no part in the segment that would answer, and a ruling may yet choose it.
-        let outranked = server.replicas.iter().filter(|replica| replica.outranked_by.is_some());
-        for range in Vec::from_iter(outranked.map(|replica| replica.range.clone())) {
-            server.participant.apply_decision(io, &mut server.replicas, id, &range, &decision);
-        }
-        // This node's other parts are canvassed like the others, although a closed record names none.
-        let held = server.participant.intents.of(id).filter(|_| votes.0.is_empty());
-        parts.extend(held.map(|intent| Unconfirmed::without_writes(&intent.part.scope)));
-    } else {
-        server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
-    }
+    server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
     Some((decision, parts))
 }
 
@@ -231,6 +181,14 @@ pub(super) fn log_recovery(
         Recovered::Closed(_) => Transition::OutcomeLearned { txn, outcome, cause },
         _ => Transition::CommitRecovered { txn, outcome, cause },
     });
+}
+
+fn log_orphan(io: &mut Io, server: &Server, id: TxnId, anchor: &Key) {
+    let writes = server.participant.intents.of(id).flat_map(|intent| &intent.part.writes);
+    let keys = Vec::from_iter(writes.map(|write| write.key.clone()));
+    if !keys.is_empty() {
+        io.log(Transition::OrphanDropped { txn: name_of(id, anchor), keys });
+    }
 }
 
 fn name_of(id: TxnId, anchor: &Key) -> TxnName {

@@ -1,9 +1,8 @@
-//! What passes between a node and an operator when some keys have two groups, of which neither descends from the other.
+//! What a node tells an operator when some keys have two groups, of which neither descends from the other.
 
 use serde::{Deserialize, Serialize};
 
-use super::identity::{NodeId, Peer};
-use super::keys::KeyRange;
+use super::identity::Peer;
 
 /// What a member knows of the rivals of its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -12,21 +11,6 @@ pub struct DisputeReport {
     pub rival_epoch: u64,
     /// The nodes that may have copies of theirs.
     pub rivals: Vec<Peer>,
-    /// Whether it refuses requests until an operator has chosen.
+    /// Whether it refuses requests until a recovery has kept one of the groups.
     pub is_halted: bool,
-}
-
-/// An operator's choice of the group that is to keep some keys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ruling {
-    /// With `epoch` and `members`, the view that is kept.
-    pub range: KeyRange,
-    pub epoch: u64,
-    pub members: Vec<NodeId>,
-    /// The highest epoch of the views that are given up.
-    pub rival_epoch: u64,
-    /// The nodes that are to delete what they have of those.
-    pub overruled: Vec<Peer>,
-    /// If only a minority is left in the view that is kept: its other members, which are given up as in a recovery.
-    pub deserters: Vec<NodeId>,
 }

@@ -14,6 +14,9 @@ pub const MAX_PACKET_BYTES: usize = 64 << 20;
 /// Of everything in a data folder.
 pub const DISK: u32 = 11;
 
+/// Folders from this version on are opened in place.
+pub const OLDEST_DISK: u32 = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {
     pub oldest: u8,

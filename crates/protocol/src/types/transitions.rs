@@ -142,17 +142,9 @@ pub struct TxnName {
 /// How one seat differs between two views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SeatChange {
-    Moved {
-        from: Peer,
-        to: Peer,
-    },
-    Evicted {
-        from: Peer,
-        to: Peer,
-    },
+    Moved { from: Peer, to: Peer },
+    Evicted { from: Peer, to: Peer },
     Restarted(Peer),
-    /// An operator has given the member up, and there was no node to take its seat.
-    GivenUp(Peer),
 }
 
 /// Why a member is to be evicted.
@@ -224,8 +216,6 @@ pub enum ViewCause {
     CoverClosed,
     #[strum(to_string = "a cover that has been closed")]
     CoverUnlisted,
-    #[strum(to_string = "an operator's recovery")]
-    OperatorRecovery,
     /// Paxos obliges a proposer to finish what some member has already accepted, in place of its own proposal.
     #[strum(to_string = "an earlier proposal that was left unfinished")]
     EarlierProposal,
@@ -261,9 +251,8 @@ impl Transition {
     /// Whether it also happens in a ring in which nothing fails, or only repeats what another node reports.
     pub fn is_routine(&self) -> bool {
         match self {
-            Self::ViewChosen { cause, changes, .. } => {
-                *cause != ViewCause::OperatorRecovery
-                    && !changes.iter().any(|change| matches!(change, SeatChange::Evicted { .. }))
+            Self::ViewChosen { changes, .. } => {
+                !changes.iter().any(|change| matches!(change, SeatChange::Evicted { .. }))
             }
             Self::SeatOffered { .. }
             | Self::ViewAdopted { .. }
@@ -379,7 +368,6 @@ impl fmt::Display for SeatChange {
             Self::Moved { from, to } => write!(f, "{} takes over from {}", to.address, from.address),
             Self::Evicted { from, to } => write!(f, "{} replaces the evicted {}", to.address, from.address),
             Self::Restarted(member) => write!(f, "{} has restarted", member.address),
-            Self::GivenUp(member) => write!(f, "{} is given up", member.address),
         }
     }
 }

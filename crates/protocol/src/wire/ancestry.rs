@@ -1,6 +1,6 @@
 //! What a view says of the views before it.
 //!
-//! Old disks or an operator's false word can give one view two successors, and nothing need show it at the time. So every view
+//! Old disks can give one view two successors, and nothing need show it at the time. So every view
 //! has a digest, and names its nearest ancestors by theirs. Its members keep the names of the others in a pedigree.
 
 use serde::{Deserialize, Serialize};
@@ -11,14 +11,20 @@ use crate::types::{KeyRange, NodeId, Peer, Timestamp};
 
 /// Views travel in many packets. A member that has missed more than these has to ask.
 const ANCESTORS_NAMED: usize = 6;
-const FORKS_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ancestor {
     pub id: ViewId,
-    /// Whether an operator ended it by giving up a majority. Unlike the fork that says whom, this is not crowded out.
+    /// Whether a recovery of disk format 10 ended it by giving up a majority, which may have gone on by itself.
     pub was_given_up: bool,
     pub promisers: Promisers,
+}
+
+impl Ancestor {
+    /// Whether it is that view, and the members of that cannot have gone on after its end.
+    pub fn accounts_for(&self, view: ViewId) -> bool {
+        self.id == view && !self.was_given_up
+    }
 }
 
 /// A majority of a view's seats whose promises let its successor be drawn. Each write in that view needs a vote of one of them.
@@ -47,32 +53,15 @@ fn bit(arc: usize) -> u64 {
     1u64.checked_shl(arc as u32).unwrap_or(0)
 }
 
-/// A choice of a view on an operator's word, which also says what becomes of the copies of other lines.
+/// Views of disk format 10 list these. They are read only to get past them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fork {
-    pub range: KeyRange,
-    /// The epoch of the view that it ended, or zero if it followed none.
-    pub ended: Epoch,
-    /// The epoch of the view that it began.
-    pub began: Epoch,
-    pub cause: ForkCause,
-}
+struct Obsolete(KeyRange, Epoch, Epoch, ObsoleteCause);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ForkCause {
-    /// An operator gave up these members. They were a majority, so they may have gone on without any new view.
-    LostMajority {
-        members: Vec<NodeId>,
-        /// Whatever they write by themselves lies above this, however far their clocks have fallen behind.
-        resolved_ts: Timestamp,
-    },
+enum ObsoleteCause {
+    LostMajority(Vec<NodeId>, Timestamp),
     FoundedAnew,
-    /// An operator chose this line, and gave up what these nodes have of any other.
-    Ruling {
-        overruled: Vec<Peer>,
-        /// The transactions that this line had accepted by then began at or below this.
-        at: Timestamp,
-    },
+    Ruling(Vec<Peer>, Timestamp),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,8 +73,7 @@ pub(crate) struct Ancestry {
     since_merge: u8,
     /// The two views that the last merge has ended, however long ago that was.
     halves: Option<[ViewId; 2]>,
-    /// The oldest first. To forget one only makes a node keep a copy that it might have given up.
-    forks: Vec<Fork>,
+    obsolete: Vec<Obsolete>,
     /// When an operator last gave up writes to these keys. Clients may have read those, so the history begins here.
     pub given_up_at: Timestamp,
 }
@@ -93,6 +81,7 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     /// Turns the ancestry that was copied from `parent` into that of its successor.
     pub fn descend(&mut self, parent: Ancestor) {
+        self.obsolete.clear();
         self.ancestors.insert(0, parent);
         self.ancestors.truncate(ANCESTORS_NAMED);
         self.since_merge = self.since_merge.saturating_add(1).min(ANCESTORS_NAMED as u8);
@@ -108,7 +97,6 @@ impl Ancestry {
         }
         self.since_merge = 0;
         self.given_up_at = self.given_up_at.max(other.given_up_at);
-        other.forks.iter().for_each(|fork| self.add(fork.clone()));
     }
 
     pub fn ancestors(&self) -> &[Ancestor] {
@@ -137,24 +125,5 @@ impl Ancestry {
             [] => self.ancestors.iter().take(2).all(is_known),
             chain => chain.iter().any(is_known),
         }
-    }
-
-    pub fn add(&mut self, fork: Fork) {
-        if !self.forks.contains(&fork) {
-            self.forks.insert(self.forks.partition_point(|known| known.began <= fork.began), fork);
-        }
-        if self.forks.len() > FORKS_KEPT {
-            self.forks.remove(0);
-        }
-    }
-
-    /// For one half of a split.
-    pub fn within(&self, range: &KeyRange) -> Self {
-        Self { forks: self.over(range).cloned().collect(), ..self.clone() }
-    }
-
-    /// The forks through which some of these keys have passed.
-    pub fn over<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Fork> {
-        self.forks.iter().filter(|fork| fork.range.overlaps(range))
     }
 }

@@ -131,9 +131,9 @@ pub(crate) enum Origin {
     Excused,
     /// Its seat has no past, since a majority of the other seats had all that it was counted on for.
     Vacated,
-    /// An operator has given up on this very node, and nobody was there to take its seat.
+    /// This node has not signed for the era, and there were too few signers to fill its seat.
     Lost { predecessors: Vec<Predecessor> },
-    /// Like a founder, in a range whose past up to `since` an operator has given up.
+    /// Like a founder, in a range whose past up to `since` was given up. Only views from disk format 10 have it.
     Refounder { since: Timestamp },
     /// It was seated when the era began, and has to merge all the copies that the view names before it votes.
     Heir(Box<Heir>),

@@ -38,8 +38,6 @@ struct Kept {
     job: Option<Job>,
     /// When the last job began.
     attended: Instant,
-    /// An operator has asked that it be closed.
-    is_unwanted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -60,12 +58,6 @@ impl CoverKeeper {
         }
         if !is_covered && (self.nominees.len() < MAX_NOMINEES || self.nominees.contains_key(&listing)) {
             self.nominees.entry(listing).or_insert_with(|| Demand::new(now)).add_pages(pages);
-        }
-    }
-
-    pub fn close_over(&mut self, range: &KeyRange) {
-        for (cover, kept) in &mut self.kept {
-            kept.is_unwanted |= cover.range.overlaps(range);
         }
     }
 
@@ -128,13 +120,13 @@ impl CoverKeeper {
 impl Kept {
     fn new(cx: &Context) -> Self {
         let demand = Demand::presumed(cx.io.now, &cx.io.tuning);
-        Self { demand, job: None, attended: cx.io.now, is_unwanted: false }
+        Self { demand, job: None, attended: cx.io.now }
     }
 
     /// An opening goes on if the stewardship passes to another member, since that may happen at every wrong suspicion.
     fn attend_to_root(&mut self, cx: &Context, cover: &Cover, root: &Replica, is_steward: bool) {
         let is_open = root.view.covers.open.contains(cover);
-        let is_wanted = !self.is_unwanted && self.demand.sustains(&cx.io.tuning, cover.segments);
+        let is_wanted = self.demand.sustains(&cx.io.tuning, cover.segments);
         self.job.take_if(|job| match job {
             Job::Opening(_) => is_open || !is_wanted,
             Job::Closing(_) => is_wanted || !is_steward,

@@ -48,7 +48,7 @@ impl AntiEntropy {
             participant.intents.expired().filter(|intent| intent.part.scope.overlaps(&replica.range));
         let mut expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
         // This node takes no abort for a disputed commit, but the other members may have. A majority that has resolved its
-        // time either has the writes or never will, and a ruling must not make this replica store them alone.
+        // time either has the writes or never will, and this replica must not store them alone.
         let is_settled = |at| {
             let beyond = others.iter().filter(|(_, heartbeat)| heartbeat.watermarks.resolved_ts >= at);
             beyond.count() >= replica.view.majority()

@@ -2,11 +2,10 @@
 
 pub(super) mod change;
 pub(super) mod cover_steps;
-mod forks;
+mod descent;
 #[cfg(test)]
-mod forks_tests;
+mod descent_tests;
 pub(super) mod founding;
-mod losses;
 pub(super) mod newcomer;
 mod next_view;
 pub(super) mod proposal;

@@ -4,9 +4,8 @@
 //! voted for. An origin that claims too much would let a member vote without an acknowledged write.
 
 use super::proposal::ViewProposal;
-use super::quorum::is_roll_call;
-use crate::types::{Incarnation, Key, KeyRange, ReplicaId, Sender, Timestamp};
-use crate::wire::{Attendance, Covers, Epoch, Member, Merging, Origin, Reason, View, ViewPromise};
+use crate::types::{Key, KeyRange, ReplicaId, Sender};
+use crate::wire::{Attendance, Covers, Member, Merging, Origin, Reason, View, ViewPromise};
 
 /// A promise, and the run of the member that made it.
 pub(super) type Promise<'a> = (Sender, &'a ViewPromise);
@@ -34,29 +33,8 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
             }
             reseat(&mut next, promises)?;
         }
-        ViewProposal::Recover { stand_ins, range, kept_to, least_epoch, .. } => {
-            // A member that has not promised would go on waiting for its lost predecessors, and ask for another recovery.
-            let has_promised = |node| promises.iter().any(|(from, _)| from.peer.id == node);
-            if voters(promises).count() < view.majority() && !is_roll_call(view, has_promised, proposal) {
-                return None;
-            }
-            reseat(&mut next, promises)?;
-            give_up(&mut next, promises, stand_ins, proposal);
-            next.range = range.clone();
-            next.epoch = next.epoch.max(*least_epoch);
-            for thin in next.members.iter_mut().filter_map(|member| member.thin.as_mut()) {
-                thin.base = thin.base.min(kept_to.unwrap_or(Timestamp::MAX));
-            }
-            // A later view, which only the lost members knew, may have closed the covers that have their roots here.
-            next.covers.retain(|cover| !view.range.contains(&cover.root));
-        }
         // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,
-        ViewProposal::Prevail(ruling) => {
-            next.epoch = next.epoch.max(Epoch(ruling.rival_epoch).next());
-            // The rival line may have closed the covers that have their roots here.
-            next.covers.retain(|cover| !view.range.contains(&cover.root));
-        }
         ViewProposal::Replace { arc, newcomer, reason } => {
             let incumbent = &next.members[*arc];
             // The voters that stay must be a majority by themselves, since the newcomer does not vote yet.
@@ -149,35 +127,10 @@ fn reseat(next: &mut View, promises: &[Promise]) -> Option<()> {
     Some(())
 }
 
-/// Strikes the nodes that `recovery` gives up from the seats and from the lists of predecessors.
-fn give_up(next: &mut View, promises: &[Promise], stand_ins: &[(usize, Member)], recovery: &ViewProposal) {
-    for (arc, member) in next.members.iter_mut().enumerate() {
-        let mut predecessors = member.predecessors().to_vec();
-        predecessors.retain(|former| !recovery.gives_up(former.peer.id));
-        if let Some((_, promise)) = promises.iter().find(|(from, _)| from.peer.id == member.peer.id) {
-            member.origin = Origin::excused(predecessors);
-            if promise.complete {
-                member.establish();
-            }
-        } else if let Some((_, stand_in)) = stand_ins.iter().find(|(seat, _)| *seat == arc) {
-            *member = Member { origin: Origin::excused(predecessors), ..stand_in.clone() };
-        } else if member.is_lost() || recovery.gives_up(member.peer.id) {
-            member.origin = Origin::Lost { predecessors };
-            member.incarnation = Incarnation::default();
-        }
-        // Any other member is only slower than the majority of voters that has answered, and stays as it is.
-    }
-}
-
 pub(super) fn split(whole: View, border: &Key) -> Vec<View> {
     let lower = KeyRange::new(whole.range.start.clone(), border.clone());
     let upper = KeyRange { start: border.clone(), end: whole.range.end.clone() };
-    let half = |range| View {
-        covers: whole.covers.within(&range),
-        ancestry: whole.ancestry.within(&range),
-        range,
-        ..whole.clone()
-    };
+    let half = |range| View { covers: whole.covers.within(&range), range, ..whole.clone() };
     vec![half(lower), half(upper)]
 }
 

@@ -6,7 +6,6 @@
 //! which is an answer from every member. That overlaps any earlier quorum in a majority of the disks, and only a minority
 //! may be old.
 
-use super::proposal::ViewProposal;
 use crate::types::NodeId;
 use crate::wire::View;
 
@@ -18,19 +17,10 @@ pub(super) struct Answer {
 }
 
 /// The answers must come from distinct members of `view`.
-pub(super) fn is_quorum(view: &View, answers: &[Answer], proposal: &ViewProposal) -> bool {
+pub(super) fn is_quorum(view: &View, answers: &[Answer]) -> bool {
     let continuous = answers.iter().filter(|answer| answer.is_continuous).count();
     let has_answered = |node| answers.iter().any(|answer| answer.node == node);
-    continuous >= view.majority() || is_roll_call(view, has_answered, proposal)
-}
-
-/// Only an operator can excuse a member from a roll call, in this proposal or in an earlier one.
-pub(super) fn is_roll_call(
-    view: &View,
-    has_answered: impl Fn(NodeId) -> bool,
-    proposal: &ViewProposal,
-) -> bool {
-    view.members
-        .iter()
-        .all(|member| has_answered(member.peer.id) || member.is_lost() || proposal.gives_up(member.peer.id))
+    // Only a recovery can excuse a member from a roll call.
+    continuous >= view.majority()
+        || view.members.iter().all(|member| has_answered(member.peer.id) || member.is_lost())
 }

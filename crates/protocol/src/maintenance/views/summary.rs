@@ -18,8 +18,6 @@ pub(crate) fn seat_changes(old: &View, new: &View) -> Vec<SeatChange> {
                 }
                 _ => SeatChange::Moved { from: was.peer, to: is.peer },
             });
-        } else if is.is_lost() && !was.is_lost() {
-            changes.push(SeatChange::GivenUp(is.peer));
         } else if was.incarnation != is.incarnation {
             changes.push(SeatChange::Restarted(is.peer));
         }

@@ -5,7 +5,6 @@
 //! of them must be vouched for that one was in any quorum which accepted a next view.
 
 use super::next_view::Promise;
-use super::proposal::{Consent, ViewProposal};
 use crate::types::WitnessVerdict;
 use crate::wire::{Origin, Standing, View};
 
@@ -19,8 +18,7 @@ pub(in crate::maintenance) struct Unvouched {
 }
 
 /// The promises must be a quorum.
-pub(super) fn check(view: &View, promises: &[Promise], proposal: &ViewProposal) -> Result<(), Unvouched> {
-    let consent = proposal.consent();
+pub(super) fn check(view: &View, promises: &[Promise]) -> Result<(), Unvouched> {
     let (mut vouched, mut unconfirmed, mut refuted, mut outdated) = (0, 0, 0, 0);
     let mut is_any_refuted = false;
     // A ring may be moved as a whole, so such a group is left to its witnesses.
@@ -32,18 +30,18 @@ pub(super) fn check(view: &View, promises: &[Promise], proposal: &ViewProposal) 
             || promise.standing == Standing::Copied && !is_moved_whole;
         is_any_refuted |= promise.standing == Standing::Refuted;
         match promise.standing {
-            _ if is_outdated && consent == Consent::None => outdated += 1,
+            _ if is_outdated => outdated += 1,
             Standing::Vouched | Standing::Copied => vouched += 1,
             Standing::Unconfirmed => unconfirmed += 1,
             Standing::Refuted => refuted += 1,
         }
     }
-    // A quorum that ended the view had a majority, or else all who are not lost. Where an operator gives up so many that
+    // A quorum that ended the view had a majority, or else all who are not lost. Where a recovery has given up so many that
     // the rest cannot overlap it, all the rest must be vouched for.
     let present = view.members.iter().filter(|member| !member.is_lost()).count();
     let needed =
         (present.saturating_sub(view.majority()) + 1).min(vouched + unconfirmed + refuted + outdated);
-    if vouched >= needed || consent == Consent::RefutedDisks {
+    if vouched >= needed {
         Ok(())
     } else if vouched + unconfirmed >= needed {
         Err(Unvouched { witnesses: Some(WitnessVerdict::Awaited), is_outdated: false })

@@ -1,11 +1,11 @@
-//! Tries every short history of two keys, through splits, merges and forks, and compares all its views in pairs.
+//! Tries every short history of two keys, through splits, merges and restarts, and compares all its views in pairs.
 
 use std::collections::BTreeSet;
 
-use super::forks::record_descent;
+use super::descent::record_descent;
 use super::next_view::{merge, split};
 use crate::types::{Incarnation, Key, KeyRange, NodeId};
-use crate::wire::{Ballot, Epoch, ForkCause, Merging, Origin, Promisers, View};
+use crate::wire::{Ballot, Epoch, Merging, Origin, Promisers, View};
 
 const STEPS: usize = 5;
 
@@ -14,7 +14,7 @@ const STEPS: usize = 5;
 struct Line {
     present: Vec<View>,
     all: Vec<View>,
-    /// The run that proposes its forks.
+    /// The run that is seated by its restarts.
     proposer: u64,
 }
 
@@ -33,31 +33,22 @@ impl Line {
         Self { present: vec![first.clone()], all: vec![first], proposer: 1 }
     }
 
-    fn replace(
-        &self,
-        indexes: std::ops::Range<usize>,
-        mut next: Vec<View>,
-        cause: Option<ForkCause>,
-    ) -> Self {
+    fn replace(&self, indexes: std::ops::Range<usize>, mut next: Vec<View>) -> Self {
         let parents = Vec::from_iter(&self.present[indexes.clone()]);
-        next.iter_mut().for_each(|next| record_descent(next, &parents, Default::default(), cause.clone()));
+        next.iter_mut().for_each(|next| record_descent(next, &parents, Default::default()));
         let mut line = self.clone();
         line.all.extend(next.iter().cloned());
         line.present.splice(indexes, next);
         line
     }
 
-    /// After `count` forks in a row, each of which skips `jump` epochs.
-    fn forked(&self, index: usize, count: usize, jump: u64, proposer: u64) -> Self {
+    /// After `count` restarts in a row, each of which skips `jump` epochs.
+    fn reseated(&self, index: usize, count: usize, jump: u64, proposer: u64) -> Self {
         (0..count).fold(self.clone(), |line, _| {
             let view = &line.present[index];
             let mut next = View { epoch: Epoch(view.epoch.0 + 1 + jump), ..view.clone() };
             next.members[0].incarnation = Incarnation(1000 + proposer);
-            line.replace(
-                index..index + 1,
-                vec![next],
-                Some(ForkCause::Ruling { overruled: Vec::new(), at: Default::default() }),
-            )
+            line.replace(index..index + 1, vec![next])
         })
     }
 
@@ -65,15 +56,15 @@ impl Line {
         let mut lines = Vec::new();
         for (index, view) in self.present.iter().enumerate() {
             let mut next = View { epoch: view.epoch.next(), ..view.clone() };
-            lines.push(self.replace(index..index + 1, vec![next.clone()], None));
-            lines.push(self.forked(index, 1, 20, self.proposer));
-            lines.extend(bursts.iter().map(|&count| self.forked(index, count, 0, self.proposer)));
+            lines.push(self.replace(index..index + 1, vec![next.clone()]));
+            lines.push(self.reseated(index, 1, 20, self.proposer));
+            lines.extend(bursts.iter().map(|&count| self.reseated(index, count, 0, self.proposer)));
             match &self.present[index..] {
                 [_, right] => {
                     merge(&mut next, right);
-                    lines.push(self.replace(0..2, vec![next], None));
+                    lines.push(self.replace(0..2, vec![next]));
                 }
-                _ if index == 0 => lines.push(self.replace(0..1, split(next, &Key::from("m")), None)),
+                _ if index == 0 => lines.push(self.replace(0..1, split(next, &Key::from("m")))),
                 _ => {}
             }
         }
@@ -88,14 +79,13 @@ impl Line {
     }
 }
 
-/// Two bursts are enough to have forks forgotten.
 #[test]
 fn no_two_views_of_one_line_contradict_each_other() {
     Line::founded().explore(STEPS, &[1, 5], &mut |line| {
         for (newest, other) in
             line.present.iter().flat_map(|it| line.all.iter().map(move |other| (it, other)))
         {
-            assert!(!newest.is_rival_of(other), "{newest:?} {other:?}");
+            assert!(!newest.contradicts(other), "{newest:?} {other:?}");
         }
     });
 }
@@ -108,7 +98,7 @@ fn two_lines_contradict_each_other_wherever_both_have_moved_on() {
             let key = &last_common.range.start;
             let view_in =
                 |line: &Line| line.present.iter().find(|view| view.range.contains(key)).cloned().unwrap();
-            trunk.forked(index, 1, 0, 2).explore(2, &[1], &mut |revived| {
+            trunk.reseated(index, 1, 0, 2).explore(2, &[1], &mut |revived| {
                 trunk.explore(2, &[1], &mut |real| {
                     let (ours, theirs) = (view_in(real), view_in(revived));
                     let disowns = |line: &Line, own: &View, other: &View| {
@@ -139,7 +129,8 @@ fn no_view_has_lost_track_of_the_one_before() {
 fn for_unnoticed_rivals(visit: impl Fn(&View, &View)) {
     Line::founded().explore(2, &[9], &mut |trunk| {
         // The revived line begins with a view of its own in each segment.
-        let revived = (0..trunk.present.len()).fold(trunk.clone(), |line, index| line.forked(index, 1, 0, 2));
+        let revived =
+            (0..trunk.present.len()).fold(trunk.clone(), |line, index| line.reseated(index, 1, 0, 2));
         let revived = Line { proposer: 2, ..revived };
         for last_common in &trunk.present {
             let key = &last_common.range.start;
@@ -162,9 +153,9 @@ fn for_unnoticed_rivals(visit: impl Fn(&View, &View)) {
     });
 }
 
-/// Among them are lines that both merge the segment with a neighbour, whose older forks crowd out their own.
+/// Among them are lines that both merge the segment with a neighbour, whose ancestors crowd out their own.
 #[test]
-fn lines_that_have_forgotten_up_to_the_same_fork_are_told_apart() {
+fn lines_that_have_forgotten_their_common_ancestor_are_told_apart() {
     for_unnoticed_rivals(|real, revived| panic!("one passes for the successor: {real:?} {revived:?}"));
 }
 
@@ -173,7 +164,7 @@ fn lines_that_have_forgotten_up_to_the_same_fork_are_told_apart() {
 fn no_two_successors_of_one_view_pass_for_each_other() {
     const RIVALS: usize = 300_000;
     let trunk = Line::founded();
-    let ids = BTreeSet::from_iter((0..RIVALS as u64).map(|run| trunk.forked(0, 1, 0, run).present[0].id()));
+    let ids = BTreeSet::from_iter((0..RIVALS as u64).map(|run| trunk.reseated(0, 1, 0, run).present[0].id()));
     assert_eq!(ids.len(), RIVALS, "two rivals have the same id");
 }
 

@@ -26,10 +26,11 @@ tests:
       - { series: 'torc_gift_bytes{instance="a"}', values: 100x60 }
       - { series: 'torc_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x60 }
       - { series: 'torc_unreachable{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_sealed{instance="a"}', values: 0x5 1 0x4 1x50 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
-        exp_samples: [{ labels: "{}", value: 10 }]
+        exp_samples: [{ labels: "{}", value: 11 }]

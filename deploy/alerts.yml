@@ -12,6 +12,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: Some keys cannot be read or written. }
 
+      # A recovery pauses the ring for some seconds, unless its command has died.
+      - alert: TorcRecoveryUnfinished
+        expr: max(torc_sealed) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: A recovery has paused the ring. Run torc recover again to finish it. }
+
       - alert: TorcRequestsFailing
         expr: |
           sum(rate(torc_requests_total{outcome!~"answered|invalid"}[5m]))

@@ -42,6 +42,12 @@ pub enum Error {
          To move the node here, stop the other one first. To run both, give this one an empty folder"
     )]
     AnotherRun(SocketAddr),
+    #[error(
+        "this node is out: `torc recover` has let the ring go on without it, as {peer} has said. Its data in {data} \
+         is untouched. To bring the machine back, empty that folder and start the node again, without --found. But if \
+         that recovery was a mistake, keep the folder, and tell the ring's operator"
+    )]
+    Out { peer: SocketAddr, data: PathBuf },
     #[error("cannot set up the process")]
     Process(#[from] io::Error),
 }

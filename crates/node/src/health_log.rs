@@ -17,7 +17,7 @@ struct Trouble {
     is_present: fn(&Report) -> bool,
 }
 
-const TROUBLES: [Trouble; 5] = [
+const TROUBLES: [Trouble; 6] = [
     Trouble {
         name: "alone",
         warning: "no other node answers; check --join, the firewall and the invitation",
@@ -47,6 +47,12 @@ const TROUBLES: [Trouble; 5] = [
         warning: "this node's last runs were all short, so it gets no data until it has stayed up for a while",
         grace_period: Duration::ZERO,
         is_present: |report| report.keeps_restarting,
+    },
+    Trouble {
+        name: "sealed",
+        warning: "a recovery has paused this node, and has not finished; running `torc recover` again finishes it",
+        grace_period: Duration::from_secs(30),
+        is_present: |report| report.era.seal.is_some(),
     },
 ];
 

@@ -24,7 +24,7 @@ mod start;
 mod transport;
 
 pub use addresses::Addresses;
-pub use client_port::{HOLD_OF_FUTURE, Loss};
+pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};
 pub use error::Error;
 pub use run::{Ending, run};
 pub use settings::{Settings, has_data};

@@ -41,6 +41,8 @@ enum Outcome {
     Moved,
     /// Its machine has been restored from a snapshot. The next run finds its boot token void, as after a reboot.
     Restored,
+    /// A recovery has changed its era, or released it. Nothing in its memory may outlive that.
+    Restarted,
 }
 
 /// Runs a node on the calling thread until a signal ends it.
@@ -48,11 +50,12 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     settings.check()?;
     allow_many_sockets()?;
     let mut signals = Signals::catch()?;
+    let mut is_leaving = false;
     loop {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         // Looking at the sockets is a system call, and is better left until the work in hand is done.
         let runtime = pace::install(runtime.event_interval(1024).enable_all()).build()?;
-        let (outcome, syncer) = runtime.block_on(serve(&settings, &mut signals))?;
+        let (outcome, syncer) = runtime.block_on(serve(&settings, &mut signals, &mut is_leaving))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
         drop(runtime);
         syncer.sync();
@@ -62,17 +65,25 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
                 syncer.wipe(&peers).map_err(|error| Error::Wipe(settings.data, error))?;
                 return Ok(Ending::HandedOver);
             }
-            Outcome::Moved | Outcome::Restored => {}
+            Outcome::Moved | Outcome::Restored | Outcome::Restarted => {}
         }
     }
 }
 
-async fn serve(settings: &Settings, signals: &mut Signals) -> Result<(Outcome, Syncer), Error> {
+/// A node that is asked to leave goes on doing so in its next run.
+async fn serve(
+    settings: &Settings,
+    signals: &mut Signals,
+    is_leaving: &mut bool,
+) -> Result<(Outcome, Syncer), Error> {
     let (driver, node, syncer) = start(settings).await?;
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());
-    let mut may_move = true;
+    let mut may_move = !*is_leaving;
+    if *is_leaving {
+        node.leave().await;
+    }
 
     let outcome = loop {
         tokio::select! {
@@ -82,7 +93,7 @@ async fn serve(settings: &Settings, signals: &mut Signals) -> Result<(Outcome, S
             }
             _ = signals.terminate.recv() => {
                 tracing::info!("handing over; SIGINT stops at once");
-                may_move = false;
+                (may_move, *is_leaving) = (false, true);
                 node.leave().await;
             }
             address = &mut moving, if may_move => {
@@ -102,6 +113,8 @@ async fn serve(settings: &Settings, signals: &mut Signals) -> Result<(Outcome, S
                     // A seat may have turned up in the very last turn.
                     Stop::HandedOver if report.seats.is_empty() => Ok(Outcome::Left { peers: way_back(&report) }),
                     Stop::HandedOver | Stop::NobodyToTakeOver => Ok(Outcome::Ended(Ending::NobodyToTakeOver)),
+                    Stop::Restart => Ok(Outcome::Restarted),
+                    Stop::Out(peer) => Err(Error::Out { peer, data: settings.data.clone() }),
                     Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
                     Stop::AnotherRun(address) => Err(Error::AnotherRun(address)),
                 };

@@ -9,10 +9,10 @@ use torc_protocol::report::{Ailment, Report, UnreachablePeer};
 
 use crate::segments::PASSING_SILENCE;
 use crate::stalls::stalled_repairs;
-use crate::{ReplicaStatus, Segment, Topology, abridge};
+use crate::{ReplicaStatus, Segment, Topology, abridge, recoveries};
 use Severity::{Mending, NeedsPerson, Notice, Well};
 
-const NODES_NAMED: usize = 3;
+pub(crate) const NODES_NAMED: usize = 3;
 /// Somebody has to go to each of these, so more are named.
 const MISSING_NAMED: usize = 20;
 /// Once this share of all the donated space is used, repairs begin to run out of places to go.
@@ -71,6 +71,9 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
                 .into(),
         );
     };
+    if let Some(text) = recoveries::under_way(topology) {
+        return only(text);
+    }
     let (nodes, replicas) = (topology.nodes.len(), usize::from(ring_config.replicas));
     if topology.segments.is_empty() && topology.silent.is_empty() && nodes < replicas {
         return only(format!(
@@ -83,6 +86,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
     let flaws = flaws.chain(beyond_quota(topology)).chain(needed_after_a_power_cut(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology)
+        .chain(recoveries::other_eras(topology))
         .chain(unreachable(topology))
         .chain(ailments)
         .chain(sick(topology))
@@ -182,7 +186,8 @@ fn two_groups(topology: &Topology) -> Option<Concern> {
     let disputed = topology.segments.iter().filter(|segment| is_disputed(topology, segment));
     let ranges = Vec::from_iter(disputed.map(|segment| segment.range.clone()));
     let text = format!(
-        "Two groups hold {}, and each may have writes that the other lacks. Run `torc recover`, which shows both, to choose one.",
+        "Two groups hold {}, and each may have writes that the other lacks. `torc recover` lists both. \
+         Stop the nodes of the one that is to lose, and run it again.",
         abridge::ranges(&ranges)
     );
     (!ranges.is_empty()).then_some(Concern { severity: NeedsPerson, text })
@@ -373,10 +378,18 @@ fn awaited(topology: &Topology) -> Option<Concern> {
         Some(location) => format!("{} ({})", location.host, peer.address),
         None => peer.address.to_string(),
     };
-    let text = format!(
-        "The ring is waiting for {}.",
-        name_some(missing.iter().map(describe).collect(), MISSING_NAMED)
-    );
+    let names = missing.iter().map(describe).collect();
+    let text = if topology.can_recover_without_loss() {
+        format!(
+            "The ring is waiting for {}, as after a power cut from which they have stayed dark. Start them, and it \
+             goes on by itself. Or go on without them, which loses nothing, since a majority of each key's disks is \
+             back: {}",
+            name_some(names, usize::MAX),
+            topology.recover_command()
+        )
+    } else {
+        format!("The ring is waiting for {}.", name_some(names, MISSING_NAMED))
+    };
     Some(Concern { severity: NeedsPerson, text })
 }
 
@@ -452,7 +465,7 @@ fn most_sharing(segment: &Segment, domain: Domain) -> usize {
     tally(segment.members.iter().map(|member| &member.location), domain).into_iter().max().unwrap_or_default()
 }
 
-fn name_some(names: Vec<String>, most: usize) -> String {
+pub(crate) fn name_some(names: Vec<String>, most: usize) -> String {
     let named = names[..names.len().min(most)].join(", ");
     match names.len().saturating_sub(most) {
         0 => named,
@@ -561,6 +574,27 @@ mod tests {
             topology([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().severity
         };
         assert_eq!([severity(false), severity(true)], [Mending, NeedsPerson]);
+    }
+
+    #[test]
+    fn gives_the_command_that_loses_nothing_only_if_a_majority_of_the_disks_is_back() {
+        let text = |second: SeatReport| {
+            let rebooted = SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) };
+            let nodes = [node(1, [rebooted]), node(2, [SeatReport { voting: false, ..second }])];
+            topology(nodes).verdict().concerns.into_iter().map(|it| it.text).collect::<String>()
+        };
+        let whole = seat("", "", 1, [1, 2, 3]);
+        let said = text(whole.clone());
+        assert!(said.contains("host-3 (127.0.0.2:3)"), "{said}");
+        assert!(
+            said.contains("loses nothing") && said.contains("torc recover --endpoint 127.0.0.1:1"),
+            "{said}"
+        );
+        assert!(
+            text(SeatReport { complete: false, vacated: true, ..whole.clone() }).contains("loses nothing")
+        );
+        assert!(!text(SeatReport { complete: false, ..whole.clone() }).contains("loses nothing"));
+        assert!(!text(SeatReport { outdated: true, ..whole }).contains("loses nothing"));
     }
 
     #[test]

@@ -64,6 +64,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         client_address: ([127, 0, 0, 1], number).into(),
         location,
         ring_config: Some(RingConfig { gathering: Gathering(1), ring: Some(RingId(1)), replicas: 3 }),
+        era: Default::default(),
         release: RELEASE.into(),
         speaks: WIRE,
         strangers: Vec::new(),

@@ -10,6 +10,7 @@ mod concerns;
 pub mod fixtures;
 mod moves;
 mod partition;
+mod recoveries;
 mod route;
 mod second_look;
 mod segments;
@@ -43,6 +44,8 @@ pub struct Topology {
     pub relayed: HashSet<NodeId>,
     /// The nodes that others know of, but that did not answer. Those that have left cleanly are not among them.
     pub silent: Vec<ContactReport>,
+    /// The nodes that answered, but are in another era than the entrance. They are not among `nodes`.
+    pub of_other_eras: Vec<Report>,
     /// In key order, and without overlaps.
     pub segments: Vec<Segment>,
     /// Groups that hold keys which `segments` gives to another group. In a sound ring there are none.
@@ -106,6 +109,7 @@ impl Topology {
 
     fn of(mut nodes: Vec<Report>, mut silent: Vec<ContactReport>) -> Self {
         let entrance = nodes[0].peer.id;
+        let of_other_eras = recoveries::split_off_other_eras(&mut nodes);
         nodes.sort_by_key(|node| (node.client_address, node.peer));
         nodes.dedup_by_key(|node| node.peer);
         silent.sort_by_key(|contact| (contact.client_address, contact.peer));
@@ -118,6 +122,7 @@ impl Topology {
             nodes,
             relayed: HashSet::new(),
             silent,
+            of_other_eras,
             segments,
             rivals,
             uncovered,

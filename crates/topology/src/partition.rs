@@ -29,11 +29,19 @@ impl Topology {
         // A node that has moved is silent at its old address.
         self.nodes.iter().for_each(|node| _ = silent.remove(&node.peer.id));
 
-        let heard: BTreeSet<_> = self.nodes.iter().map(|node| &*node.location.site).collect();
-        let sites: BTreeSet<_> = silent.values().filter(|site| !heard.contains(*site)).collect();
-        (silent.len() >= self.nodes.len() || sites.len() >= heard.len().min(2)).then(|| Silence {
+        let answering = Vec::from_iter(self.nodes.iter().map(|node| &*node.location.site));
+        Silence::if_wide(&answering, &Vec::from_iter(silent.into_values()))
+    }
+}
+
+impl Silence {
+    /// Takes the site of each node.
+    pub fn if_wide(answering: &[&str], silent: &[&str]) -> Option<Self> {
+        let heard = BTreeSet::from_iter(answering);
+        let sites = BTreeSet::from_iter(silent.iter().filter(|site| !heard.contains(site)));
+        (silent.len() >= answering.len() || sites.len() >= heard.len().min(2)).then(|| Self {
             nodes: silent.len(),
-            answering: self.nodes.len(),
+            answering: answering.len(),
             sites: sites.iter().map(ToString::to_string).collect(),
         })
     }

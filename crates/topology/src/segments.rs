@@ -130,6 +130,12 @@ impl Segment {
         gone + self.missing_predecessors.len() == 0 || trusted + returning >= self.majority()
     }
 
+    /// Whether the disks that answer have every acknowledged write, unless one of them is an old copy.
+    pub fn has_majority_of_disks(&self) -> bool {
+        let disks = self.members.iter().filter(|member| member.status.has_caught_up() || member.is_vacated);
+        disks.count() >= self.majority() && self.lost_past.is_none()
+    }
+
     /// Whether both stand for the same view, or for parts of it.
     pub fn is_same_view(&self, other: &Segment) -> bool {
         self.epoch == other.epoch && self.range.overlaps(&other.range) && self.adherents == other.adherents

@@ -12,7 +12,6 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use torc_node::Loss;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
@@ -139,10 +138,6 @@ impl Caller {
         let path = format!("/given-up?ring={ring}");
         let answer = self.0.post(node, &path, "application/json", serde_json::to_vec(range)?);
         Ok(serde_json::from_slice(&timeout(2 * TIMEOUT, answer).await??)?)
-    }
-
-    pub async fn declare(&self, node: &str, loss: &Loss) -> Result<()> {
-        soon(self.0.post(node, "/recover", "application/json", serde_json::to_vec(loss)?)).await.map(drop)
     }
 }
 

@@ -27,6 +27,8 @@ use torc_protocol::formats;
 
 /// The exit code of a node whose folder already runs elsewhere. Starting it again would not help.
 const ANOTHER_RUN: u8 = 3;
+/// The same goes for a node that a recovery has left out. `deploy/torc.service` names both.
+const OUT: u8 = 5;
 
 /// An ordered, transactional key-value store on a ring of peers
 #[derive(Parser)]
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         eprintln!("error: {error:#}");
         match error.downcast_ref() {
             Some(torc_node::Error::AnotherRun(_)) => ExitCode::from(ANOTHER_RUN),
+            Some(torc_node::Error::Out { .. }) => ExitCode::from(OUT),
             _ => ExitCode::FAILURE,
         }
     })

@@ -98,6 +98,7 @@ fn as_json(topology: &Topology) -> Value {
     let verdict = topology.verdict();
     json!({
         "needs_person": verdict.severity == Severity::NeedsPerson,
+        "recovering": topology.is_recovering(),
         "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
         "nodes": Vec::from_iter(topology.nodes.iter().map(node)),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),

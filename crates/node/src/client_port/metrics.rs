@@ -141,6 +141,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ),
         ("former_copies", "Copies kept for seats that this node has lost", report.former_copies.len()),
         ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),
+        ("sealed", "1 while a recovery has paused this node", report.era.seal.is_some().into()),
         ("contacts", "Peers that this node keeps track of", report.contacts.len()),
         ("contacts_suspected", "Contacts that seem dead", suspected),
         ("unreachable", "1 if peers cannot connect to this node", report.vitals.unreachable.is_some().into()),

@@ -11,6 +11,7 @@ mod hold;
 mod http2;
 mod metrics;
 mod operator;
+mod recover;
 mod relay;
 mod ring;
 
@@ -43,7 +44,7 @@ use crate::driver::Handle;
 use crate::gate::{Admitted, ConnectionGate, Slot};
 use access::Access;
 pub use hold::HOLD_OF_FUTURE;
-pub use operator::Loss;
+pub use recover::ORDER_TIMEOUT;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
@@ -56,6 +57,7 @@ const LONGEST_SILENCE_MS: u32 = 60_000;
 
 pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: bool) {
     let pages = operator::routes(node.clone())
+        .merge(recover::routes(node.clone()))
         .merge(ring::routes(node.clone()))
         .merge(gate.trust().map(access::revocations).unwrap_or_default());
     let parting = node.parting();

@@ -7,17 +7,13 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Json, Router};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
-use torc_protocol::disputes::Ruling;
-use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
-use torc_protocol::time::Timestamp;
 
 use super::{metrics, relay};
 use crate::driver::Handle;
@@ -26,37 +22,12 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const ANY_KEY: &[u8] = b"health";
 pub(super) const STOPPING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
 
-/// The body of `POST /recover`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Loss {
-    /// Nodes whose disks will never return.
-    Lost(Vec<NodeId>),
-    /// Keys whose members all run, but on disks that are too old, and whose newer disks will never return.
-    Outdated(KeyRange),
-    /// Keys whose members all run, but on disks of which witnesses know later copies, and which no later group serves.
-    Refuted(KeyRange),
-    /// Keys of which only thin copies are left, and at best a full one that has the writes up to `kept_to`.
-    OlderData { range: KeyRange, kept_to: Timestamp },
-    /// What other groups have of some keys, beside the one that is to keep them.
-    Rivals(Ruling),
-    /// Keys that are about to lose data in one of these ways, so that no cover may stay over them.
-    Covered(KeyRange),
-    /// Keys that this node may still take for its own, although that peer has a seat in a later view of them.
-    MovedOn(Peer),
-    /// Keys of which no replica will return, and which this node is to found anew with some of the survivors.
-    Abandoned { range: KeyRange, survivors: Vec<NodeId> },
-    /// One of the others, with the ring's time `at` which the operator looked at the ring.
-    Dated { at: Timestamp, loss: Box<Loss> },
-}
-
 pub fn routes(node: Handle) -> Router {
     Router::new()
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/node", get(report))
         .route("/node/{peer}", get(report_of_peer))
-        .route("/recover", post(recover))
         .with_state(node)
 }
 
@@ -97,24 +68,4 @@ async fn report(State(node): State<Handle>) -> impl IntoResponse {
 
 async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>) -> impl IntoResponse {
     relay::report_of(node, peer).await.map(Json).ok_or((StatusCode::BAD_GATEWAY, "no node answers there"))
-}
-
-async fn recover(State(node): State<Handle>, Json(loss): Json<Loss>) -> impl IntoResponse {
-    tracing::warn!(?loss, "an operator has declared a loss for good");
-    let loss = match loss {
-        Loss::Dated { at, loss } => node.date_loss(at).await.map(|()| *loss).ok_or(STOPPING)?,
-        loss => loss,
-    };
-    match loss {
-        Loss::Dated { .. } => return Err((StatusCode::BAD_REQUEST, "a loss has only one date")),
-        Loss::Lost(nodes) => node.declare_lost(nodes).await,
-        Loss::Outdated(range) => node.declare_outdated(range).await,
-        Loss::Refuted(range) => node.overrule_witnesses(range).await,
-        Loss::OlderData { range, kept_to } => node.declare_older_data_lost(range, kept_to).await,
-        Loss::Rivals(ruling) => node.rule(ruling).await,
-        Loss::MovedOn(peer) => node.ask_for_later_views(peer).await,
-        Loss::Covered(range) => node.close_covers(range).await,
-        Loss::Abandoned { range, survivors } => node.found_anew(range, survivors).await,
-    }
-    .ok_or(STOPPING)
 }

@@ -15,13 +15,21 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const TRY_PORT_AFTER: Duration = Duration::from_millis(100);
 
 pub async fn report_of(node: Handle, peer: SocketAddr) -> Option<Report> {
-    // The protocol is never told that a connection was refused, and would wait for its timeout.
+    unless_refused(&node, peer, ask(&node, peer)).await?
+}
+
+/// The protocol is never told that a connection was refused, and would wait for its timeout.
+pub async fn unless_refused<T>(
+    node: &Handle,
+    peer: SocketAddr,
+    answer: impl Future<Output = T>,
+) -> Option<T> {
     let is_closed = async {
         sleep(TRY_PORT_AFTER).await;
         node.transport.is_refused_by(peer).await
     };
     tokio::select! {
-        report = ask(&node, peer) => report,
+        answer = answer => Some(answer),
         true = is_closed => None,
     }
 }

@@ -9,9 +9,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
 use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
-use torc_protocol::disputes::Ruling;
+use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
-use torc_protocol::identity::{NodeId, Peer};
+use torc_protocol::identity::Peer;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::{Ailment, Report};
 use torc_protocol::time::Timestamp;
@@ -39,15 +39,7 @@ pub enum Command {
     SetCopyBandwidth(u64),
     Leave,
     WindDown(watch::Sender<bool>),
-    DateLoss(Timestamp),
-    DeclareLost(Vec<NodeId>),
-    DeclareOutdated(KeyRange),
-    OverruleWitnesses(KeyRange),
-    DeclareOlderDataLost(KeyRange, Timestamp),
-    Rule(Ruling),
-    CloseCovers(KeyRange),
-    AskForLaterViews(Peer),
-    FoundAnew(KeyRange, Vec<NodeId>),
+    Order { to: Option<Peer>, order: Order, reply: oneshot::Sender<Response> },
     Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
     WallClock(Timestamp),
     CpuShare(f32),
@@ -159,40 +151,10 @@ impl Handle {
     }
 
     /// This and those that follow give `None` once the node has stopped.
-    pub async fn date_loss(&self, at: Timestamp) -> Option<()> {
-        self.command(Command::DateLoss(at)).await
-    }
-
-    pub async fn declare_lost(&self, lost: Vec<NodeId>) -> Option<()> {
-        self.command(Command::DeclareLost(lost)).await
-    }
-
-    pub async fn declare_outdated(&self, range: KeyRange) -> Option<()> {
-        self.command(Command::DeclareOutdated(range)).await
-    }
-
-    pub async fn overrule_witnesses(&self, range: KeyRange) -> Option<()> {
-        self.command(Command::OverruleWitnesses(range)).await
-    }
-
-    pub async fn declare_older_data_lost(&self, range: KeyRange, kept_to: Timestamp) -> Option<()> {
-        self.command(Command::DeclareOlderDataLost(range, kept_to)).await
-    }
-
-    pub async fn rule(&self, ruling: Ruling) -> Option<()> {
-        self.command(Command::Rule(ruling)).await
-    }
-
-    pub async fn ask_for_later_views(&self, peer: Peer) -> Option<()> {
-        self.command(Command::AskForLaterViews(peer)).await
-    }
-
-    pub async fn close_covers(&self, range: KeyRange) -> Option<()> {
-        self.command(Command::CloseCovers(range)).await
-    }
-
-    pub async fn found_anew(&self, range: KeyRange, survivors: Vec<NodeId>) -> Option<()> {
-        self.command(Command::FoundAnew(range, survivors)).await
+    pub async fn order(&self, to: Option<Peer>, order: Order) -> Option<Response> {
+        let (reply, response) = oneshot::channel();
+        self.command(Command::Order { to, order, reply }).await?;
+        response.await.ok()
     }
 
     pub async fn hold(&self, at: Timestamp, has_read: bool) -> Option<Result<(), Refusal>> {

@@ -18,12 +18,18 @@ pub struct TransitionLog {
 
 impl TransitionLog {
     pub fn log(&mut self, now: Instant, transition: &Transition) {
+        let kind: &str = transition.into();
         let limit = match transition {
+            // These are the operator's only record of what a recovery has done, so none is left out.
+            Transition::Sealed { .. }
+            | Transition::SealReleased { .. }
+            | Transition::EraBegun { .. }
+            | Transition::OrphanDropped { .. }
+            | Transition::DoubtDropped { .. } => return tracing::warn!(kind, "{transition}"),
             Transition::CommitRecovered { .. } | Transition::CommitRetained { .. } => &mut self.commits,
             Transition::BecameSlow { .. } | Transition::NoLongerSlow => &mut self.health,
             _ => &mut self.views,
         };
-        let kind: &str = transition.into();
         if !transition.is_routine() && limit.admits(now) {
             tracing::info!(kind, "{transition}");
         } else {

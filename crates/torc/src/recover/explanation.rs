@@ -3,38 +3,68 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torc_protocol::identity::{Location, Peer};
+use torc_protocol::era::{Forecast, LossKind};
+use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::KeyRange;
-use torc_protocol::report::FormerCopy;
+use torc_protocol::report::{FormerCopy, Report};
 use torc_protocol::time::Timestamp;
 use torc_topology::{LostPast, Segment, Topology, abridge};
 
-/// Its paragraphs each end in an empty line.
-pub fn of(topology: &Topology, stuck: &[&Segment]) -> String {
-    let mut text = paragraph("These nodes do not answer:", missing_nodes(topology, stuck));
-    text += &paragraph(
-        "These nodes run, but their client ports are out of reach. If recovery stalls, run it at each of them too:",
-        out_of_reach(topology, stuck),
-    );
+/// The forecast says what is lost, and the topology adds why. The paragraphs each end in an empty line.
+pub fn of(topology: &Topology, forecast: &Forecast) -> String {
+    let stuck = Vec::from_iter(topology.segments.iter().filter(|segment| !segment.serves()));
+    let mut text = paragraph("These nodes do not answer:", silent_nodes(topology, forecast, &stuck));
 
+    let losing = |kind| forecast.losses.iter().filter(move |loss| loss.kind == kind).map(|loss| &loss.range);
+    let segment_of =
+        |range: &KeyRange| topology.segment_at(&range.start).map(|index| &topology.segments[index]);
+    let loss_in =
+        |range| forecast.losses.iter().filter(|it| it.range.overlaps(range)).map(|it| it.kind).max();
     let mut by_stakes = BTreeMap::<_, Vec<_>>::new();
-    for segment in stuck {
-        by_stakes.entry(stakes(segment)).or_default().push(&segment.range);
+    for range in topology.segments.iter().map(|segment| &segment.range).chain(&topology.uncovered) {
+        let (loss, segment) = (loss_in(range), segment_of(range));
+        let is_at_stake = loss.is_some() || segment.is_none_or(|segment| !segment.serves());
+        if is_at_stake && (segment.is_some() || loss != Some(LossKind::Everything)) {
+            by_stakes.entry(stakes(loss, segment)).or_default().push(range);
+        }
     }
     for (stakes, ranges) in by_stakes {
         let heading = format!("No majority serves {}. {stakes}", segments(ranges.len()));
         text += &paragraph(&heading, describe(ranges));
     }
-    let lost_pasts =
-        stuck.iter().filter_map(|segment| Some(describe_loss(&segment.range, segment.lost_past?)));
+    let lost_past = |range| match segment_of(range).and_then(|segment| segment.lost_past) {
+        Some(lost_past) => describe_loss(range, lost_past),
+        None => abridge::range(range),
+    };
     text += &paragraph(
         "Thin members have only the recent writes, and no full copy has all the rest. OLDER DATA IS LOST:",
-        lost_pasts.collect(),
+        losing(LossKind::OlderData).map(lost_past).collect(),
     );
-    let heading = "No reachable node holds these keys, so there is nothing to recover them from:";
-    text += &paragraph(heading, describe(&topology.uncovered));
+    let gone = Vec::from_iter(losing(LossKind::Everything));
+    let heading =
+        "No reachable node holds these ranges. ALL KEYS IN THEM ARE LOST, and transactions left in part:";
+    text += &paragraph(heading, describe(gone.iter().copied()));
     let heading = "These former members still have older copies of some of them, which --found-anew deletes:";
-    text + &paragraph(heading, former_members(topology))
+    text + &paragraph(heading, former_members(topology, &gone))
+}
+
+/// Names the disputed groups and their nodes. It is empty if there are none.
+pub fn two_groups(topology: &Topology) -> String {
+    let mut lines = Vec::new();
+    for group in topology.disputed() {
+        let state = if group.serves() { "serves" } else { "does not serve" };
+        lines.push(format!("{}, in epoch {}, {state}:", abridge::range(&group.range), group.epoch));
+        let adherents = topology.nodes.iter().filter(|node| group.adherents.contains(&node.peer.id));
+        lines.extend(adherents.map(|Report { peer, location, .. }| format!("  {}", name(peer, location))));
+    }
+    paragraph(
+        "Other groups lay claim to the keys of these, and each may have writes that the others lack:",
+        lines,
+    )
+}
+
+fn name(peer: &Peer, Location { host, site }: &Location) -> String {
+    format!("{host} (site {site}), {:?} at {}", peer.id, peer.address)
 }
 
 /// Revisions count microseconds of the ring's time.
@@ -47,44 +77,33 @@ fn describe_loss(range: &KeyRange, LostPast { kept_to, base }: LostPast) -> Stri
     format!("{keys}: up to {seconds:.1} s of writes, between the revisions {} and {}", kept_to.0, base.0)
 }
 
-fn former_members(topology: &Topology) -> Vec<String> {
-    let is_uncovered = |copy: &FormerCopy| topology.uncovered.iter().any(|range| range.overlaps(&copy.range));
-    let nodes = topology.nodes.iter().filter(|node| node.former_copies.iter().any(is_uncovered));
-    nodes.map(|node| format!("{} at {}", node.location.host, node.peer.address)).collect()
+fn former_members(topology: &Topology, gone: &[&KeyRange]) -> Vec<String> {
+    let is_gone = |copy: &FormerCopy| gone.iter().any(|range| range.overlaps(&copy.range));
+    let nodes = topology.nodes.iter().filter(|node| node.former_copies.iter().any(is_gone));
+    nodes.map(|node| name(&node.peer, &node.location)).collect()
 }
 
-/// The nodes that a recovery of the segment declares lost.
-pub fn to_be_given_up(segment: &Segment) -> BTreeSet<Peer> {
-    segment
-        .missing()
-        .chain(segment.missing_holders.iter().chain(&segment.missing_witnesses).copied())
-        .collect()
-}
-
-fn missing_nodes(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
-    let mut needed_by = BTreeMap::<Peer, usize>::new();
+fn silent_nodes(topology: &Topology, forecast: &Forecast, stuck: &[&Segment]) -> Vec<String> {
+    let mut needed_by = BTreeMap::<NodeId, usize>::new();
     for segment in stuck {
-        for peer in to_be_given_up(segment) {
-            *needed_by.entry(peer).or_default() += 1;
+        let others = segment.missing_holders.iter().chain(&segment.missing_witnesses).copied();
+        for peer in BTreeSet::from_iter(segment.missing().chain(others)) {
+            *needed_by.entry(peer.id).or_default() += 1;
         }
     }
-    let describe = |(peer, count): (Peer, usize)| {
-        let name = match topology.location_of(peer.id) {
-            Some(Location { host, site }) => format!("{host} (site {site})"),
-            None => "a node that was being replaced".to_owned(),
+    let describe = |(peer, location): &(Peer, Location)| {
+        let remark = match needed_by.get(&peer.id) {
+            Some(&count) => format!(", is needed by {}", segments(count)),
+            None if topology.nodes.iter().any(|node| node.peer.id == peer.id) => {
+                ", ran a moment ago, but its peers do not reach it".to_owned()
+            }
+            None => String::new(),
         };
-        format!("{name}, {:?} at {}, is needed by {}", peer.id, peer.address, segments(count))
+        name(peer, location) + &remark
     };
-    let mut lines: Vec<_> = needed_by.into_iter().map(describe).collect();
+    let mut lines = Vec::from_iter(forecast.silent.iter().map(describe));
     lines.sort();
     lines
-}
-
-fn out_of_reach(topology: &Topology, stuck: &[&Segment]) -> Vec<String> {
-    let members = stuck.iter().flat_map(|segment| &segment.members);
-    let relayed = members.filter(|member| topology.relayed.contains(&member.peer.id));
-    let names = relayed.map(|member| format!("{} (site {})", member.location.host, member.location.site));
-    names.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 fn describe<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Vec<String> {
@@ -99,40 +118,44 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
     if lines.is_empty() { String::new() } else { format!("{heading}\n  {}\n\n", lines.join("\n  ")) }
 }
 
-fn stakes(segment: &Segment) -> &'static str {
-    let whole_disks = segment.members.iter().filter(|member| member.status.has_caught_up()).count();
-    let spoken_for = segment.members.iter().filter(|it| it.status.has_caught_up() || it.is_vacated).count();
-    if segment.is_refuted {
+fn stakes(loss: Option<LossKind>, segment: Option<&Segment>) -> &'static str {
+    let is = |test: fn(&Segment) -> bool| segment.is_some_and(test);
+    if loss == Some(LossKind::RefutedDisks) || is(|it| it.is_refuted) {
         "Witnesses know of later copies of its members' disks. A LATER GROUP MAY BE SERVING THESE KEYS."
-    } else if segment.is_outdated {
+    } else if is(|it| it.is_outdated) {
         "Most of the disks are older than their seats, or are copies. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
-    } else if segment.missing().next().is_none() && segment.lost_past.is_none() {
-        if segment.missing_witnesses.is_empty() {
-            "Every member is reachable, so no help is needed."
-        } else {
-            "Its members are waiting for witnesses. Nothing is lost, unless they were replaced and have come back on old disks."
-        }
-    } else if spoken_for >= segment.majority() {
-        "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
-    } else if whole_disks > 0 {
-        "Only a minority has the data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
-    } else {
+    } else if loss.is_some() && is(|it| !it.members.iter().any(|member| member.status.has_caught_up())) {
         "No reachable member has ever caught up. ANY OF THESE KEYS MAY BE LOST."
+    } else if loss.is_some() {
+        "Only a minority has the data. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else if is(|it| it.missing().next().is_none() && !it.missing_witnesses.is_empty()) {
+        "Its members are waiting for witnesses. Nothing is lost, unless they were replaced and have come back on old disks."
+    } else {
+        "A majority still has the data. Nothing is lost, unless one of those disks is an old copy."
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use torc_protocol::report::{Report, SeatReport};
+pub mod tests {
+    use torc_protocol::era::Loss;
+    use torc_protocol::report::SeatReport;
     use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;
 
+    pub fn forecast(signers: &[u16], silent: &[u16], losses: Vec<Loss>) -> Forecast {
+        let [signers, silent] = [signers, silent]
+            .map(|numbers| numbers.iter().map(|&at| node(at, [])).map(|it| (it.peer, it.location)).collect());
+        Forecast { signers, silent, losses, stuck: vec![KeyRange::ALL], is_sealed: false }
+    }
+
     #[test]
     fn names_each_missing_machine_once_and_neighbouring_segments_as_one_range() {
         let seats = [seat("", "g", 1, [1, 2, 3]), seat("g", "m", 1, [1, 2, 3]), seat("m", "t", 1, [1, 2, 4])];
-        let topology = topology([node(1, seats)]);
-        let text = of(&topology, &Vec::from_iter(&topology.segments));
+        let mut losses =
+            Vec::from(seats.clone().map(|it| Loss { range: it.range, kind: LossKind::RecentWrites }));
+        losses.push(Loss { range: seat("t", "", 1, [2, 3, 4]).range, kind: LossKind::Everything });
+        let text = of(&topology([node(1, seats)]), &forecast(&[1], &[2, 3, 4], losses));
         assert_eq!(
             ["host-2", "host-3", "host-4"].map(|host| text.matches(host).count()),
             [1, 1, 1],
@@ -140,26 +163,16 @@ mod tests {
         );
         assert!(text.contains("127.0.0.2:2, is needed by 3 segments"), "{text}");
         assert!(text.contains("in part.\n  the keys before \"t\"\n"), "{text}");
-        assert!(text.ends_with("from:\n  the keys from \"t\" on\n\n"), "{text}");
+        assert!(text.ends_with("in part:\n  the keys from \"t\" on\n\n"), "{text}");
     }
 
     #[test]
-    fn promises_no_loss_only_with_a_majority_of_complete_disks() {
-        let restarted = |number, complete| {
-            node(number, [SeatReport { voting: false, complete, ..seat("", "", 1, [1, 2, 3]) }])
-        };
-        let with_second_disk =
-            |complete| stakes(&topology([restarted(1, true), restarted(2, complete)]).segments[0]);
-        assert!(with_second_disk(true).contains("Nothing is lost"));
-        assert!(with_second_disk(false).contains("MAY BE LOST"));
-    }
-
-    #[test]
-    fn the_disk_of_a_vacated_seat_counts_towards_that_majority() {
-        let restarted = SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) };
-        let vacated = SeatReport { complete: false, vacated: true, ..restarted.clone() };
-        let topology = topology([node(1, [restarted]), node(2, [vacated])]);
-        assert!(stakes(&topology.segments[0]).contains("Nothing is lost"));
+    fn promises_no_loss_only_if_the_plan_has_none() {
+        let restarted = |number| node(number, [SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) }]);
+        let text = |losses| of(&topology([1, 2].map(restarted)), &forecast(&[1, 2], &[3], losses));
+        assert!(text(Vec::new()).contains("Nothing is lost"));
+        let text = text(vec![Loss { range: KeyRange::ALL, kind: LossKind::RecentWrites }]);
+        assert!(text.contains("MAY BE LOST") && !text.contains("Nothing is lost"), "{text}");
     }
 
     #[test]
@@ -170,12 +183,11 @@ mod tests {
                 let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(kept_to) };
                 nodes.push(Report { former_copies: vec![copy], ..node(6, []) });
             }
-            let topology = topology(nodes);
-            of(&topology, &[&topology.segments[0]])
+            let losses = vec![Loss { range: KeyRange::ALL, kind: LossKind::OlderData }];
+            of(&topology(nodes), &forecast(&[3], &[1, 2], losses))
         };
-        assert!(text(None).contains("EVERYTHING but") && text(None).contains("host-6 (site site-0)"));
+        assert!(text(None).contains("EVERYTHING but"));
         assert!(text(Some(99)).contains("between the revisions 99 and 100"));
-        assert!(!text(Some(100)).contains("OLDER DATA"));
     }
 
     #[test]

@@ -1,37 +1,38 @@
-//! `torc recover`: lets segments without a majority stop waiting for members or disks that are gone for good, and keys
-//! without any replica begin again.
+//! `torc recover`: begins a new era with the nodes that are in reach, so that no segment waits for the others any more.
 //!
-//! It says first what is at stake, and changes nothing without confirmation.
+//! [`Recovery`] is the procedure. This says first what is at stake, and lets it change nothing without confirmation.
 
-mod covers;
+mod courier;
 mod explanation;
-mod moved_on;
-mod rivals;
+mod guards;
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant as WallInstant};
 
-use anyhow::{Result, bail, ensure};
-use tokio::time::{Instant, sleep};
-use torc_node::Loss;
-use torc_protocol::keys::KeyRange;
-use torc_topology::{LostPast, Segment, Topology};
+use anyhow::{Error, Result, anyhow, bail, ensure};
+use torc_protocol::era::{Forecast, Loss, LossKind, Options, Outcome, Recovery, Stage, Step};
+use torc_protocol::time::Instant;
+use torc_topology::Topology;
 
 use crate::caller::Caller;
 use crate::flags::Entrance;
+use courier::Courier;
 
 const CONFIRMATION: &str = "recover";
-const CHOOSE: &str = "say with --keep-group-of which group is to keep its keys";
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that is silent for so long is left out. One that is only restarting is back sooner.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
+#[command(
+    after_help = "The whole ring pauses for some seconds. Nodes that do not answer are out for good, and can \
+                        return only with empty folders. If the command is interrupted, run it again."
+)]
 pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
     // Lets a script recover. It is off because only a person can know that members will never return. Turn it
     // on if that has been made sure of. The gain was not measured. See journal/recover-in-partition.md for
     // the danger, and journal/holes-found-by-attack.md for what it does not confirm.
-    /// Confirm, without being asked, that the unreachable members and former members will never return
+    /// Confirm, without being asked, that the nodes which do not answer, or stop answering meanwhile, will never return
     #[arg(long)]
     yes: bool,
     // Makes a range without any copy serve again. It is off because all of that range's keys are lost. Turn
@@ -57,223 +58,131 @@ pub struct Args {
     /// Go on from disks that witnesses know to be old copies: you have seen that no later group has these keys
     #[arg(long)]
     overrule_witnesses: bool,
-    // Ends the halt of a range that has two groups. It is off because the other group's writes are deleted.
-    // Give it when `torc status` calls for a ruling, and you have chosen. The gain was not measured. See
-    // journal/rival-groups.md.
-    /// Where two groups hold the same keys, keep the one with this host, site or node, and delete the other's copies
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
-    keep_group_of: Vec<String>,
+    /// Gone. It is known only so that whoever types it is told what to do.
+    #[arg(long, hide = true, num_args = 0..)]
+    keep_group_of: Option<Vec<String>>,
     /// How long to wait for the segments to serve again
     #[arg(long, value_name = "N", default_value_t = 120)]
     wait_secs: u32,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.keep_group_of.is_none(),
+        "--keep-group-of is gone, and nothing was changed; {}",
+        guards::HOW_TO_CHOOSE
+    );
     let caller = Caller::new(&args.entrance.certificates)?;
     let topology = caller.topology(&args.entrance.endpoint).await?;
-    print!("{}", rivals::explain(&topology));
-    if !args.keep_group_of.is_empty() {
-        return rivals::choose(&caller, &args, &topology).await;
-    }
-    // To recover one of two groups would be to choose it unasked.
-    ensure!(topology.rivals.is_empty(), "nothing was changed; {CHOOSE}");
-    let stuck: Vec<_> = topology.segments.iter().filter(|segment| !segment.serves()).collect();
-    print!("{}", explanation::of(&topology, &stuck));
-    rule_out_partition(&args, &topology, &stuck)?;
-
-    let given_up = stuck.iter().flat_map(|segment| explanation::to_be_given_up(segment));
-    let lost: BTreeSet<_> = given_up.map(|peer| peer.id).collect();
-    let outdated = stuck.iter().filter(|segment| segment.is_outdated);
-    let mut losses = Vec::from_iter(outdated.map(|segment| Loss::Outdated(segment.range.clone())));
-    heed_witnesses(&args, &stuck)?;
-    let refuted = stuck.iter().filter(|segment| segment.is_refuted);
-    losses.extend(refuted.map(|segment| Loss::Refuted(segment.range.clone())));
-    if !losses.is_empty() {
-        println!("This goes on from the old disks. No later copy of them may ever run again.");
-    }
-    if stuck.iter().any(|segment| segment.lost_past.is_some()) {
-        ensure!(
-            args.give_up_older_data,
-            "nothing was changed; bring back a node with a full copy, or if none ever will return, add --give-up-older-data"
-        );
-        println!("This GIVES UP THE OLDER DATA that is listed above.");
-    }
-    for segment in &stuck {
-        if let Some(LostPast { kept_to, .. }) = segment.lost_past {
-            losses.push(Loss::OlderData { range: segment.range.clone(), kept_to });
+    print!("{}", explanation::two_groups(&topology));
+    guards::check_ring(&topology).map_err(|reason| refusal(reason, topology.is_recovering()))?;
+    let is_served = topology.uncovered.is_empty() && topology.segments.iter().all(|it| it.serves());
+    let outcome = if is_served && !topology.is_recovering() {
+        Outcome::NothingToRecover
+    } else {
+        recover(&args, Courier::new(caller, &topology), &topology).await?
+    };
+    match outcome {
+        Outcome::NothingToRecover => println!("Every segment has a majority. There is nothing to recover."),
+        Outcome::Recovered { losses, .. } => println!("{}", summary(&losses)),
+        Outcome::Overtaken => {
+            bail!("another `torc recover` has taken over; `torc status` shows how far it is")
         }
-    }
-    if !lost.is_empty() {
-        println!("This declares the missing nodes lost for good. They must never run with their data again.");
-        losses.push(Loss::Lost(lost.into_iter().collect()));
-    }
-    if !losses.is_empty() {
-        confirm(args.yes)?;
-        moved_on::tell_members(&caller, &args, &stuck).await?;
-        covers::close_over(&caller, &args, stuck.iter().map(|segment| &segment.range).collect()).await?;
-        declare_until_served(&caller, &args, &topology, &stuck, &losses).await?;
-        println!("These segments serve again.");
-    } else if !topology.disputed().is_empty() {
-        bail!("nothing was changed; {CHOOSE}");
-    } else if stuck.is_empty() && topology.uncovered.is_empty() {
-        println!("Every segment has a majority. There is nothing to recover.");
-    }
-    if !topology.uncovered.is_empty() {
-        ensure!(
-            args.found_anew,
-            "some keys stay unavailable until one of their nodes returns; if none ever will, --found-anew gives them up"
-        );
-        println!(
-            "This gives up ALL KEYS that no reachable node holds. Transactions that touched them may be left in part."
-        );
-        println!("No node that does not answer now may ever run with its data again.");
-        confirm(args.yes)?;
-        covers::close_over(&caller, &args, topology.uncovered.iter().collect()).await?;
-        found_anew(&caller, &args, &topology).await?;
-        println!("These ranges serve again, empty.");
+        Outcome::Declined | Outcome::Refused(_) => unreachable!("those have become errors"),
     }
     Ok(())
 }
 
-/// A majority that is only out of reach goes on acknowledging writes, and would be a second group for its keys.
-fn rule_out_partition(args: &Args, topology: &Topology, stuck: &[&Segment]) -> Result<()> {
-    let gives_up_majority = stuck.iter().any(|segment| segment.missing().count() >= segment.majority())
-        || args.found_anew && !topology.uncovered.is_empty();
-    // Witnesses that are only out of reach may know that the members were replaced long ago.
-    let gives_up_witnesses = stuck.iter().any(|segment| {
-        !segment.missing_witnesses.is_empty() || segment.is_refuted && args.overrule_witnesses
-    });
-    if (gives_up_majority || gives_up_witnesses)
-        && let Some(silence) = topology.likely_partition()
-    {
-        println!("{silence}");
-        ensure!(
-            args.not_a_partition,
-            "nothing was changed; mend the network, or if you have seen that those nodes do not run, add --not-a-partition"
-        );
-    }
-    Ok(())
-}
-
-/// Witnesses object when former members have come back on old disks. To recover those would make a second group.
-fn heed_witnesses(args: &Args, stuck: &[&Segment]) -> Result<()> {
-    ensure!(
-        args.overrule_witnesses || !stuck.iter().any(|segment| segment.is_refuted),
-        "witnesses object to the members' disks; look for the later group, and start these nodes on their latest disks or \
-         empty, or if no later disk will ever return, add --overrule-witnesses"
-    );
-    Ok(())
-}
-
-fn confirm(already_confirmed: bool) -> Result<()> {
-    if !already_confirmed {
-        println!("If they can be brought back, do that instead.");
-    }
-    crate::confirm::confirm(CONFIRMATION, already_confirmed)
-}
-
-/// Repeats the declaration, since a survivor may miss it or restart.
-async fn declare_until_served(
-    caller: &Caller,
-    args: &Args,
-    topology: &Topology,
-    stuck: &[&Segment],
-    losses: &[Loss],
-) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
-    let was_stuck = |range: &KeyRange| stuck.iter().any(|segment| segment.range.overlaps(range));
-    let mut survivors = reachable_members(topology, stuck.iter().copied());
+async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<Outcome> {
+    let mut now = Instant::default();
+    let options = Options { seed: getrandom::u64()?, patience: PATIENCE, even_if_healthy: false };
+    let mut recovery = Recovery::new(now, options);
+    let wait = Duration::from_secs(args.wait_secs.into());
+    // The survey ends by itself, unless the entrance stops answering.
+    let mut deadline = WallInstant::now() + wait + 3 * PATIENCE;
+    let (mut stage, mut objection) = (Stage::Surveying, None);
+    // Once a plan has been given out, there is no way back.
+    let mut is_committed = topology.is_recovering();
     loop {
-        for survivor in &survivors {
-            for loss in losses {
-                if let Err(error) = caller.declare(survivor, &dated(topology, loss.clone())).await {
-                    eprintln!("could not tell {survivor}: {error}");
+        for step in recovery.poll(now) {
+            match step {
+                Step::Send { to, order, .. } => {
+                    courier.send(to, &order, matches!(stage, Stage::Sealing | Stage::Installing))
                 }
+                Step::Confirm(forecast) => {
+                    let asked = WallInstant::now();
+                    objection = ask(args, topology, &forecast).err();
+                    now = now + asked.elapsed();
+                    recovery.confirm(now, objection.is_none());
+                    deadline = WallInstant::now() + wait;
+                }
+                Step::Entered(next) => {
+                    eprintln!("{}", progress(next));
+                    is_committed |= matches!(next, Stage::Installing);
+                    stage = next;
+                }
+                Step::Done(Outcome::Declined) => {
+                    return Err(refusal(objection.expect("this command has declined"), is_committed));
+                }
+                Step::Done(Outcome::Refused(obstacle)) => return Err(refusal(obstacle.into(), is_committed)),
+                Step::Done(outcome) => return Ok(outcome),
             }
         }
-        sleep(POLL_INTERVAL).await;
-
-        let topology = caller.topology(&args.entrance.endpoint).await?;
-        let waiting: Vec<_> =
-            topology.segments.iter().filter(|it| !it.serves() && was_stuck(&it.range)).collect();
-        if waiting.is_empty() && !topology.uncovered.iter().any(was_stuck) {
-            return Ok(());
+        if WallInstant::now() >= deadline {
+            let may_be_paused = is_committed || !matches!(stage, Stage::Surveying);
+            ensure!(may_be_paused, "nothing was changed; the ring has stopped answering");
+            bail!(
+                "the recovery has not finished, and the ring may be paused; run this command again to finish it"
+            );
         }
-        heed_witnesses(args, &waiting)?;
-        if Instant::now() >= deadline {
-            bail!("the loss is declared, but some segments do not serve yet; `torc status` shows which");
-        }
-        survivors = reachable_members(&topology, waiting.into_iter());
+        let (responses, time) = courier.collect().await?;
+        now = now + time;
+        responses.into_iter().for_each(|response| recovery.receive(now, response));
     }
 }
 
-/// Looks again before each step, so that nothing is given up that has come back since it was confirmed.
-async fn found_anew(caller: &Caller, args: &Args, confirmed: &Topology) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
-    let is_confirmed = |range: &KeyRange| confirmed.uncovered.iter().any(|it| it.covers(range));
-    loop {
-        let topology = caller.topology(&args.entrance.endpoint).await?;
-        let empty: Vec<_> = topology.uncovered.iter().filter(|range| is_confirmed(range)).collect();
-        if empty.is_empty() && topology.segments.iter().all(|it| it.serves() || !is_confirmed(&it.range)) {
-            return Ok(());
+/// Fails with the reason not to go ahead.
+fn ask(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
+    if forecast.is_sealed {
+        println!("THE RING IS PAUSED while this waits for an answer.\n");
+    }
+    print!("{}", explanation::of(topology, forecast));
+    guards::check_flags(args, topology, forecast)?;
+    println!("This pauses the whole ring for some seconds.");
+    if !forecast.silent.is_empty() {
+        println!("Nodes that do not answer are out for good, and can return only with empty folders.");
+        if !args.yes {
+            println!("If they can be brought back, do that instead.");
         }
-        ensure!(Instant::now() < deadline, "some ranges do not serve yet; does the ring have enough nodes?");
-        // Two operators at once then turn to the same node, which acts only once.
-        let callable =
-            topology.nodes.iter().map(|node| node.peer.id).filter(|id| !topology.relayed.contains(id));
-        let founder =
-            callable.min().and_then(|id| topology.client_port_of(id)).expect("the entrance has answered");
-        for range in empty {
-            let survivors = topology.nodes.iter().map(|node| node.peer.id).collect();
-            let loss = Loss::Abandoned { range: range.clone(), survivors };
-            caller.declare(&founder, &dated(confirmed, loss)).await?;
-        }
-        sleep(POLL_INTERVAL).await;
+    }
+    crate::confirm::confirm(CONFIRMATION, args.yes).map_err(|_| anyhow!("that was not confirmed"))
+}
+
+fn refusal(reason: Error, is_committed: bool) -> Error {
+    match is_committed {
+        true => anyhow!("the ring stays paused until this command is run again; {reason}"),
+        false => anyhow!("nothing was changed; {reason}"),
     }
 }
 
-/// All that one command declares has the same date, so that the ring's time leaps only once.
-fn dated(confirmed: &Topology, loss: Loss) -> Loss {
-    let at = confirmed.nodes.iter().map(|node| node.clock).max().unwrap_or_default();
-    Loss::Dated { at, loss: Box::new(loss) }
-}
-
-fn reachable_members<'a>(
-    topology: &Topology,
-    segments: impl Iterator<Item = &'a Segment>,
-) -> BTreeSet<String> {
-    let members: BTreeSet<_> =
-        segments.flat_map(|segment| &segment.members).map(|member| member.peer.id).collect();
-    members.into_iter().filter_map(|member| topology.client_port_of(member)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::Parser;
-    use torc_protocol::report::{Report, SeatReport, WitnessVerdict};
-    use torc_topology::fixtures::{node, seat, topology};
-
-    use super::*;
-
-    #[derive(Parser)]
-    struct Command {
-        #[command(flatten)]
-        args: Args,
+fn progress(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Surveying => "Asking the nodes what their disks hold ...",
+        Stage::Sealing => "Pausing the ring ...",
+        Stage::Installing => "Restarting the nodes in a new era ...",
+        Stage::Merging => "Waiting for each group to merge its copies ...",
+        Stage::Releasing => "Letting the ring go on as it was ...",
     }
+}
 
-    #[test]
-    fn witnesses_are_not_overruled_unasked_while_most_of_the_ring_is_silent() {
-        let witnesses =
-            Vec::from_iter((4..9).map(|number| node(number, [])).map(|it| (it.peer, it.location)));
-        let objection = Some(WitnessVerdict::Objection);
-        let refuted = SeatReport { voting: false, witnesses: objection, ..seat("", "", 1, [1, 2, 3]) };
-        let member = |number| Report { witnesses: witnesses.clone(), ..node(number, [refuted.clone()]) };
-        let topology = topology([1, 2, 3].map(member));
-        let is_allowed = |flags: &[&str]| {
-            let Command { args } =
-                Command::parse_from([&["recover", "--overrule-witnesses"], flags].concat());
-            rule_out_partition(&args, &topology, &[&topology.segments[0]]).is_ok()
-        };
-        assert!(!is_allowed(&[]) && is_allowed(&["--not-a-partition"]));
+fn summary(losses: &[Loss]) -> &'static str {
+    match losses.iter().map(|loss| &loss.kind).max() {
+        None => "All segments serve again, and nothing was lost.",
+        Some(LossKind::Everything) => {
+            "All segments serve again. Those that had no replica serve again, empty."
+        }
+        Some(_) => {
+            "All segments serve again. Have clients read anew what they have cached of the ranges above."
+        }
     }
 }

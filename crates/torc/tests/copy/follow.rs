@@ -424,19 +424,21 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     await_file(folder, "full", 1).await;
     await_file(folder, "changes", 1).await;
     stop(follower).await;
-    recover_first_two(&mut fleet).await;
+    fleet.give_up(2..5, "").await;
     let recovered = write_beyond(survivor, "clock", 0).await;
     fleet.await_whole().await;
 
     fleet.kill([0, 1, 5, 6, 7]).await;
     (2..5).for_each(|number| fleet.start(number));
+    // Only a leap of its own takes the majority's time beyond the survivors'.
+    fleet.give_up(2..3, "").await;
     write_beyond(given_up, "clock", recovered).await;
     let follower = follow(given_up, folder, &[]);
     let lost = write_beyond(given_up, "lost", 0).await;
     await_file(folder, "changes", lost).await;
     stop(follower).await;
 
-    fleet.kill(2..5).await;
+    fleet.kill([3, 4, 8]).await;
     [0, 1, 5, 6, 7].into_iter().for_each(|number| fleet.start(number));
     write_beyond(survivor, "clock", last_revision(folder, "changes")).await;
     let follower = follow(survivor, folder, &[]);
@@ -445,23 +447,6 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     eventually(async || run(survivor, &["restore", folder, "--check"]).await).await;
     stop(follower).await;
     assert!(restored(survivor, folder, &[]).await.unwrap() == present, "the ring never was in that state");
-}
-
-/// The loss is declared without a date, so the ring's time does not leap. That is as if the majority had leapt too.
-async fn recover_first_two(fleet: &mut Fleet) {
-    let lost = serde_json::to_string(&fleet.loss_of(2..5).await).unwrap();
-    fleet.kill(2..5).await;
-    (0..3).for_each(|_| fleet.add());
-    eventually(async || {
-        fleet.status()["nodes"].get(4).map(drop).ok_or("the new nodes have not joined".to_owned())
-    })
-    .await;
-    for survivor in 0..2 {
-        let request = reqwest::Client::builder().no_proxy().build().unwrap();
-        let request = request.post(format!("http://{}/recover", fleet[survivor].client));
-        let request = request.header("content-type", "application/json").body(lost.clone());
-        request.send().await.unwrap().error_for_status().unwrap();
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -32,7 +32,7 @@ async fn a_majority_of_copied_folders_waits_for_its_operator() {
     let receipts = Receipts::collect(&fleet).await;
     move_folders(&mut fleet, &[0, 1, 2]).await;
     // A node that does not listen yet would refuse at once, and `torc recover` would take it for lost.
-    await_meeting(&fleet).await;
+    fleet.await_meeting().await;
     assert_refuses(&fleet).await;
 
     eventually(async || {
@@ -78,7 +78,7 @@ async fn a_machine_that_is_restored_while_its_node_is_stopped_counts_as_rebooted
     fleet.kill(0..3).await;
     hypervisor.announce_restore();
     (0..3).for_each(|number| fleet.start(number));
-    await_meeting(&fleet).await;
+    fleet.await_meeting().await;
     assert_refuses(&fleet).await;
     (3..5).for_each(|number| fleet.start(number));
     receipts.assert_honoured(&fleet).await;
@@ -92,13 +92,8 @@ async fn a_running_node_whose_machine_is_restored_answers_nothing_from_its_memor
     fleet.running().for_each(|node| node.signal(Signal::SIGCONT));
     // First as they wake, and then in their next runs.
     assert_refuses(&fleet).await;
-    await_meeting(&fleet).await;
+    fleet.await_meeting().await;
     assert_refuses(&fleet).await;
     (3..5).for_each(|number| fleet.start(number));
     receipts.assert_honoured(&fleet).await;
-}
-
-async fn await_meeting(fleet: &Fleet) {
-    let last = fleet.running().count() - 1;
-    eventually(async || fleet.status()["nodes"].get(last).map(drop).ok_or("they have not met".into())).await
 }

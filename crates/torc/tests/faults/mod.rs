@@ -4,6 +4,7 @@ mod copies;
 mod covers;
 mod crash;
 mod disk;
+mod interrupted_recovery;
 mod peer_port;
 mod recover;
 mod sick;

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use serde_json::Value;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
@@ -85,10 +86,15 @@ async fn no_majority_is_given_up_unasked_while_most_of_the_ring_is_silent() {
     receipts.assert_honoured(&fleet).await;
 }
 
-#[tokio::test]
-async fn a_majority_that_was_given_up_and_wakes_stops_both_groups_until_one_is_chosen() {
+/// The exit code of a node that a recovery has left out.
+const OUT: i32 = 5;
+
+/// Gives up a majority that is only paused, writes a key in the new era, and wakes the majority.
+async fn recover_by_mistake() -> (Fleet, Receipts) {
     let mut fleet = Fleet::found(5).await;
     let receipts = Receipts::collect(&fleet).await;
+    // So that the two survivors have all of those writes.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     (2..5).for_each(|number| fleet[number].signal(Signal::SIGSTOP));
     (0..3).for_each(|_| fleet.add());
     eventually(async || {
@@ -98,60 +104,62 @@ async fn a_majority_that_was_given_up_and_wakes_stops_both_groups_until_one_is_c
     .await;
     let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
     assert!(succeeded && said.contains("serve again"), "{said}");
+    call(&fleet, put("new era", "")).await;
 
     (2..5).for_each(|number| fleet[number].signal(Signal::SIGCONT));
-    for number in 0..5 {
-        fleet[number].await_log("stopped serving").await;
+    for number in 2..5 {
+        assert_eq!(fleet[number].ended().await.code(), Some(OUT));
+        assert!(fleet[number].log().contains("empty that folder"));
     }
-    assert_refuses(&fleet).await;
-    for number in [0, 2] {
-        let status =
-            torc().args(["status", &format!("--endpoint={}", fleet[number].client)]).output().unwrap();
-        let said = String::from_utf8_lossy(&status.stdout);
-        assert!(!status.status.success() && said.contains("Two groups hold all keys"), "{said}");
-    }
-    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("--keep-group-of")));
-
-    let (succeeded, said) = recover_with(&fleet, &["--keep-group-of=node2", "--wait-secs=60"], "recover");
-    assert!(succeeded && said.contains("one group again"), "{said}");
-    fleet.await_whole().await;
-    receipts.assert_honoured(&fleet).await;
+    (fleet, receipts)
 }
 
-/// Of the three that were given up, only one wakes. It has had a vote in every write before.
-#[tokio::test]
-async fn a_minority_that_was_given_up_can_be_chosen_over_the_group_that_serves() {
-    let mut fleet = Fleet::found(5).await;
-    fleet.kill([3, 4]).await;
-    let receipts = Receipts::collect(&fleet).await;
-    fleet[2].signal(Signal::SIGSTOP);
-    (0..3).for_each(|_| fleet.add());
-    eventually(async || {
-        let status = fleet.status();
-        status["nodes"].get(4).map(drop).ok_or(format!("the new nodes have not joined: {status:#}"))
-    })
-    .await;
-    let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
-    assert!(succeeded && said.contains("serve again"), "{said}");
+async fn call(fleet: &Fleet, request: Request) -> Value {
     let client = Client::new(fleet.endpoint());
-    let call = async |request| {
-        eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await
-    };
-    call(put("overruled", "")).await;
+    eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await
+}
 
-    fleet[2].signal(Signal::SIGCONT);
-    eventually(async || {
-        let (_, said) = recover_with(&fleet, &["--keep-group-of=node2"], "no");
-        said.contains("Only a minority is left").then_some(()).ok_or(said)
-    })
-    .await;
-    let (succeeded, said) = recover_with(&fleet, &["--keep-group-of=node2", "--wait-secs=60"], "recover");
-    assert!(succeeded && said.contains("one group again"), "{said}");
+async fn has_key_of_new_era(fleet: &Fleet) -> bool {
+    let entries = entries_of(&call(fleet, Request::RequestRange(everything())).await);
+    entries.iter().any(|entry| entry.key == "new era")
+}
+
+#[tokio::test]
+async fn a_majority_that_was_given_up_and_wakes_is_out_until_its_folders_are_emptied() {
+    let (mut fleet, receipts) = recover_by_mistake().await;
+    fleet.start(2);
+    assert_eq!(fleet[2].ended().await.code(), Some(OUT));
+
+    std::fs::remove_dir_all(&fleet[2].data).unwrap();
+    fleet.start(2);
     fleet.await_whole().await;
     receipts.assert_honoured(&fleet).await;
-    let entries = entries_of(&call(Request::RequestRange(everything())).await);
-    assert!(entries.iter().all(|entry| entry.key != "overruled"));
+    assert!(has_key_of_new_era(&fleet).await);
+}
+
+#[tokio::test]
+async fn a_mistaken_recovery_is_undone_by_stopping_its_nodes_and_starting_those_that_it_left_out() {
+    let (mut fleet, receipts) = recover_by_mistake().await;
+    fleet.kill([0, 1, 5, 6, 7]).await;
+    (2..5).for_each(|number| fleet.start(number));
+    for number in 0..2 {
+        std::fs::remove_dir_all(&fleet[number].data).unwrap();
+        fleet.start(number);
+    }
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
+    assert!(!has_key_of_new_era(&fleet).await);
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+#[test]
+fn whoever_types_the_flag_that_chose_a_group_is_told_what_to_do() {
+    let output = torc().args(["recover", "--keep-group-of=node2"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && said.contains("is gone") && said.contains("stop the nodes"),
+        "{said}"
+    );
 }
 
 #[tokio::test]
@@ -189,12 +197,16 @@ async fn three_survivors_of_a_blackout_lose_nothing() {
     writers.shutdown().await;
 
     (0..3).for_each(|number| fleet.start_after_power_cut(number));
+    fleet.await_meeting().await;
+    assert_refuses(&fleet).await;
+
     eventually(async || {
-        let status = fleet.status();
-        status["nodes"].get(2).map(drop).ok_or(format!("the survivors have not met: {status:#}"))
+        let status = fleet.status()["concerns"].to_string();
+        let command = format!("torc recover --endpoint {}", fleet.endpoint());
+        let words = ["node3", "node4", "loses nothing", &command];
+        words.iter().all(|word| status.contains(word)).then_some(()).ok_or(status)
     })
     .await;
-    assert_refuses(&fleet).await;
 
     let (succeeded, said) = recover(&fleet, "recover");
     assert!(succeeded && said.contains("Nothing is lost"), "{said}");

@@ -48,6 +48,8 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     let hidden_write = pb::TxnRequest { failure: branch([txn([put("k", "")])]), ..Default::default() };
     let hidden_write_json = serde_json::to_string(&hidden_write).unwrap();
     let key = r#"{"key": "aw=="}"#;
+    // The order that asks a node what it holds.
+    let survey = String::from_iter([char::from(torc_protocol::formats::WIRE.newest), '\0']);
     let http = [
         (SeeTheRing, "GET /", ""),
         (SeeTheRing, "GET /page/main.js", ""),
@@ -61,7 +63,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Enter, "POST /revocations", &list),
         (Read, "POST /hold/1", ""),
         (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
-        (Administer, "POST /recover", r#"{"lost": []}"#),
+        (Administer, "POST /recover", &survey),
         (Read, "POST /v3/kv/range", key),
         (Enter, "POST /v3/kv/txn", ""),
         (Enter, "POST /v3/maintenance/status", ""),

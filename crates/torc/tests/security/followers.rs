@@ -5,7 +5,6 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::security::caller::{Caller, Reception};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{etcdctl, torc};
 
@@ -64,7 +63,6 @@ impl Site {
     }
 }
 
-/// The loss is declared without a date, so the ring's time does not leap. That is as if the majority had leapt too.
 #[tokio::test]
 async fn a_limited_follower_carries_nothing_over_from_a_majority_that_has_served_beyond_its_recovery() {
     let fleet = Fleet::found_with_tls(5).await;
@@ -73,27 +71,18 @@ async fn a_limited_follower_carries_nothing_over_from_a_majority_that_has_served
     let mut site = Site { fleet, admin, bot };
     site.follow_through(4, "bot/first").await;
 
-    let loss = serde_json::to_string(&site.fleet.loss_of(2..5).await).unwrap();
-    site.fleet.kill(2..5).await;
-    (0..3).for_each(|_| site.fleet.add());
-    eventually(async || {
-        site.fleet.status()["nodes"].get(4).map(drop).ok_or("the new nodes have not joined".to_owned())
-    })
-    .await;
-    let operator = Caller::client(&site.fleet, "admin");
-    for survivor in 0..2 {
-        let reception = operator.http(site.fleet[survivor].client, "POST /recover", "", &loss).await;
-        assert_eq!(reception.unwrap(), Reception::Served);
-    }
+    site.fleet.give_up(2..5, &site.admin).await;
     let recovered = site.write_beyond(0, "clock", 0).await;
     site.fleet.await_whole().await;
 
     site.fleet.kill([0, 1, 5, 6, 7]).await;
     (2..5).for_each(|number| site.fleet.start(number));
+    // Only a leap of its own takes the majority's time beyond the survivors'.
+    site.fleet.give_up(2..3, &site.admin).await;
     site.write_beyond(4, "clock", recovered).await;
     site.follow_through(4, "bot/lost").await;
 
-    site.fleet.kill(2..5).await;
+    site.fleet.kill([3, 4, 8]).await;
     [0, 1, 5, 6, 7].into_iter().for_each(|number| site.fleet.start(number));
     site.write_beyond(0, "clock", site.saved("changes")).await;
     site.follow_through(0, "bot/later").await;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -11,8 +11,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
-use torc_node::Loss;
-use torc_protocol::identity::NodeId;
 
 use super::{TIMEOUT, free_ports, torc, torc_with_hosts};
 
@@ -163,19 +161,25 @@ impl Fleet {
         serde_json::from_slice(&status.output().unwrap().stdout).unwrap_or_default()
     }
 
-    /// What declares these running nodes lost.
-    pub async fn loss_of(&self, numbers: impl Iterator<Item = usize> + Clone) -> Loss {
+    /// Waits until all the running nodes know of each other, whether or not the ring serves.
+    pub async fn await_meeting(&self) {
         eventually(async || {
             let status = self.status();
-            let id = |number: usize| {
-                let mut nodes = status["nodes"].as_array()?.iter();
-                let node = nodes.find(|node| node["client"] == self[number].client.to_string())?;
-                Some(NodeId(u64::from_str_radix(node["id"].as_str().unwrap(), 16).unwrap()))
-            };
-            let ids: Option<_> = numbers.clone().map(id).collect();
-            ids.map(Loss::Lost).ok_or("a node has not reported".to_owned())
+            let last = self.running().count() - 1;
+            status["nodes"].get(last).map(drop).ok_or(format!("the nodes have not met: {status:#}"))
         })
         .await
+    }
+
+    /// Kills these nodes, adds as many empty ones, and recovers with the certificates in `flags`.
+    pub async fn give_up(&mut self, numbers: Range<usize>, flags: &str) {
+        self.kill(numbers.clone()).await;
+        numbers.for_each(|_| self.add());
+        self.await_meeting().await;
+        let mut recover = torc();
+        recover.args(["recover", "--yes", "--not-a-partition", &format!("--endpoint={}", self.endpoint())]);
+        let output = recover.args(flags.split_whitespace()).current_dir(self.folder()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 
     /// The nodes that vote on the first segment.

@@ -1,0 +1,81 @@
+//! What there is to say before, during and after a `torc recover`.
+
+use std::collections::BTreeSet;
+
+use torc_protocol::report::Report;
+
+use crate::concerns::{Concern, NODES_NAMED, Severity, name_some};
+use crate::{Segment, Topology};
+
+/// Takes out the nodes of other eras than the first node's, whose views say nothing about its ring.
+///
+/// While a recovery is under way, some of its signers are in the era that it begins, and the rest have its seal.
+pub(crate) fn split_off_other_eras(nodes: &mut Vec<Report>) -> Vec<Report> {
+    let eras_of = |node: &Report| [Some(node.era.era), node.era.seal].into_iter().flatten();
+    let ours = Vec::from_iter(eras_of(&nodes[0]));
+    nodes.extract_if(.., |node| !eras_of(node).any(|era| ours.contains(&era))).collect()
+}
+
+impl Topology {
+    /// Whether a recovery has paused some nodes, and has not brought all the segments back yet.
+    pub fn is_recovering(&self) -> bool {
+        let has_to_merge = |segment: &Segment| {
+            let is_member = |node: &&Report| segment.members.iter().any(|it| it.peer.id == node.peer.id);
+            !segment.serves() && self.nodes.iter().filter(is_member).any(|node| node.era.unmerged > 0)
+        };
+        self.nodes.iter().any(|node| node.era.seal.is_some()) || self.segments.iter().any(has_to_merge)
+    }
+
+    /// A node of a later era than the entrance's, if the entrance has missed a recovery.
+    pub fn later_era(&self) -> Option<&Report> {
+        let entrance = self.nodes.iter().find(|node| node.peer.id == self.entrance)?;
+        self.of_other_eras.iter().find(|node| entrance.era.seal.is_none() && node.era.era > entrance.era.era)
+    }
+
+    /// Whether some segments wait only because their members have rebooted, and cannot vouch for their own disks.
+    pub(crate) fn can_recover_without_loss(&self) -> bool {
+        let stuck = || self.segments.iter().filter(|segment| !segment.serves());
+        stuck().any(|segment| !segment.may_soon_serve())
+            && stuck().all(|it| it.has_majority_of_disks() && !it.is_outdated && !it.is_refuted)
+            && self.uncovered.is_empty()
+            && self.disputed().is_empty()
+            && self.likely_partition().is_none()
+    }
+
+    /// The command, as it would be typed where this picture was taken.
+    pub(crate) fn recover_command(&self) -> String {
+        let endpoint = self.client_port_of(self.entrance).expect("the entrance has answered");
+        format!("torc recover --endpoint {endpoint}")
+    }
+}
+
+pub(crate) fn under_way(topology: &Topology) -> Option<String> {
+    topology.is_recovering().then(|| {
+        format!(
+            "A recovery has paused the ring, and has not finished. Unless its command is still running, run \
+             `{}` again, with the same flags, to finish it.",
+            topology.recover_command()
+        )
+    })
+}
+
+pub(crate) fn other_eras(topology: &Topology) -> Option<Concern> {
+    if let Some(Report { location, client_address, .. }) = topology.later_era() {
+        let text = format!(
+            "A recovery has gone on without this node, which stops when it hears of that. Send no clients here, and \
+             ask {} ({client_address}) for the ring's status.",
+            location.host
+        );
+        return Some(Concern { severity: Severity::NeedsPerson, text });
+    }
+    let names =
+        topology.of_other_eras.iter().map(|it| format!("{} ({})", it.location.host, it.client_address));
+    let names = Vec::from_iter(names.collect::<BTreeSet<_>>());
+    (!names.is_empty()).then(|| Concern {
+        severity: Severity::Notice,
+        text: format!(
+            "The torc on {} was left out by a recovery, and has not heard of that yet. Send no clients there.",
+            name_some(names, NODES_NAMED)
+        ),
+    })
+}

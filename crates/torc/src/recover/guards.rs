@@ -1,0 +1,151 @@
+//! The reasons for which `torc recover` changes nothing.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use torc_protocol::era::{Forecast, LossKind};
+use torc_protocol::formats::WIRE;
+use torc_topology::{Silence, Topology};
+
+use super::Args;
+
+pub const HOW_TO_CHOOSE: &str = "to choose between two groups, stop the nodes that are only in the one that is to \
+                                 lose, and run `torc recover` at a node of the other";
+
+/// What no flag can allow.
+pub fn check_ring(topology: &Topology) -> Result<()> {
+    // Such a node cannot sign, and would never learn that it is out.
+    let nodes = topology.nodes.iter().map(|node| (node.peer.address, node.speaks));
+    let strangers = topology.nodes.iter().flat_map(|node| node.strangers.iter().copied());
+    let misfits = nodes.chain(strangers).filter(|&(_, speaks)| WIRE.agree_with(speaks).is_err());
+    let misfits = Vec::from_iter(BTreeSet::from_iter(misfits.map(|(address, _)| address.to_string())));
+    ensure!(
+        misfits.is_empty(),
+        "another release of torc runs at {}. Give all the nodes this command's release, or stop \
+         those and wait for a minute",
+        misfits.join(", ")
+    );
+    if let Some(node) = topology.later_era() {
+        bail!("a recovery has gone on without this node, so ask {}", node.client_address);
+    }
+    // To recover one of two groups would be to choose it unasked.
+    ensure!(topology.rivals.is_empty() || topology.is_recovering(), HOW_TO_CHOOSE);
+    Ok(())
+}
+
+pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
+    rule_out_partition(args, topology, forecast)?;
+    let loses = |kind| forecast.losses.iter().any(|loss| loss.kind == kind);
+    // Witnesses object when former members have come back on old disks. To recover those would make a second group.
+    let is_refuted = topology.segments.iter().any(|segment| !segment.serves() && segment.is_refuted);
+    ensure!(
+        args.overrule_witnesses || !(is_refuted || loses(LossKind::RefutedDisks)),
+        "witnesses object to the members' disks. Look for the later group, and start these nodes \
+         on their latest disks or empty, or if no later disk will ever return, add --overrule-witnesses"
+    );
+    ensure!(
+        args.give_up_older_data || !loses(LossKind::OlderData),
+        "bring back a node with a full copy, or if none ever will return, add --give-up-older-data"
+    );
+    ensure!(
+        args.found_anew || !loses(LossKind::Everything),
+        "some keys stay unavailable until one of their nodes returns. If none ever will, \
+         --found-anew gives them up"
+    );
+    Ok(())
+}
+
+/// A majority that is only out of reach goes on acknowledging writes, and is stopped when the two sides meet.
+fn rule_out_partition(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
+    // Witnesses that are only out of reach may know that the members were replaced long ago.
+    let gives_up_witnesses =
+        topology.segments.iter().any(|it| !it.serves() && !it.missing_witnesses.is_empty());
+    // The operator may reach nodes that the entrance does not, so the two can differ.
+    let silence = topology.likely_partition().or_else(|| {
+        let [answering, silent] = [&forecast.signers, &forecast.silent]
+            .map(|nodes| Vec::from_iter(nodes.iter().map(|(_, location)| &*location.site)));
+        Silence::if_wide(&answering, &silent)
+    });
+    if let Some(silence) = silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()) {
+        println!("{silence}");
+        ensure!(
+            args.not_a_partition,
+            "mend the network, or if you have seen that those nodes do not run, add --not-a-partition"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+    use torc_protocol::era::Loss;
+    use torc_protocol::formats::Versions;
+    use torc_protocol::keys::KeyRange;
+    use torc_protocol::report::{Report, SeatReport, WitnessVerdict};
+    use torc_topology::fixtures::{node, seat, topology};
+
+    use super::super::explanation::tests::forecast;
+    use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    fn is_allowed(topology: &Topology, forecast: &Forecast, flags: &[&str]) -> bool {
+        let Command { args } = Command::parse_from([&["recover", "--yes"], flags].concat());
+        check_flags(&args, topology, forecast).is_ok()
+    }
+
+    fn losing(kind: LossKind) -> Vec<Loss> {
+        vec![Loss { range: KeyRange::ALL, kind }]
+    }
+
+    #[test]
+    fn witnesses_are_not_overruled_unasked_while_most_of_the_ring_is_silent() {
+        let witnesses =
+            Vec::from_iter((4..9).map(|number| node(number, [])).map(|it| (it.peer, it.location)));
+        let objection = Some(WitnessVerdict::Objection);
+        let refuted = SeatReport { voting: false, witnesses: objection, ..seat("", "", 1, [1, 2, 3]) };
+        let member = |number| Report { witnesses: witnesses.clone(), ..node(number, [refuted.clone()]) };
+        let topology = topology([1, 2, 3].map(member));
+        let forecast = forecast(&[1, 2, 3], &[], losing(LossKind::RefutedDisks));
+        assert!(!is_allowed(&topology, &forecast, &["--overrule-witnesses"]));
+        assert!(is_allowed(&topology, &forecast, &["--overrule-witnesses", "--not-a-partition"]));
+    }
+
+    #[test]
+    fn each_grave_loss_needs_its_own_flag() {
+        let topology = topology([1, 2, 3].map(|number| node(number, [])));
+        let flags = ["--overrule-witnesses", "--give-up-older-data", "--found-anew"];
+        for (needed, kind) in
+            flags.into_iter().zip([LossKind::RefutedDisks, LossKind::OlderData, LossKind::Everything])
+        {
+            let forecast = forecast(&[1, 2, 3], &[4], losing(kind));
+            for flag in flags {
+                assert_eq!(is_allowed(&topology, &forecast, &[flag]), flag == needed, "{flag} for {needed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_partition_counts_although_the_operator_reaches_both_sides() {
+        let topology = topology([1, 2, 3].map(|number| node(number, [seat("", "", 1, [1, 2, 3])])));
+        let forecast = forecast(&[1], &[2, 3], losing(LossKind::RecentWrites));
+        assert!(
+            !is_allowed(&topology, &forecast, &[])
+                && is_allowed(&topology, &forecast, &["--not-a-partition"])
+        );
+    }
+
+    #[test]
+    fn a_node_of_an_old_release_stops_the_command_wherever_it_shows() {
+        let old = Versions { oldest: 13, newest: 13 };
+        let strangers = vec![(node(2, []).peer.address, old)];
+        assert!(check_ring(&topology([node(1, []), node(2, [])])).is_ok());
+        assert!(check_ring(&topology([node(1, []), Report { speaks: old, ..node(2, []) }])).is_err());
+        assert!(check_ring(&topology([Report { strangers, ..node(1, []) }])).is_err());
+    }
+}

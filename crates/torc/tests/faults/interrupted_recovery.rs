@@ -1,0 +1,255 @@
+//! `torc recover` under load, while its command or a signer is killed, or a second operator runs it too.
+//!
+//! The command is stopped just before one of its orders, by `stop_at_post.c`. Each test takes one such moment. With
+//! `TORC_SKIP_ORDERS=N` it takes the one N orders into its stage, so that `scripts/soak` can go through them all.
+
+use std::collections::BTreeMap;
+use std::process::{Child, Command};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{env, fs};
+
+use bytes::Bytes;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::NamedTempFile;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use torc_etcd_api::pb;
+
+use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::torc;
+
+const NODES: usize = 9;
+const LIBRARY: &str = "stop_at_post.so";
+/// The ends of the keys that one transaction writes, which lie in different segments.
+const ENDS: [&str; 2] = ["a", "z"];
+/// How the command's line for each stage begins.
+const SEALING: &str = "Pausing";
+const INSTALLING: &str = "Restarting";
+const MERGING: &str = "Waiting";
+
+/// A ring of several segments. The members of the first have lost power, and one of them has stayed dark. So a recovery
+/// loses nothing, even if one more node dies.
+struct Scene {
+    fleet: Fleet,
+    /// The revision of each transaction that was acknowledged.
+    acknowledged: Arc<Mutex<BTreeMap<u64, i64>>>,
+    writers: JoinSet<()>,
+    /// One of the members that have come back.
+    rebooted: usize,
+}
+
+impl Scene {
+    async fn set() -> Self {
+        let fleet = Fleet::found_with(NODES, &["--segment-kib=32"]).await;
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/stop_at_post.c");
+        let flags = ["-shared", "-fPIC", source, "-o", LIBRARY];
+        assert!(Command::new("cc").args(flags).current_dir(fleet.folder()).status().unwrap().success());
+        let client = Client::new(fleet.endpoint());
+        for number in 0..40 {
+            let request = put(format!("m/{number:02}"), vec![0; 4000]);
+            eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await;
+        }
+        eventually(async || fleet.status()["segments"].get(3).map(drop).ok_or("too few splits".into())).await;
+        fleet.await_whole().await;
+        let mut scene = Self { fleet, acknowledged: Arc::default(), writers: JoinSet::new(), rebooted: 0 };
+        for node in scene.fleet.running() {
+            scene.writers.spawn(keep_writing(Client::new(node.client), scene.acknowledged.clone()));
+        }
+        scene.await_more().await;
+
+        let members = eventually(async || {
+            Some(scene.fleet.members()).filter(|it| it.len() == 5).ok_or("a seat is moving".into())
+        });
+        let members = members.await;
+        scene.fleet.kill(members.clone()).await;
+        members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
+        scene.rebooted = members[1];
+        scene.fleet.await_meeting().await;
+        scene
+    }
+
+    async fn await_more(&self) {
+        let count = || self.acknowledged.lock().unwrap().len();
+        let goal = count() + 50;
+        eventually(async || (count() >= goal).then_some(()).ok_or("nothing is acknowledged".into())).await
+    }
+
+    /// Every node lists every acknowledged write, whole transactions only, and the same keys as the others.
+    async fn assert_nothing_lost(mut self) {
+        self.await_more().await;
+        self.writers.shutdown().await;
+        self.fleet.await_whole().await;
+        // A write that was on its way may still commit, so all nodes are asked about one revision.
+        let mut range = everything();
+        let mut listings = Vec::new();
+        for node in self.fleet.running() {
+            let (client, read) = (Client::new(node.client), Request::RequestRange(range.clone()));
+            let answer =
+                eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message));
+            let answer = answer.await;
+            if range.revision == 0 {
+                range = pb::RangeRequest { revision: revision_of(&answer), ..range };
+            }
+            let entries = entries_of(&answer).into_iter().map(|entry| (entry.key, entry.mod_revision));
+            listings.push(BTreeMap::from_iter(entries));
+        }
+        assert!(listings.iter().all(|listing| *listing == listings[0]), "the nodes list different keys");
+        let [firsts, seconds] = ENDS.map(|end| {
+            let name = |key: &Bytes| str::from_utf8(key).unwrap().strip_prefix(end)?.parse::<u64>().ok();
+            BTreeMap::from_iter(
+                listings[0].iter().filter_map(|(key, &revision)| Some((name(key)?, revision))),
+            )
+        });
+        assert!(firsts == seconds, "a transaction is kept in part");
+        for (name, revision) in self.acknowledged.lock().unwrap().iter() {
+            assert_eq!(firsts.get(name), Some(revision), "an acknowledged write is lost");
+        }
+        assert_eq!(listings[0].len(), 2 * firsts.len() + 40);
+    }
+
+    fn recover(&self) -> Recovery {
+        Recovery::start(torc(), &self.fleet)
+    }
+
+    /// Returns once the command has stopped, or has ended before it got so far.
+    async fn recover_until(&self, stage: &str, orders: usize) -> Recovery {
+        let skipped = env::var("TORC_SKIP_ORDERS").ok();
+        let mut command = torc();
+        command.env("LD_PRELOAD", self.fleet.folder().join(LIBRARY)).env("AFTER_LINE", stage);
+        command.env("POSTS", skipped.clone().unwrap_or(orders.to_string()));
+        let recovery = Recovery::start(command, &self.fleet);
+        let state = eventually(async || {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", recovery.process.id())).unwrap();
+            [") T ", ") Z "].into_iter().find(|state| stat.contains(state)).ok_or(recovery.said())
+        });
+        assert!(state.await == ") T " || skipped.is_some(), "it never stopped: {}", recovery.said());
+        recovery
+    }
+}
+
+async fn keep_writing(client: Client, acknowledged: Arc<Mutex<BTreeMap<u64, i64>>>) {
+    loop {
+        let name = rand::random::<u64>();
+        let request = txn(ENDS.map(|end| put(format!("{end}{name}"), "")));
+        if let Ok(Ok(answer)) = timeout(Duration::from_secs(2), client.call(Transport::Grpc, &request)).await
+        {
+            acknowledged.lock().unwrap().insert(name, revision_of(&answer));
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// One run of the command. It is killed when it is dropped.
+struct Recovery {
+    process: Child,
+    output: NamedTempFile,
+}
+
+impl Recovery {
+    fn start(mut command: Command, fleet: &Fleet) -> Self {
+        let output = NamedTempFile::new().unwrap();
+        let file = || output.as_file().try_clone().unwrap();
+        command.args(["recover", "--yes", &format!("--endpoint={}", fleet.endpoint())]);
+        Self { process: command.stdout(file()).stderr(file()).spawn().unwrap(), output }
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+
+    /// Lets it go on to its end. Gives what it printed, as an error if it failed.
+    async fn finish(mut self) -> Result<String, String> {
+        kill(Pid::from_raw(self.process.id().cast_signed()), Signal::SIGCONT).unwrap();
+        let status = eventually(async || self.process.try_wait().unwrap().ok_or_else(|| self.said())).await;
+        let said = self.said();
+        assert!(!said.contains("LOST"), "{said}");
+        if status.success() { Ok(said) } else { Err(said) }
+    }
+}
+
+impl Drop for Recovery {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+async fn kill_the_command(stage: &str, orders: usize) {
+    let scene = Scene::set().await;
+    drop(scene.recover_until(stage, orders).await);
+    // The last orders may still be on their way.
+    sleep(Duration::from_secs(1)).await;
+    let mut is_paused = false;
+    for node in scene.fleet.running() {
+        let metrics = eventually(async || {
+            reqwest::get(format!("http://{}/metrics", node.client)).await.map_err(|error| error.to_string())
+        });
+        is_paused |= metrics.await.text().await.unwrap_or_default().contains("torc_sealed 1");
+    }
+    assert!(is_paused || stage != SEALING || env::var_os("TORC_SKIP_ORDERS").is_some());
+    if is_paused {
+        // Unless the signers that missed the plan fetch it meanwhile.
+        let status = scene.fleet.status();
+        let asks_for_rerun = status["concerns"].to_string().contains("again, with the same flags");
+        assert!(asks_for_rerun || stage != SEALING, "{status:#}");
+    }
+    scene.recover().finish().await.unwrap();
+    scene.assert_nothing_lost().await;
+}
+
+/// The victim is a member of the segment that waits, and so is needed for the merge. It may be the entrance.
+async fn kill_a_signer(stage: &str, orders: usize) {
+    let mut scene = Scene::set().await;
+    let recovery = scene.recover_until(stage, orders).await;
+    scene.fleet.kill([scene.rebooted]).await;
+    recovery.finish().await.unwrap();
+    scene.assert_nothing_lost().await;
+}
+
+/// The second operator's command runs while the first is stopped, and the first then goes on.
+async fn run_twice(stage: &str, orders: usize) {
+    let scene = Scene::set().await;
+    let first = scene.recover_until(stage, orders).await;
+    scene.recover().finish().await.unwrap();
+    if let Err(said) = first.finish().await {
+        assert!(said.contains("taken over"), "{said}");
+    }
+    scene.assert_nothing_lost().await;
+}
+
+macro_rules! at_each_stage {
+    ($($story:ident),*) => {$(
+        mod $story {
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn while_sealing() {
+                super::$story(super::SEALING, 4).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn while_installing() {
+                super::$story(super::INSTALLING, 3).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn while_merging() {
+                super::$story(super::MERGING, 0).await;
+            }
+        }
+    )*};
+}
+at_each_stage!(kill_the_command, kill_a_signer, run_twice);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_operators_begin_at_the_same_moment() {
+    let scene = Scene::set().await;
+    let (first, second) = tokio::join!(scene.recover_until(SEALING, 0), scene.recover_until(SEALING, 0));
+    let outcomes = <[_; 2]>::from(tokio::join!(first.finish(), second.finish()));
+    assert!(outcomes.iter().any(Result::is_ok), "{outcomes:?}");
+    assert!(
+        outcomes.iter().all(|it| it.as_ref().err().is_none_or(|said| said.contains("taken over"))),
+        "{outcomes:?}"
+    );
+    scene.assert_nothing_lost().await;
+}

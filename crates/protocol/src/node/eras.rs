@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::errands::ERRANDS_KEY;
 use super::identity::Founding;
+use super::restarts::STARTS_KEY;
 use super::state_machine::Node;
-use super::{errands, restarts, witness_duty};
+use super::witness_duty::deletion_of_milestones;
 use crate::io::{Disk, Output, RequestId, Stop, SyncTicket};
 use crate::replica::Replica;
 use crate::types::report::EraReport;
@@ -279,9 +281,9 @@ impl Node {
         io.testimony.lineage.save(&mut io.disk);
         let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
         io.disk.write(vec![
-            witness_duty::deletion_of_all(),
-            forget(errands::KEY),
-            forget(restarts::STARTS_KEY),
+            deletion_of_milestones(),
+            forget(ERRANDS_KEY),
+            forget(STARTS_KEY),
             Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
         ]);
         self.identity.founding = Founding::NotByUs;

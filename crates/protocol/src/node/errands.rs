@@ -13,7 +13,7 @@ use crate::ring::Ring;
 use crate::types::{Change, NodeId, Peer, Sender, Table};
 use crate::wire::{Errand, Message, Milestone};
 
-pub(super) const KEY: &[u8] = b"errands";
+pub(super) const ERRANDS_KEY: &[u8] = b"errands";
 /// Those for dead witnesses are never done, so the oldest must go.
 const MOST: usize = 128;
 
@@ -28,7 +28,11 @@ pub(super) struct Errands {
 
 impl Errands {
     pub fn load(disk: &Disk) -> Self {
-        Self { all: disk.load(Table::Meta, KEY).unwrap_or_default(), is_saved: true, heirs: BTreeSet::new() }
+        Self {
+            all: disk.load(Table::Meta, ERRANDS_KEY).unwrap_or_default(),
+            is_saved: true,
+            heirs: BTreeSet::new(),
+        }
     }
 
     /// A run's later errand names all the witnesses that it still owes a milestone, so the earlier one is dropped.
@@ -64,7 +68,7 @@ impl Errands {
         }
         self.strike(|_, node| resignations.includes(node));
         if !std::mem::replace(&mut self.is_saved, true) {
-            cx.io.disk.write(vec![Change::put(Table::Meta, KEY, &self.all)]);
+            cx.io.disk.write(vec![Change::put(Table::Meta, ERRANDS_KEY, &self.all)]);
             cx.io.disk.sync_soon(cx.io.now);
         }
 

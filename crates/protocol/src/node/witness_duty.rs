@@ -140,7 +140,7 @@ impl Node {
     }
 }
 
-pub(super) fn deletion_of_all() -> Change {
+pub(super) fn deletion_of_milestones() -> Change {
     Change::DeleteRange { table: Table::Meta, start: PREFIX.to_vec(), end: Some(PREFIX_END.to_vec()) }
 }
 

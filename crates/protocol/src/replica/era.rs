@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::ceiling;
-use super::pedigrees;
+use super::ceiling::log_first_time;
+use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
 use super::state::{Contents, Replica};
 use crate::io::Io;
@@ -56,9 +56,9 @@ impl Server {
 
     /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
     pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment]) {
-        ceiling::log_first_time(io);
+        log_first_time(io);
         io.disk.write(Vec::from_iter(
-            self.replicas.iter().map(Replica::deletion).chain([pedigrees::deletion_of_all()]),
+            self.replicas.iter().map(Replica::deletion).chain([deletion_of_pedigrees()]),
         ));
         let mut replicas = Vec::from_iter(assignments.iter().map(|it| self.take_seat(io, it)));
         // What is left has no view in this era, and is only waiting to be wiped.

@@ -42,7 +42,7 @@ impl Replica {
     }
 }
 
-pub(super) fn deletion_of_all() -> Change {
+pub(super) fn deletion_of_pedigrees() -> Change {
     Change::DeleteRange { table: Table::Meta, start: b"pedigree/".to_vec(), end: Some(b"pedigree0".to_vec()) }
 }
 

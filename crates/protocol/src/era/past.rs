@@ -96,7 +96,7 @@ impl<'a> Past<'a> {
         } else {
             LossKind::RecentWrites
         };
-        let is_uninstalled = signers.values().any(|it| it.era > top.signer.era);
+        let is_uninstalled = !top.signer.is_refuted && signers.values().any(|it| it.era > top.signer.era);
         let leapt_to = match unserved {
             Some(old) => old.is_lossy.then_some(view.ancestry.given_up_at),
             // The last plan's merge would have had to wait for this source.

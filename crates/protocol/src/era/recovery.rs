@@ -337,7 +337,10 @@ impl Recovery {
         let summaries = self.responses.values().filter_map(|(it, _)| Some(&it.inventory.as_ref()?.summary));
         let later = Vec::from_iter(summaries.filter(|it| it.former.contains(&self.last.era)));
         if let Some(&newest) = later.iter().max_by_key(|it| it.era) {
-            if later.iter().any(|it| it.era != newest.era && !newest.former.contains(&it.era)) {
+            // A rival's plan that had the same signers has come to nothing.
+            let is_apart =
+                |other: &PlanSummary| other.signers.iter().all(|&(node, _)| newest.share_of(node).is_none());
+            if later.iter().any(|it| !newest.former.contains(&it.era) && is_apart(it)) {
                 return Err(Obstacle::TwoEras);
             }
             self.last = newest.clone();
@@ -389,6 +392,9 @@ impl Recovery {
         if stuck.is_empty() && *is_merging {
             self.finish(now, self.success());
         } else if shares.iter().any(is_missed) || now - progress.1 > patience * LONGEST_STALL {
+            if shares.keys().any(has_installed) {
+                self.last = plan.summary.clone();
+            }
             self.survey(now);
         }
     }

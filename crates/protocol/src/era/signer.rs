@@ -12,7 +12,7 @@ pub(super) struct Signer<'a> {
     pub era: Era,
     pub inventory: &'a Inventory,
     /// Whether another signer has witnessed a milestone that this disk never passed.
-    is_refuted: bool,
+    pub is_refuted: bool,
 }
 
 pub(super) type Signers<'a> = BTreeMap<NodeId, Signer<'a>>;
@@ -32,7 +32,8 @@ pub(super) fn signers<'a>(responses: &[&'a Response]) -> Signers<'a> {
     for (witness, inventory) in by_id.values() {
         for &(node, milestone) in &inventory.witnessed {
             if let Some((response, inventory)) = by_id.get(&node)
-                && response.era == witness.era
+                // A plan clears the witnesses' rows, and with them their objections.
+                && response.era <= witness.era
                 && !has_passed(response, inventory, milestone)
             {
                 refuted.insert(node);

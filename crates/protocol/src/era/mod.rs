@@ -6,6 +6,8 @@
 mod findings;
 mod past;
 mod plan;
+#[cfg(test)]
+mod plan_tests;
 mod recovery;
 mod seating;
 mod signer;

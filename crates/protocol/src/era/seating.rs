@@ -69,10 +69,12 @@ impl<'a> Seating<'a> {
                 vacant_until,
             });
         }
-        // Any other source keeps its copy until one member has merged it.
+        make_thin(&mut members, past);
+        // Any other source keeps its copy until one member has merged it. A thin one would leave the older writes out.
+        let full = members.iter_mut().filter(|member| member.thin.is_none());
+        let keeper = full.max_by_key(|member| member.heir().map(|heir| heir.has_copy))?;
         for source in past.sources.iter().filter(|it| !is_seated(it.node())) {
-            let arc = past.view.and_then(|view| view.relievers_of(source.node()).next()).unwrap_or(0);
-            let Origin::Heir(heir) = &mut members[arc].origin else {
+            let Origin::Heir(heir) = &mut keeper.origin else {
                 unreachable!("a source would have this seat")
             };
             heir.others.push(Predecessor {
@@ -84,7 +86,6 @@ impl<'a> Seating<'a> {
                 founded_at: None,
             });
         }
-        make_thin(&mut members, past);
         Some(members)
     }
 

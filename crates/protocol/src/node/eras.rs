@@ -3,73 +3,26 @@
 //! A sealed node changes no replica, so its disk stays as the plan's maker was told. It works again only after a restart, so
 //! no task and no cache passes from one era into the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
+use super::era_state::{EraRow, Pending};
 use super::errands::ERRANDS_KEY;
 use super::identity::Founding;
 use super::restarts::STARTS_KEY;
 use super::state_machine::Node;
 use super::witness_duty::deletion_of_milestones;
-use crate::io::{Disk, Output, RequestId, Stop, SyncTicket};
+use crate::io::{Output, RequestId, Stop};
 use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Change, Era, Instant, Key, NodeId, Peer, RingConfig, Table};
+use crate::types::{Bug, Change, Era, Instant, NodeId, Peer, RingConfig, Table};
 use crate::wire::{
     Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
 };
 
-const KEY: &[u8] = b"era";
 /// This node's share of the plan, for the signers that have missed theirs.
 const ASSIGNMENTS_KEY: &[u8] = b"era assignments";
-
-/// A disk that has no such row is in the first era.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct EraRow {
-    summary: Arc<PlanSummary>,
-    /// Those that it has signed since it last worked, and that have not been released. The highest is last.
-    seals: Vec<Era>,
-    /// It signs only higher seals, and installs only the plan of the last that it has signed.
-    promised: Era,
-}
-
-/// What leaves once the disk has all that was written before.
-#[derive(Debug)]
-enum Pending {
-    /// It goes past the outbox and the relays, which belong to one era.
-    Message(Option<NodeId>, SocketAddr, Message),
-    Output(Output),
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Eras {
-    row: EraRow,
-    /// Set once it has only to restart or to stop.
-    has_ended: bool,
-    pending: Vec<(SyncTicket, Pending)>,
-    /// The nodes of other eras that have been told of this one since the last tick.
-    told: BTreeSet<NodeId>,
-    /// The part of its share that peers have sent, by first key.
-    collected: BTreeMap<Key, Assignment>,
-}
-
-impl Eras {
-    pub fn load(disk: &Disk) -> Self {
-        Self { row: disk.load(Table::Meta, KEY).unwrap_or_default(), ..Self::default() }
-    }
-
-    pub fn present(&self) -> Era {
-        self.row.summary.era
-    }
-
-    fn save(&self, disk: &mut Disk) {
-        disk.write(vec![Change::put(Table::Meta, KEY, &self.row)]);
-    }
-}
 
 impl Node {
     /// Carries out an order of a [`Recovery`](crate::era::Recovery), or passes it on `to` another node. If it is answered, it is
@@ -152,7 +105,7 @@ impl Node {
         self.cx.io.disk.begin_batch();
         if self.is_welcome(packet) {
             self.eras.row = EraRow { summary: summary.clone(), seals: Vec::new(), promised: summary.era };
-            self.eras.save(&mut self.cx.io.disk);
+            self.eras.row.save(&mut self.cx.io.disk);
         }
         self.cx.io.disk.end_batch();
         false
@@ -173,14 +126,14 @@ impl Node {
             {
                 row.seals.push(seal);
                 row.promised = seal;
-                self.eras.save(&mut io.disk);
+                self.eras.row.save(&mut io.disk);
                 self.eras.collected.clear();
                 io.log(Transition::Sealed { era: seal });
                 self.next_tick = io.now + io.tuning.probe_interval;
             }
             Action::Release(seal) if row.seals.contains(&seal) => {
                 row.seals.retain(|&signed| signed != seal);
-                self.eras.save(&mut io.disk);
+                self.eras.row.save(&mut io.disk);
                 self.eras.collected.clear();
                 io.log(Transition::SealReleased { era: seal });
                 if self.eras.row.seals.is_empty() {
@@ -190,7 +143,7 @@ impl Node {
             // The order to sign may yet arrive.
             Action::Release(seal) if seal > row.promised && self.identity.ring_config.is_some() => {
                 row.promised = seal;
-                self.eras.save(&mut io.disk);
+                self.eras.row.save(&mut io.disk);
             }
             Action::Install(share) if row.seals.last() == Some(&share.summary.era) => {
                 self.install(share);
@@ -290,8 +243,7 @@ impl Node {
         self.identity.save(&mut io.disk);
         io.log(Transition::EraBegun { era: summary.era });
         let promised = self.eras.row.promised.max(summary.era);
-        let row = EraRow { summary, seals: Vec::new(), promised };
-        io.disk.write(vec![Change::put(Table::Meta, KEY, &row)]);
+        EraRow { summary, seals: Vec::new(), promised }.save(&mut io.disk);
         io.disk.end_batch();
         self.end_run(Stop::Restart);
     }

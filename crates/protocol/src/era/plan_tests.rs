@@ -1,0 +1,335 @@
+//! What a plan makes of hand-written inventories. In the first view, node `i` sits on arc `i`.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::findings::{LossKind, Obstacle};
+use super::plan::Plan;
+use super::signer::signers;
+use crate::types::{Era, Incarnation, KeyRange, LEAP, Location, NodeId, Peer, ReplicaId, Timestamp};
+use crate::wire::{
+    DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone, Origin, PlanSummary, Response,
+    TxnId, View,
+};
+
+const RUN: Incarnation = Incarnation(1);
+const NOW: Timestamp = Timestamp(1 << 40);
+const SPARES: [u64; 5] = [20, 21, 22, 23, 24];
+
+fn peer(node: u64) -> Peer {
+    Peer { id: NodeId(node), address: SocketAddr::from(([10, 0, 0, node as u8], 1)) }
+}
+
+fn member(node: u64) -> Member {
+    let (location, thin, attendance, vacant_until) = Default::default();
+    let (replica_id, origin) = (ReplicaId(100 + node), Origin::Established);
+    Member {
+        peer: peer(node),
+        location,
+        incarnation: RUN,
+        replica_id,
+        origin,
+        thin,
+        attendance,
+        vacant_until,
+    }
+}
+
+fn view(range: KeyRange, epoch: u64, nodes: [u64; 5]) -> View {
+    View { epoch: Epoch(epoch), members: nodes.map(member).into(), ..View::placeholder(range) }
+}
+
+fn first_view() -> View {
+    view(KeyRange::ALL, 7, [0, 1, 2, 3, 4])
+}
+
+/// Node 9 has taken the seat of node 0.
+fn relieved(base: Option<u64>) -> View {
+    let mut view = view(KeyRange::ALL, 8, [9, 1, 2, 3, 4]);
+    let predecessors = vec![member(0).as_predecessor()];
+    view.members[0].origin =
+        Origin::Relieves { predecessors, evicted: true, has_gap: false, is_excused: false };
+    view.members[0].thin = base.map(|base| member(0).thin_successor(Timestamp(base), NOW));
+    view
+}
+
+/// The nodes that sign.
+struct Disks(BTreeMap<u64, Response>, Arc<PlanSummary>);
+
+impl Disks {
+    /// Each of the `nodes` has a full copy, and the spares sign too.
+    fn of(view: &View, nodes: &[u64]) -> Self {
+        let mut disks = Self(BTreeMap::new(), Arc::default());
+        SPARES.into_iter().for_each(|node| _ = disks.inventory(node));
+        nodes.iter().for_each(|&node| _ = disks.hold(node, view));
+        disks
+    }
+
+    fn inventory(&mut self, node: u64) -> &mut Inventory {
+        let (summary, witnessed, witnesses, contacts, holdings, records, intents) = Default::default();
+        let inventory = Inventory {
+            incarnation: RUN,
+            location: Location::default(),
+            is_unwilling: false,
+            clock: NOW,
+            wall_clock: NOW,
+            runs: DiskRuns { runs: vec![Milestone { run: RUN, count: 5 }], floor: 0, copied: 0 },
+            summary,
+            witnessed,
+            witnesses,
+            contacts,
+            holdings,
+            records,
+            intents,
+        };
+        let seal = Era { number: 1, nonce: 1 };
+        let response = Response {
+            peer: peer(node),
+            client_address: peer(node).address,
+            ring: None,
+            era: Era::FIRST,
+            seals: vec![seal],
+            promised: seal,
+            serving: Vec::new(),
+            inventory: Some(inventory),
+        };
+        self.0.entry(node).or_insert(response).inventory.as_mut().unwrap()
+    }
+
+    fn hold(&mut self, node: u64, view: &View) -> &mut Holding {
+        let holdings = &mut self.inventory(node).holdings;
+        holdings.push(Holding {
+            range: view.range.clone(),
+            view: Arc::new(view.clone()),
+            has_stake: true,
+            is_whole: true,
+            is_thin: false,
+            replica_id: Some(member(node).replica_id),
+            caught_up_in: Some(RUN),
+            resolved_ts: Timestamp(50),
+            tombstone_gc_ts: Timestamp(10),
+            cursor: Timestamp(50),
+            halted_by: None,
+            outranked_by: None,
+            is_outlived: false,
+        });
+        holdings.last_mut().unwrap()
+    }
+
+    fn copy(&mut self, node: u64) -> &mut Holding {
+        &mut self.inventory(node).holdings[0]
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
+    }
+
+    fn without(self, node: u64) -> Self {
+        self.with(|disks| _ = disks.0.remove(&node))
+    }
+
+    fn try_plan(&self) -> Result<Plan, Obstacle> {
+        let era = Era { number: self.1.era.number + 1, nonce: 1 };
+        Plan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values())), 5)
+    }
+
+    fn plan(&self) -> Plan {
+        self.try_plan().unwrap()
+    }
+
+    /// The worst, if there is any.
+    fn loss(&self) -> Option<LossKind> {
+        let plan = self.plan();
+        assert_eq!(
+            plan.summary.began_at > NOW + LEAP / 2,
+            plan.assignments.iter().any(|it| it.view.txn_gc_ts > NOW)
+        );
+        plan.losses.iter().map(|loss| loss.kind).max()
+    }
+
+    /// As they are once the nodes that `installs` picks have installed a plan of one segment.
+    fn installed(mut self, installs: impl Fn(u64) -> bool) -> Self {
+        let plan = self.plan();
+        let view = &plan.assignments[0].view;
+        for node in Vec::from_iter(self.0.keys().copied().filter(|&node| installs(node))) {
+            let was_empty = self.inventory(node).holdings.is_empty();
+            if view.mentions(NodeId(node)) {
+                let copy = if was_empty { self.hold(node, view) } else { self.copy(node) };
+                (copy.view, copy.replica_id, copy.caught_up_in, copy.is_whole) =
+                    (view.clone(), None, None, !was_empty);
+            }
+            self.inventory(node).clock = plan.summary.began_at;
+            self.0.get_mut(&node).unwrap().era = plan.summary.era;
+        }
+        Self(self.0, plan.summary)
+    }
+
+    fn merged(self, node: u64) -> Self {
+        self.with(|disks| {
+            let copy = disks.copy(node);
+            copy.replica_id = copy.view.member(NodeId(node)).map(|seat| seat.replica_id);
+        })
+    }
+}
+
+fn make_thin(copy: &mut Holding) {
+    (copy.is_thin, copy.resolved_ts, copy.tombstone_gc_ts) = (true, Timestamp::ZERO, Timestamp::ZERO);
+}
+
+#[test]
+fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
+    use LossKind::*;
+    let of = |nodes: &[u64]| Disks::of(&first_view(), nodes);
+    let objection = |disks: &mut Disks| {
+        disks.inventory(20).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })]
+    };
+    let learner = |disks: &mut Disks| disks.copy(9).replica_id = None;
+    let table = [
+        ("three", of(&[0, 1, 2]), None),
+        ("two", of(&[0, 1]), Some(RecentWrites)),
+        ("none", of(&[]), Some(Everything)),
+        ("three, one refuted", of(&[0, 1, 2]).with(objection), Some(RefutedDisks)),
+        ("four, one refuted", of(&[0, 1, 2, 3]).with(objection), None),
+        ("three, one copied", of(&[0, 1, 2]).with(|it| it.inventory(0).runs.copied = 1), Some(RefutedDisks)),
+        ("three, one from before its seat", of(&[1, 2]).with(|it| _ = it.inventory(0)), Some(RefutedDisks)),
+        (
+            "a chosen view",
+            of(&[0, 1, 2]).with(|it| it.inventory(20).records.push((KeyRange::ALL, Epoch(8)))),
+            None,
+        ),
+        (
+            "a view after that",
+            of(&[0, 1, 2]).with(|it| it.inventory(20).records.push((KeyRange::ALL, Epoch(9)))),
+            Some(RecentWrites),
+        ),
+        ("a predecessor of a learner", Disks::of(&relieved(None), &[0, 9, 1, 2]).with(learner), None),
+        ("a predecessor of the absent", Disks::of(&relieved(None), &[0, 1, 2]), Some(RecentWrites)),
+        ("a learner alone", Disks::of(&relieved(None), &[9, 1, 2]).with(learner), Some(RecentWrites)),
+        ("a thin member", Disks::of(&relieved(Some(40)), &[9, 1, 2]).with(|it| make_thin(it.copy(9))), None),
+        ("only thin", Disks::of(&relieved(Some(40)), &[9]).with(|it| make_thin(it.copy(9))), Some(OlderData)),
+        (
+            "thin and holder",
+            Disks::of(&relieved(Some(40)), &[9, 0]).with(|it| make_thin(it.copy(9))),
+            Some(RecentWrites),
+        ),
+        (
+            "thin and old holder",
+            Disks::of(&relieved(Some(60)), &[9, 0]).with(|it| make_thin(it.copy(9))),
+            Some(OlderData),
+        ),
+    ];
+    for (name, disks, expected) in table {
+        assert_eq!(disks.loss(), expected, "{name}");
+    }
+}
+
+#[test]
+fn a_repeat_loses_nothing_as_long_as_the_past_is_on_its_signers() {
+    for installs in [|_| true, |node| node == 1] {
+        let of = |nodes: &[u64]| Disks::of(&first_view(), nodes).installed(installs);
+        assert_eq!(of(&[0, 1, 2]).without(20).loss(), None, "a newcomer dies");
+        assert_eq!(of(&[0, 1, 2, 3]).without(0).loss(), None, "one of four dies");
+        assert_eq!(of(&[0, 1, 2]).without(0).loss(), Some(LossKind::RecentWrites), "one of three dies");
+        assert_eq!(of(&[0, 1, 2]).merged(1).without(0).loss(), None, "it had been merged");
+    }
+}
+
+#[test]
+fn a_repeat_leaps_again_only_if_the_range_may_have_served() {
+    let lossy = |installs: fn(u64) -> bool| Disks::of(&first_view(), &[0, 1]).installed(installs);
+    let has_leapt_twice = |disks: Disks| disks.plan().summary.began_at > NOW + LEAP * 3 / 2;
+    assert!(!has_leapt_twice(lossy(|_| true).without(0)));
+    assert!(!has_leapt_twice(lossy(|node| node == 23).without(0)));
+    assert!(has_leapt_twice(lossy(|_| true).merged(0).without(1).without(20).without(21)));
+}
+
+#[test]
+fn half_a_split_stands_and_a_merge_that_a_source_has_missed_is_undone() {
+    let [lower, upper] = [KeyRange::new("", "m"), KeyRange { start: "m".into(), ..KeyRange::ALL }];
+    let half = |range: &KeyRange, epoch| view(range.clone(), epoch, [0, 1, 2, 3, 4]);
+    let split = Disks::of(&first_view(), &[0, 1])
+        .with(|it| _ = it.hold(2, &half(&lower, 8)))
+        .with(|it| it.hold(2, &first_view()).range = upper.clone());
+    let mut merged = first_view();
+    merged.members.iter_mut().for_each(|it| it.replica_id = ReplicaId::merged(it.replica_id, it.replica_id));
+    let merge = Disks::of(&merged, &[0, 1])
+        .with(|it| _ = it.hold(2, &half(&lower, 6)))
+        .with(|it| _ = it.hold(2, &half(&upper, 5)));
+    for disks in [split, merge] {
+        assert_eq!(disks.loss(), None);
+        let plan = disks.plan();
+        assert_eq!(Vec::from_iter(plan.assignments.iter().map(|it| &it.view.range)), [&lower, &upper]);
+        assert!(plan.assignments.iter().all(|it| (0..3).all(|node| it.view.merges_copy_of(NodeId(node)))));
+    }
+}
+
+#[test]
+fn a_copy_that_has_missed_collected_deletions_is_not_merged() {
+    let plan = Disks::of(&first_view(), &[0, 1, 2, 3])
+        .with(|it| {
+            let copy = it.copy(3);
+            (copy.resolved_ts, copy.cursor, copy.tombstone_gc_ts) =
+                (Timestamp(9), Timestamp(9), Timestamp::ZERO);
+        })
+        .plan();
+    assert_eq!([2, 3].map(|node| plan.assignments[0].view.merges_copy_of(NodeId(node))), [true, false]);
+}
+
+#[test]
+fn a_copy_without_a_seat_waits_for_a_full_member() {
+    let disks = Disks::of(&relieved(Some(40)), &[9, 0, 1, 2, 3, 4]).with(|it| make_thin(it.copy(9)));
+    let view = disks.plan().assignments.remove(0).view;
+    let keepers = Vec::from_iter(view.relievers_of(NodeId(0)).map(|arc| view.members[arc].thin.is_some()));
+    assert_eq!((view.members[0].thin.is_some(), keepers), (true, vec![false]));
+}
+
+#[test]
+fn one_survivor_serves_without_a_bulk_copy() {
+    let view = Disks::of(&first_view(), &[0]).plan().assignments.remove(0).view;
+    assert_eq!(Vec::from_iter(view.bases().map(|(_, base)| base)), [Timestamp(50); 2]);
+}
+
+#[test]
+fn a_majority_of_signers_is_enough_and_fewer_are_not() {
+    let alone =
+        |nodes: &[u64]| SPARES.into_iter().fold(Disks::of(&first_view(), nodes), Disks::without).try_plan();
+    let view = alone(&[0, 1, 2]).unwrap().assignments.remove(0).view;
+    assert_eq!(Vec::from_iter(view.members.iter().map(Member::is_lost)), [false, false, false, true, true]);
+    assert_eq!(alone(&[0, 1]).unwrap_err(), Obstacle::TooFewNodes { needed: 1 });
+}
+
+#[test]
+fn signers_of_two_lines_are_refused() {
+    let mut rival = first_view();
+    rival.ancestry.line = Line(1);
+    let disks = Disks::of(&first_view(), &[0, 1, 2]).with(|it| _ = it.hold(3, &rival));
+    let sides = [vec![peer(0), peer(1), peer(2)], vec![peer(3)]];
+    assert_eq!(disks.try_plan().unwrap_err(), Obstacle::TwoLines { range: KeyRange::ALL, sides });
+}
+
+#[test]
+fn transactions_are_followed_into_and_out_of_a_lossy_range() {
+    let lossy = view(KeyRange::new("", "m"), 7, [0, 1, 2, 3, 4]);
+    let healthy = view(KeyRange { start: "m".into(), ..KeyRange::ALL }, 7, [10, 11, 12, 13, 14]);
+    let intent = |anchor: &'static str, view: &View| IntentName {
+        id: TxnId { at: NOW, nonce: 0 },
+        anchor: anchor.into(),
+        scope: view.range.clone(),
+    };
+    let plan = |members: u64, intents: &[(u64, IntentName)]| {
+        let mut disks = Disks::of(&lossy, &[0]);
+        (10..10 + members).for_each(|node| _ = disks.hold(node, &healthy));
+        intents.iter().for_each(|(node, intent)| disks.inventory(*node).intents.push(intent.clone()));
+        disks.plan().assignments.remove(1)
+    };
+    let keeps_history =
+        |members, intents: &[_]| plan(members, intents).view.ancestry.given_up_at == Timestamp::ZERO;
+    let orphan = [(10, intent("a", &healthy))];
+    assert_eq!(
+        [keeps_history(4, &[]), keeps_history(4, &orphan), keeps_history(5, &orphan)],
+        [true, false, true]
+    );
+    assert_eq!(plan(4, &[(0, intent("z", &lossy))]).unconfirmed, [intent("z", &lossy)]);
+}

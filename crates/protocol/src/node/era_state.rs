@@ -1,0 +1,59 @@
+//! What a node remembers of its era, and of a recovery that is under way. `eras.rs` acts on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::io::{Disk, Output, SyncTicket};
+use crate::types::{Change, Era, Key, NodeId, Table};
+use crate::wire::{Assignment, Message, PlanSummary};
+
+const KEY: &[u8] = b"era";
+
+/// A disk that has no such row is in the first era.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EraRow {
+    pub(super) summary: Arc<PlanSummary>,
+    /// Those that it has signed since it last worked, and that have not been released. The highest is last.
+    pub(super) seals: Vec<Era>,
+    /// It signs only higher seals, and installs only the plan of the last that it has signed.
+    pub(super) promised: Era,
+}
+
+/// What leaves once the disk has all that was written before.
+#[derive(Debug)]
+pub(super) enum Pending {
+    /// It goes past the outbox and the relays, which belong to one era.
+    Message(Option<NodeId>, SocketAddr, Message),
+    Output(Output),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Eras {
+    pub(super) row: EraRow,
+    /// Set once it has only to restart or to stop.
+    pub(super) has_ended: bool,
+    pub(super) pending: Vec<(SyncTicket, Pending)>,
+    /// The nodes of other eras that have been told of this one since the last tick.
+    pub(super) told: BTreeSet<NodeId>,
+    /// The part of its share that peers have sent, by first key.
+    pub(super) collected: BTreeMap<Key, Assignment>,
+}
+
+impl EraRow {
+    pub(super) fn save(&self, disk: &mut Disk) {
+        disk.write(vec![Change::put(Table::Meta, KEY, self)]);
+    }
+}
+
+impl Eras {
+    pub fn load(disk: &Disk) -> Self {
+        Self { row: disk.load(Table::Meta, KEY).unwrap_or_default(), ..Self::default() }
+    }
+
+    pub fn present(&self) -> Era {
+        self.row.summary.era
+    }
+}

@@ -305,7 +305,7 @@ fn signers_of_two_lines_are_refused() {
     let mut rival = first_view();
     rival.ancestry.line = Line(1);
     let disks = Disks::of(&first_view(), &[0, 1, 2]).with(|it| _ = it.hold(3, &rival));
-    let sides = [vec![peer(0), peer(1), peer(2)], vec![peer(3)]];
+    let sides = Box::new([vec![peer(0), peer(1), peer(2)], vec![peer(3)]]);
     assert_eq!(disks.try_plan().unwrap_err(), Obstacle::TwoLines { range: KeyRange::ALL, sides });
 }
 

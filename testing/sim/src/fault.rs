@@ -45,9 +45,17 @@ pub enum Fault {
     OldSurvivor,
     /// A node appoints itself as the sequencer for no reason.
     Usurper,
+    /// An operator recovers a ring that does not need it, mostly with no consent to any loss.
+    Recovery,
+    /// An operator on one side of a cut gives up the other.
+    MistakenRecovery,
+    /// Most or all of a group's disks are destroyed at once, and an operator gives them up.
+    Disaster,
 }
 
 impl Fault {
+    pub const RECOVERIES: [Self; 3] = [Self::Recovery, Self::MistakenRecovery, Self::Disaster];
+
     /// Whether the nemesis injects it as an event. The others are set in the weather or
     /// the ring's spec and never let up, or come after the healing.
     pub fn strikes(self) -> bool {

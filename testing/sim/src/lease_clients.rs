@@ -44,6 +44,8 @@ pub struct LeaseClients {
     workload: Workload,
     next_at: Duration,
     history: Vec<Call>,
+    /// The history as it was when a recovery first gave writes up. Rows of leases may have gone with those.
+    before_a_loss: Option<Vec<Call>>,
     /// Each with its place in the history.
     open: Vec<(usize, oneshot::Receiver<Reply>)>,
 }
@@ -51,7 +53,15 @@ pub struct LeaseClients {
 impl LeaseClients {
     pub fn new(load: LeaseLoad, mut dice: Dice) -> Self {
         let workload = Workload::new(dice.seed(), PREFIX, load.compacts);
-        Self { load, dice, workload, next_at: Duration::ZERO, history: Vec::new(), open: Vec::new() }
+        Self {
+            load,
+            dice,
+            workload,
+            next_at: Duration::ZERO,
+            history: Vec::new(),
+            before_a_loss: None,
+            open: Vec::new(),
+        }
     }
 
     pub fn next_at(&self) -> Duration {
@@ -85,6 +95,9 @@ impl LeaseClients {
                 other => Err(format!("a lease does not end: {other:?}")),
             }
         })?;
+        if world.has_lossy_era() {
+            return Ok(());
+        }
         let last_scan = self.history.len();
         world.await_that(time_limit(world), |world| {
             self.take_replies(world);
@@ -102,7 +115,8 @@ impl LeaseClients {
     pub fn judge(&self, world: &World) -> Result<(), String> {
         let deletes_in_batches = self.load.settings.keys_per_commit < Settings::default().keys_per_commit;
         let allowance = Allowance { clock_drift: world.spec.clock_drift, deletes_in_batches };
-        check(&self.history, allowance).map_err(|violation| format!("wrong answer: {violation}"))
+        check(self.before_a_loss.as_ref().unwrap_or(&self.history), allowance)
+            .map_err(|violation| format!("wrong answer: {violation}"))
     }
 
     /// Names such as `lease.renew.no_lease`, one for each call.
@@ -122,6 +136,9 @@ impl LeaseClients {
     }
 
     fn take_replies(&mut self, world: &mut World) {
+        if world.has_lossy_era() {
+            self.before_a_loss.get_or_insert_with(|| self.history.clone());
+        }
         let open_before = self.open.len();
         self.open.retain_mut(|(place, reply)| {
             let Some(reply) = reply.try_recv().unwrap_or(Some(Reply::Unknown)) else { return true };

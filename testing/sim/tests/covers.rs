@@ -9,7 +9,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
-use torc_sim::script::{PROMISE, SECOND, heal, lose, put, read, write};
+use torc_sim::script::{LOSING_NOTHING, Operator, PROMISE, SECOND, heal, lose, put, read, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const ROWS: usize = 600;
@@ -305,12 +305,10 @@ fn a_range_with_many_writers_and_few_readers_gets_no_cover() {
 
 /// A view that is founded anew knows nothing of the cover, so its writers would pass the root by.
 #[test]
-fn an_operator_can_close_the_covers_over_keys_that_are_to_be_recovered() {
+fn a_recovery_closes_every_cover() {
     let mut log = Log::new(6, true);
     log.read_until_covered(log.newest());
-    let middle = KeyRange::single(log.key(300).as_bytes());
-    log.ring.close_covers(&middle);
-    log.ring.run_for(2 * SECOND);
+    log.ring.recover(Operator { even_if_healthy: true, ..LOSING_NOTHING });
     assert_eq!(log.open_covers(), 0);
     assert_eq!(read(&mut log.ring, MachineId(0), Span::new("log/", "log0")).len(), ROWS);
 }

@@ -323,7 +323,6 @@ fn a_disk_from_the_middle_of_a_fill_brings_no_deleted_key_back() {
         let members = group(&ring).machines();
         write(&mut ring, members[0], |attempt| Request::of([put("a", format!("old {attempt}"))]));
         ring.run_for(5 * SECOND);
-        let dead = ring.report(members[4]).expect("it runs").peer.id;
         ring.destroy(members[4]);
         ring.run_for(90 * SECOND);
         let thin = group(&ring).thin_machines()[0];
@@ -340,7 +339,8 @@ fn a_disk_from_the_middle_of_a_fill_brings_no_deleted_key_back() {
         ring.machines().into_iter().for_each(|node| ring.start(node));
         if is_blackout {
             // The dead member is the last witness outside the group.
-            ring.declare_lost(vec![dead]);
+            ring.run_for(SECOND);
+            ring.recover(LOSING_NOTHING);
         }
         ring.settle();
         members[..2].iter().for_each(|&node| ring.crash(node));

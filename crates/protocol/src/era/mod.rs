@@ -4,6 +4,8 @@
 //! nodes' side is in `node/eras.rs`, and the merge is a catch-up.
 
 mod findings;
+#[cfg(feature = "invariants")]
+mod inspection;
 mod past;
 mod plan;
 #[cfg(test)]
@@ -13,6 +15,8 @@ mod seating;
 mod signer;
 
 pub use findings::{Forecast, Loss, LossKind, Obstacle};
+#[cfg(feature = "invariants")]
+pub use inspection::IssuedPlan;
 pub use recovery::{Options, Outcome, Recovery, Stage, Step};
 
 pub use crate::types::identity::Era;

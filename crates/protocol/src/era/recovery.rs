@@ -215,6 +215,13 @@ impl Recovery {
         }
     }
 
+    /// The plan that it is installing.
+    #[cfg(feature = "invariants")]
+    pub fn issued_plan(&self) -> Option<super::IssuedPlan> {
+        let State::Installing(Installation { plan, .. }) = &self.state else { return None };
+        Some(plan.into())
+    }
+
     fn short_wait(&self) -> Duration {
         self.options.patience / 3
     }

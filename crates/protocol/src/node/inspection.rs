@@ -4,7 +4,7 @@ use super::state_machine::Node;
 use crate::invariants::{Memory, check};
 use crate::io::Fact;
 use crate::replica::{Server, versions};
-use crate::types::{Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
+use crate::types::{Era, Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
 use crate::wire::{Intent, Packet};
 
 impl Node {
@@ -17,6 +17,11 @@ impl Node {
     /// Facts need to agree only within one ring.
     pub fn ring_id(&self) -> Option<RingId> {
         self.identity.ring_config?.ring
+    }
+
+    /// The era in which this run works, and whether it has stopped doing so for a recovery.
+    pub fn era(&self) -> Option<(Era, bool)> {
+        self.ring_id().map(|_| (self.eras.present(), self.is_sealed()))
     }
 
     /// The timestamp of the key's newest version on this node, which may be a tombstone.

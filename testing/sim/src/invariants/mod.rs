@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use torc_protocol::Node;
+use torc_protocol::era::{Era, IssuedPlan};
 use torc_protocol::identity::RingId;
 use torc_protocol::invariants::{Ballot, Digest, Fact, Memory, Transaction};
 use torc_protocol::time::Timestamp;
@@ -29,56 +30,75 @@ pub struct RunRecord {
 pub struct Invariants(BTreeMap<Option<RingId>, RingRecord>);
 
 impl Invariants {
-    pub fn check(&mut self, node: &mut Node, run: &mut RunRecord) -> Result<(), String> {
+    /// `line` is the latest era, up to the node's own, that has begun with a loss.
+    pub fn check(&mut self, node: &mut Node, run: &mut RunRecord, era: Era, line: Era) -> Result<(), String> {
         for fact in node.check_invariants(&mut run.memory)? {
-            self.0.entry(node.ring_id()).or_default().check(node, run, fact)?;
+            self.0.entry(node.ring_id()).or_default().check(node, run, fact, [era, line])?;
         }
         Ok(())
+    }
+
+    pub fn note_plan(&mut self, plan: &IssuedPlan, earlier_line: Era) {
+        for ring in self.0.values_mut().filter(|_| plan.leap.is_some()) {
+            let resolved = ring.resolved.entry(earlier_line).or_default().after_a_loss();
+            ring.resolved.insert(plan.era, resolved);
+        }
     }
 }
 
 #[derive(Default)]
 struct RingRecord {
-    views: Views,
-    newest_views: NewestViews,
-    resolved: ResolvedTimestamps,
-    proposed_views: BTreeMap<Ballot, Digest>,
-    proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
+    eras: BTreeMap<Era, EraRecord>,
+    /// By line, since a recovery that loses nothing must keep every write.
+    resolved: BTreeMap<Era, ResolvedTimestamps>,
+    /// No era may decide otherwise than another has, whatever has been lost.
     decisions: BTreeMap<Transaction, Option<Timestamp>>,
 }
 
+#[derive(Default)]
+struct EraRecord {
+    views: Views,
+    newest_views: NewestViews,
+    proposed_views: BTreeMap<Ballot, Digest>,
+    proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
+}
+
 impl RingRecord {
-    fn check(&mut self, node: &Node, run: &mut RunRecord, fact: Fact) -> Result<(), String> {
+    fn check(
+        &mut self,
+        node: &Node,
+        run: &mut RunRecord,
+        fact: Fact,
+        [era, line]: [Era; 2],
+    ) -> Result<(), String> {
+        let (era, resolved) = (self.eras.entry(era).or_default(), self.resolved.entry(line).or_default());
         match fact {
             Fact::AdoptedView { range, epoch, members, view, listed_covers: listed, open_covers: open } => {
-                self.views.add(range.clone(), epoch, members, view)?;
-                self.newest_views.add(ViewCovers { range, epoch, listed, open })
+                era.views.add(range.clone(), epoch, members, view)?;
+                era.newest_views.add(ViewCovers { range, epoch, listed, open })
             }
             Fact::MetRival { range, epochs } => {
                 Err(format!("{range:?} seems to have two lines of views, in the epochs {epochs:?}"))
             }
             Fact::AcceptedViews { ballot, views } => {
-                agree(&mut self.proposed_views, ballot, views, "a ballot has two views")
+                agree(&mut era.proposed_views, ballot, views, "a ballot has two views")
             }
-            Fact::AcceptedVotes { transaction, ballot, votes } => agree(
-                &mut self.proposed_votes,
-                (transaction, ballot),
-                votes,
-                "a ballot has two sets of votes",
-            ),
+            Fact::AcceptedVotes { transaction, ballot, votes } => {
+                agree(&mut era.proposed_votes, (transaction, ballot), votes, "a ballot has two sets of votes")
+            }
             Fact::Decided { transaction, at } => {
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
-            Fact::Committed { key, at, is_deletion } => self.resolved.check_write(key, at, is_deletion),
+            Fact::Committed { key, at, is_deletion } => resolved.check_write(key, at, is_deletion),
             Fact::Resolved { range, from, to, history_gc_ts } => {
-                self.resolved.check_advance(node, range, from, to, history_gc_ts)
+                resolved.check_advance(node, range, from, to, history_gc_ts)
             }
             Fact::CaughtUp { range, epoch } => {
                 run.vouched.set(range, epoch);
                 Ok(())
             }
             Fact::Votes { run: voter, range, epoch } => {
-                self.views.check_voter(voter, &run.vouched, &range, epoch)?;
+                era.views.check_voter(voter, &run.vouched, &range, epoch)?;
                 run.vouched.set(range, epoch);
                 Ok(())
             }

@@ -10,15 +10,22 @@ use torc_protocol::time::Timestamp;
 #[derive(Default)]
 pub struct ResolvedTimestamps {
     writes: BTreeSet<(Timestamp, Key)>,
+    /// Those from before a recovery that has given writes up. A copy may have merged one before any node applies it again.
+    inherited: BTreeSet<(Timestamp, Key)>,
     last_deletions: BTreeMap<Key, Timestamp>,
     /// Every resolved timestamp that some replica has reached.
     reached: BTreeMap<Timestamp, Vec<KeyRange>>,
 }
 
 impl ResolvedTimestamps {
+    pub fn after_a_loss(&self) -> Self {
+        let inherited = &self.writes | &self.inherited;
+        Self { inherited, last_deletions: self.last_deletions.clone(), ..Self::default() }
+    }
+
     /// A write that no node had applied before must lie above every resolved timestamp.
     pub fn check_write(&mut self, key: Key, at: Timestamp, is_deletion: bool) -> Result<(), String> {
-        if !self.writes.insert((at, key.clone())) {
+        if !self.writes.insert((at, key.clone())) || self.inherited.contains(&(at, key.clone())) {
             return Ok(());
         }
         for (resolved_ts, ranges) in self.reached.range(at..) {

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Request};
 use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::era::Era;
 use torc_protocol::trace::Trace;
 
+use super::histories::Histories;
 use super::process::Input;
 use super::{MachineId, World, translate};
 
@@ -27,6 +29,9 @@ pub(super) struct Calls {
     /// In the order in which they ended.
     ended: Vec<Operation>,
     place_in_ended: BTreeMap<CallId, usize>,
+    /// The machine that has got each call, and the era in which each of those that have ended did so.
+    entrances: Vec<MachineId>,
+    eras: Vec<Era>,
     traces: BTreeMap<CallId, Box<Trace>>,
     /// How many calls have bypassed the record, and those of them that have ended and not been collected.
     unrecorded: u64,
@@ -61,6 +66,7 @@ impl World {
         let began = self.now.as_micros() as u64;
         let operation = Operation { client, began, ended: began, request, outcome: Outcome::Unknown };
         self.calls.open.insert(call, operation);
+        self.calls.entrances.push(via);
         call
     }
 
@@ -123,9 +129,24 @@ impl World {
 
     /// Has the checker judge every call so far; the open ones may or may not take effect.
     pub fn judge(&self) -> Result<(), String> {
-        let history: Vec<_> = self.calls.ended.iter().chain(self.calls.open.values()).cloned().collect();
-        torc_checker::check_with_watches(&history, &self.watchers.record)
-            .map_err(|violation| format!("wrong answer: {violation}"))
+        self.judge_histories().map_err(|violation| format!("wrong answer: {violation}"))
+    }
+
+    fn judge_histories(&self) -> Result<(), String> {
+        let mut histories = Histories::new(&self.eras);
+        let open = self.calls.open.iter().map(|(&call, operation)| (self.era_of_call(call), operation));
+        for (era, operation) in self.calls.eras.iter().copied().zip(&self.calls.ended).chain(open) {
+            histories.add_call(era, operation)?;
+        }
+        for (&watch, eras) in &self.watchers.eras {
+            histories.add_watch(&self.watchers.record[watch], eras)?;
+        }
+        histories.judge()
+    }
+
+    /// A run stays in one era, and its calls end with it.
+    fn era_of_call(&self, call: CallId) -> Era {
+        self.era_of(self.calls.entrances[call.0 as usize]).unwrap_or_default()
     }
 
     /// Without a `result`, the node went down first.
@@ -166,5 +187,6 @@ impl World {
         }
         self.calls.place_in_ended.insert(call, self.calls.ended.len());
         self.calls.ended.push(operation);
+        self.calls.eras.push(self.era_of_call(call));
     }
 }

@@ -8,11 +8,10 @@ use std::time::Duration;
 use torc_checker::Revision;
 use torc_protocol::BootToken;
 use torc_protocol::Node;
-use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Config};
-use torc_protocol::disputes::Ruling;
+use torc_protocol::era::Era;
 use torc_protocol::identity::{Location, NodeId};
-use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::keys::Key;
 use torc_protocol::report::Report;
 use torc_protocol::time::{Instant, Timestamp};
 
@@ -60,6 +59,12 @@ pub(super) struct Machine {
     pub node: Option<NodeId>,
     /// Whether its last run stopped because a twin was running.
     pub has_yielded: bool,
+    /// Whether its last run stopped because a later era has begun without it.
+    pub is_out: bool,
+    /// As of its last turn.
+    pub era: Option<Era>,
+    pub is_sealed: bool,
+    pub before_seal: Option<(Era, Image)>,
     pub wall_offset_secs: i64,
     /// Only the first disk of the first machine may found a ring.
     founder: bool,
@@ -119,7 +124,7 @@ impl World {
         self.node_from_disk(id).map(|node| node.report())
     }
 
-    pub(super) fn node_from_disk(&self, id: MachineId) -> Option<Node> {
+    pub(crate) fn node_from_disk(&self, id: MachineId) -> Option<Node> {
         let store = Disk::holding(self.copy_disk(id)?).mount();
         Some(Node::start(self.config(id), store, None, id.0 as u64, Instant(0), WALL_CLOCK_AT_ZERO))
     }
@@ -150,6 +155,10 @@ impl World {
             receiver: id,
             node: None,
             has_yielded: false,
+            is_out: false,
+            era: None,
+            is_sealed: false,
+            before_seal: None,
             wall_offset_secs: 0,
             founder: id.0 == 0,
             seeds: Vec::new(),
@@ -210,12 +219,13 @@ impl World {
         let is_blank = node.ring_id().is_none();
         let node_id = node.report().peer.id;
         self.note_node(id, node_id);
-        self.runs.note_start(node_id, node.incarnation());
 
         let machine = &mut self.machines[id.0];
         machine.starts += 1;
+        machine.is_out = false;
         machine.process = Some(Process::new(node, leases, clock, self.now));
         self.note(format_args!("{id:?} starts at site {}, its clock {skew:.3?} ahead", self.site(id)));
+        self.note_era(id);
         self.check_invariants(id);
         self.plan_turn(id, self.now);
         if let Some(ring_time) = &mut self.ring_time
@@ -303,9 +313,12 @@ impl World {
 
     /// Leaves the machine down, with an earlier copy of its own disk.
     pub fn roll_back(&mut self, id: MachineId, copy: Image) {
-        self.forget_runs_on(id);
         self.crash(id);
         self.machines[id.0].disk = Some(Disk::holding(copy));
+        let standing = self.node_from_disk(id).and_then(|node| node.era());
+        let machine = &mut self.machines[id.0];
+        (machine.era, machine.is_sealed) = (standing.map(|(era, _)| era), standing.is_some_and(|it| it.1));
+        (machine.is_out, machine.before_seal) = (false, None);
         self.note(format_args!("{id:?} has its disk rolled back"));
     }
 
@@ -363,89 +376,9 @@ impl World {
         &self.destroyed
     }
 
-    /// Goes before each declaration, as it does in `torc recover`.
-    fn date_loss(&mut self) {
-        let at = self.latest_clock();
-        self.running().into_iter().for_each(|id| self.feed(id, Input::DateLoss(at)));
-    }
-
-    fn latest_clock(&self) -> Timestamp {
-        let clocks = self.running().into_iter().filter_map(|id| Some(self.report(id)?.clock));
-        clocks.max().unwrap_or_default()
-    }
-
-    /// Allows for a recovery that ends the history of `range`, and for its leap.
-    pub(crate) fn expect_lossy_recovery(&mut self, range: &KeyRange) {
-        let walls = self.running().into_iter().map(|id| self.wall_clock(id));
-        let latest = walls.fold(self.latest_clock(), Ord::max);
-        if let Some(ring_time) = &mut self.ring_time {
-            ring_time.note_overruling(self.now, range, latest + LEAP);
-        }
-    }
-
-    /// Tells every running node that these disks no longer exist.
-    pub fn declare_lost(&mut self, lost: Vec<NodeId>) {
-        self.note(format_args!("an operator declares lost: {lost:?}"));
-        self.date_loss();
-        for id in self.running() {
-            self.feed(id, Input::DeclareLost(lost.clone()));
-        }
-    }
-
-    pub fn declare_outdated(&mut self, range: &KeyRange) {
-        self.note(format_args!("an operator gives up the past of {range:?}"));
-        self.date_loss();
-        for id in self.running() {
-            self.feed(id, Input::DeclareOutdated(range.clone()));
-        }
-    }
-
-    pub fn overrule_witnesses(&mut self, range: &KeyRange) {
-        self.note(format_args!("an operator overrules the witnesses of {range:?}"));
-        self.expect_lossy_recovery(range);
-        self.date_loss();
-        for id in self.running() {
-            self.feed(id, Input::OverruleWitnesses(range.clone()));
-        }
-    }
-
-    pub fn declare_older_data_lost(&mut self, range: &KeyRange, kept_to: Timestamp) {
-        self.note(format_args!("an operator gives up the older data of {range:?} above {kept_to:?}"));
-        self.date_loss();
-        // Committed writes are given up.
-        self.ignore_invariants();
-        for id in self.running() {
-            self.feed(id, Input::DeclareOlderDataLost(range.clone(), kept_to));
-        }
-    }
-
-    pub fn rule(&mut self, ruling: &Ruling) {
-        self.note(format_args!("an operator chooses between two groups: {ruling:?}"));
-        for id in self.running() {
-            self.feed(id, Input::Rule(ruling.clone()));
-        }
-    }
-
-    pub fn close_covers(&mut self, range: &KeyRange) {
-        self.note(format_args!("an operator closes the covers over {range:?}"));
-        for id in self.running() {
-            self.feed(id, Input::CloseCovers(range.clone()));
-        }
-    }
-
     /// Asks the ring, through one node, to keep a revision readable.
     pub fn hold(&mut self, via: MachineId, revision: Revision) {
         self.feed(via, Input::Hold(Timestamp(revision.cast_unsigned())));
-    }
-
-    /// Tells one node that no replica of these keys exists any more.
-    pub fn found_anew(&mut self, via: MachineId, range: KeyRange) {
-        self.note(format_args!("an operator has {via:?} found {range:?} anew"));
-        self.date_loss();
-        // Committed writes are given up, and their range begins again without its watermarks.
-        self.ignore_invariants();
-        let survivors = self.running().into_iter().filter_map(|id| Some(self.report(id)?.peer.id)).collect();
-        self.feed(via, Input::FoundAnew(range, survivors));
     }
 
     /// Whether none of the seeds that the node was started with could let it in.
@@ -473,13 +406,13 @@ impl World {
     }
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {
-        self.forget_runs_on(id);
         if !self.part_from_twin(id) {
             self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
         }
         self.crash(id);
-        self.machines[id.0].disk = disk;
-        self.machines[id.0].founder = false;
+        let machine = &mut self.machines[id.0];
+        (machine.disk, machine.founder) = (disk, false);
+        (machine.era, machine.is_sealed, machine.is_out, machine.before_seal) = Default::default();
     }
 
     /// A few members of the ring, or the oldest machines if no member runs.

@@ -6,7 +6,10 @@
 mod cache;
 mod calls;
 mod clock;
+mod commands;
 mod disk;
+mod eras;
+mod histories;
 mod jumps;
 mod lease_calls;
 mod lease_host;
@@ -17,7 +20,6 @@ mod network;
 mod process;
 mod processor;
 mod ring_time;
-mod runs;
 mod schedule;
 mod tcp;
 mod trace;
@@ -43,7 +45,10 @@ use crate::invariants::Invariants;
 pub use calls::CallId;
 use calls::Calls;
 pub(crate) use calls::Ending;
+use commands::Commands;
+pub use commands::{CommandId, Operator, Transcript};
 pub use disk::Image;
+use eras::Eras;
 use machine::Machine;
 pub use machine::MachineId;
 use network::Network;
@@ -53,7 +58,6 @@ use process::Input;
 pub use process::Turn;
 pub use processor::Processor;
 use ring_time::RingTime;
-use runs::Runs;
 pub(crate) use schedule::Schedule;
 pub use trace::Trace;
 use twins::Twins;
@@ -113,6 +117,7 @@ enum WorldEvent {
     Turn(MachineId),
     /// This watcher asks again.
     Watch(usize),
+    Poll(CommandId),
     SyncDone {
         machine: MachineId,
         start: u32,
@@ -145,9 +150,12 @@ pub struct World {
     network: Network,
     calls: Calls,
     watchers: Watchers,
+    commands: Commands,
+    eras: Eras,
+    /// Whether more disks have been lost than the ring is meant to bear.
+    pub(crate) is_beyond_budget: bool,
     destroyed: BTreeMap<NodeId, Duration>,
     twins: Vec<Twins>,
-    runs: Runs,
     /// Of the processes that have ended.
     past_events: Events,
     /// Set while a node's own code runs, so that a panic can be attributed to it.
@@ -183,13 +191,15 @@ impl World {
             network,
             calls: Calls::default(),
             watchers: Watchers::default(),
+            commands: Commands::default(),
+            eras: Eras::default(),
+            is_beyond_budget: false,
             destroyed: BTreeMap::new(),
             past_events: Events::default(),
             acting: None,
             invariants: Some(Invariants::default()),
             ring_time: None,
             twins: Vec::new(),
-            runs: Runs::default(),
             packets_sent: 0,
             bytes_sent: 0,
             digest: DefaultHasher::new(),
@@ -227,6 +237,7 @@ impl World {
             match event {
                 WorldEvent::Turn(machine) => return Some(self.take_turn(machine)),
                 WorldEvent::Watch(watcher) => self.follow(watcher),
+                WorldEvent::Poll(command) => self.poll_command(command),
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
                     self.feed(to, Input::Packet { from, packet });
                 }

@@ -1,13 +1,14 @@
 //! The ring's time follows virtual time, whatever the machines' clocks do, and so history and holds last as long as they should.
 //!
 //! It begins at the founder's wall clock. After that only a restart can move it ahead: a roll call takes the
-//! logged ceiling for the clock of an earlier run. So can an operator's recovery of a late view.
+//! logged ceiling for the clock of an earlier run. So can a recovery that gives writes up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Revision, Span, Step};
-use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::api::{HOLD_LASTS, LEAP};
+use torc_protocol::era::IssuedPlan;
 use torc_protocol::identity::RingId;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
@@ -18,8 +19,6 @@ use super::translate;
 const PUSH_OF_A_RESTART: Duration = Duration::from_secs(2);
 /// Each reading of a clock is a microsecond above the last, so a burst of them runs a little ahead.
 const SLACK: Duration = Duration::from_millis(100);
-/// How long after an operator's word the recovery that it allows may end a range's history.
-const EXCUSE_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct RingTime {
@@ -35,17 +34,8 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
-    excuses: Vec<Excuse>,
-    /// The segments whose history has ended with an excuse, and where.
+    /// The segments whose history a plan has ended, and where.
     given_up: Vec<(KeyRange, Timestamp)>,
-}
-
-/// For a range whose witnesses an operator has overruled, or whose majority a late view has taken.
-struct Excuse {
-    range: KeyRange,
-    /// The origin for the latest wall clock plus a leap. The range's history may end up to there.
-    latest_origin: Timestamp,
-    until: Duration,
 }
 
 impl RingTime {
@@ -86,34 +76,20 @@ impl RingTime {
         self.compacted = self.compacted.max(revision);
     }
 
-    /// Such a recovery takes the ring's time a leap beyond itself, or beyond the median of some wall clocks.
-    pub fn note_overruling(&mut self, now: Duration, range: &KeyRange, latest_wall: Timestamp) {
-        let (latest_origin, until) = (latest_wall - now, now + EXCUSE_LASTS);
-        self.excuses.push(Excuse { range: range.clone(), latest_origin, until });
-    }
-
-    pub fn has_excuse(&self, now: Duration) -> bool {
-        self.excuses.iter().any(|excuse| now < excuse.until)
-    }
-
-    /// Only the segment that was overruled is believed, and not its neighbours, even once it has merged with them.
-    ///
-    /// The ring has one time, so every clock may follow this leap. But none may go before it, or further.
-    pub fn note_given_up(&mut self, now: Duration, segment: &KeyRange, at: Timestamp) {
-        let is_known = self.given_up.iter().any(|(range, known)| *known == at && range.overlaps(segment));
-        let allows = |excuse: &Excuse| {
-            now < excuse.until
-                && excuse.range.overlaps(segment)
-                && at <= excuse.latest_origin + now + self.explained_lead()
-        };
-        if is_known || !self.excuses.iter().any(allows) {
-            return self.check_clock(now, at);
+    /// A plan that gives writes up takes the ring's time a leap beyond itself, or beyond some wall clock. The ring has one time,
+    /// so every clock may follow. But none may go before the plan, or further.
+    pub fn note_plan(&mut self, now: Duration, plan: &IssuedPlan, latest_wall: Timestamp) {
+        if let Some(at) = plan.leap {
+            let reached = self.origin + now + self.explained_lead();
+            assert!(!plan.lossy.is_empty(), "a plan leaps although it gives nothing up");
+            assert!(at <= reached.max(latest_wall) + LEAP, "a plan leaps further than the clocks explain");
+            if self.origin < at - now {
+                self.leaps.push((self.origin, reached));
+                self.origin = at - now;
+            }
         }
-        self.given_up.push((segment.clone(), at));
-        if self.origin < at - now {
-            self.leaps.push((self.origin, self.origin + now + self.explained_lead()));
-            self.origin = at - now;
-        }
+        plan.given_up.iter().for_each(|&(_, at)| self.check_clock(now, at));
+        self.given_up.extend(plan.given_up.iter().cloned());
     }
 
     /// For a call that was refused as compacted.
@@ -173,86 +149,81 @@ mod tests {
     const NOW: Duration = Duration::from_secs(10);
     const HOUR: Duration = Duration::from_secs(3600);
 
-    /// The ring's time leaps by an hour as the keys from `a` to `m` lose their history. Gives the end of the leap.
-    fn after_an_overruling() -> (RingTime, Timestamp) {
-        let (range, at) = (KeyRange::new("a", "m"), Timestamp::ZERO + 2 * HOUR);
-        let mut ring_time = RingTime { origin: Timestamp::ZERO + HOUR, ..RingTime::default() };
-        ring_time.note_overruling(NOW, &range, at + HOUR);
-        for segment in [range, KeyRange::new("m", "z"), KeyRange::new("a", "z")] {
-            ring_time.note_given_up(NOW, &segment, at);
+    fn plan(lossy: &[KeyRange], leap: Option<Timestamp>, given_up_at: Timestamp) -> IssuedPlan {
+        let given_up = vec![(KeyRange::new("a", "m"), given_up_at)];
+        IssuedPlan {
+            era: Default::default(),
+            base: Default::default(),
+            leap,
+            lossy: lossy.to_vec(),
+            given_up,
         }
+    }
+
+    /// The ring's time leaps by an hour as the keys from `a` to `m` lose their history. Gives the end of the leap.
+    fn after_a_loss() -> (RingTime, Timestamp) {
+        let at = Timestamp::ZERO + 2 * HOUR;
+        let mut ring_time = RingTime { origin: Timestamp::ZERO + HOUR, ..RingTime::default() };
+        ring_time.note_plan(NOW, &plan(&[KeyRange::new("a", "m")], Some(at), at), at + HOUR);
         (ring_time, at)
     }
 
     #[test]
-    fn an_overruling_excuses_a_cancelled_watch_of_its_range() {
-        let (ring_time, _) = after_an_overruling();
+    fn a_loss_excuses_a_cancelled_watch_of_its_range() {
+        let (ring_time, _) = after_a_loss();
         ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("l", "z"), Timestamp::ZERO + HOUR + NOW);
     }
 
     #[test]
     #[should_panic(expected = "compacted too early")]
     fn it_excuses_none_of_other_keys() {
-        let (ring_time, _) = after_an_overruling();
+        let (ring_time, _) = after_a_loss();
         ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("m", "z"), Timestamp::ZERO + HOUR + NOW);
     }
 
     #[test]
     #[should_panic(expected = "compacted too early")]
     fn one_wall_clock_that_is_far_ahead_excuses_no_cancelled_watch() {
-        let (ring_time, at) = after_an_overruling();
+        let (ring_time, at) = after_a_loss();
         ring_time.check_watch_compacted(NOW, HOUR / 12, &Span::new("a", "m"), at.next());
-    }
-
-    fn before_the_leap() -> RingTime {
-        let mut ring_time = RingTime::default();
-        ring_time.note_overruling(NOW, &KeyRange::new("a", "m"), Timestamp::ZERO + HOUR);
-        ring_time
     }
 
     #[test]
     fn every_clock_may_follow_a_leap() {
-        let (ring_time, at) = after_an_overruling();
+        let (ring_time, at) = after_a_loss();
         ring_time.check_clock(NOW + HOUR, at + HOUR);
     }
 
     #[test]
     #[should_panic(expected = "is explained")]
-    fn no_clock_may_leap_before_the_overruled_segment() {
-        before_the_leap().check_clock(NOW, Timestamp::ZERO + HOUR);
+    fn no_clock_may_leap_before_the_plan() {
+        RingTime::default().check_clock(NOW, Timestamp::ZERO + HOUR);
     }
 
     #[test]
     #[should_panic(expected = "is explained")]
     fn no_clock_may_leap_further_than_it() {
-        let (ring_time, at) = after_an_overruling();
+        let (ring_time, at) = after_a_loss();
         ring_time.check_clock(NOW, at + 2 * SLACK);
     }
 
     #[test]
     #[should_panic(expected = "is explained")]
-    fn no_other_segment_may_leap() {
-        before_the_leap().note_given_up(NOW, &KeyRange::new("m", "z"), Timestamp::ZERO + HOUR);
+    fn no_history_may_end_in_the_future_without_a_leap() {
+        RingTime::default().note_plan(NOW, &plan(&[], None, Timestamp::ZERO + HOUR), Timestamp::ZERO);
     }
 
     #[test]
-    #[should_panic(expected = "is explained")]
-    fn the_segment_may_not_leap_further_than_the_wall_clocks_explain() {
-        before_the_leap().note_given_up(NOW, &KeyRange::new("a", "m"), Timestamp::ZERO + 2 * HOUR);
+    #[should_panic(expected = "although it gives nothing up")]
+    fn a_plan_that_loses_nothing_may_not_leap() {
+        let at = Timestamp::ZERO + HOUR;
+        RingTime::default().note_plan(NOW, &plan(&[], Some(at), at), at);
     }
 
     #[test]
-    #[should_panic(expected = "is explained")]
-    fn nor_once_its_excuse_has_expired() {
-        before_the_leap().note_given_up(NOW + EXCUSE_LASTS, &KeyRange::new("a", "m"), Timestamp::ZERO + HOUR);
-    }
-
-    #[test]
-    #[should_panic(expected = "compacted too early")]
-    fn nor_may_its_history_end_again_without_a_leap() {
-        let (mut ring_time, at) = after_an_overruling();
-        let later = NOW + EXCUSE_LASTS;
-        ring_time.note_given_up(later, &KeyRange::new("a", "m"), at + EXCUSE_LASTS);
-        ring_time.check_watch_compacted(later, HOUR / 12, &Span::new("a", "m"), at.next());
+    #[should_panic(expected = "further than the clocks explain")]
+    fn no_plan_may_leap_further_than_the_clocks_explain() {
+        let at = Timestamp::ZERO + 2 * HOUR + LEAP;
+        RingTime::default().note_plan(NOW, &plan(&[KeyRange::ALL], Some(at), at), Timestamp::ZERO + HOUR);
     }
 }

@@ -83,14 +83,7 @@ impl World {
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Loaded(ticket, _) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Leave
-                | Input::DateLoss(_)
-                | Input::DeclareLost(_)
-                | Input::DeclareOutdated(_)
-                | Input::OverruleWitnesses(_)
-                | Input::CloseCovers(_)
-                | Input::DeclareOlderDataLost(..)
-                | Input::Rule(_)
-                | Input::FoundAnew(..)
+                | Input::Order { .. }
                 | Input::WallClock
                 | Input::UsurpSequencer
                 | Input::ForceClock(_)

@@ -1,12 +1,13 @@
 //! Clients that follow ranges through random nodes, for the whole of a run, and the record of what they were told.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
 use torc_checker::{Creation, Notice, Revision, Span, Watch};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic};
+use torc_protocol::era::Era;
 use torc_protocol::time::Timestamp;
 
 use super::process::Input;
@@ -36,6 +37,8 @@ pub(super) struct Watchers {
     dice: Dice,
     watchers: Vec<Watcher>,
     pub record: Vec<Watch>,
+    /// For each watch, the era of each response: the confirmation if it is from now, and then the notices.
+    pub eras: BTreeMap<usize, Vec<Era>>,
     /// Set at the end of a run, when nobody dawdles or starts anew any more.
     are_diligent: bool,
     /// How often a node has had no room for a watcher, if a script expects that. Otherwise it is a failure.
@@ -51,6 +54,7 @@ impl Default for Watchers {
             dice: Dice::new(0),
             watchers: Vec::new(),
             record: Vec::new(),
+            eras: BTreeMap::new(),
             are_diligent: false,
             crowded_out: None,
             unrecorded: 0,
@@ -191,12 +195,17 @@ impl World {
         call.0 >= FIRST_CALL
     }
 
-    pub(super) fn end_follow(&mut self, call: CallId, result: Result<Arc<ChangeBatch>, FollowError>) {
+    pub(super) fn end_follow(
+        &mut self,
+        call: CallId,
+        era: Era,
+        result: Result<Arc<ChangeBatch>, FollowError>,
+    ) {
         if call.0 >= FIRST_UNRECORDED {
             return self.watchers.progress.extend(result.map(|batch| (call, batch.until)));
         }
         let number = (call.0 - FIRST_CALL) as usize;
-        let Watchers { dice, watchers, record, are_diligent, crowded_out, .. } = &mut self.watchers;
+        let Watchers { dice, watchers, record, eras, are_diligent, crowded_out, .. } = &mut self.watchers;
         if let (Err(FollowError::Overloaded), Some(count)) = (&result, crowded_out) {
             *count += 1;
             self.schedule.plan(self.now + PAUSE_IN_A_CROWD, WorldEvent::Watch(number));
@@ -233,6 +242,9 @@ impl World {
         let dawdles = !*are_diligent && dice.chance(0.1);
         let pause = dice.millis(0.01, if dawdles { watcher.longest_pause.as_secs_f64() * 1e3 } else { 1.0 });
         let (watch, via) = (watcher.watch, watcher.via);
+        if let (Ok(_), Some(watch)) = (&result, watch) {
+            eras.entry(watch).or_default().push(era);
+        }
         if !watcher.is_scripted {
             self.schedule.plan(self.now + pause, WorldEvent::Watch(number));
         }

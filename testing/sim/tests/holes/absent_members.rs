@@ -140,12 +140,11 @@ fn a_member_that_is_copying_for_a_vacated_seat_reports_that_it_needs_no_help() {
 #[test]
 fn three_disks_lose_nothing_although_two_are_of_vacant_seats() {
     let mut ring = collected_without(&[ABSENT, MachineId(3)], |ring, member| ring.crash(member));
-    let lost = [0, 1].map(|member| ring.report(MachineId(member)).unwrap().peer.id);
     ring.crash(MachineId(2));
     (0..2).for_each(|member| ring.destroy(MachineId(member)));
     (2..5).for_each(|member| ring.start(MachineId(member)));
     ring.run_for(PROMISE);
-    ring.declare_lost(lost.to_vec());
+    ring.recover(LOSING_NOTHING);
     ring.run_for(PROMISE);
     demand_the_right_keys(&mut ring, ABSENT);
 }

@@ -16,7 +16,6 @@ fn a_candidate_that_loses_power_is_not_seated_in_a_run_that_it_forgets() {
         let members = ring.settle().group_of("first").machines();
         let [evicted, destroyed, rebooted] = members[..] else { panic!("there are three members") };
         let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
-        let lost = ring.report(destroyed).expect("it runs").peer.id;
 
         lose(&mut ring, |envelope: &Envelope| envelope.carries(ReplyKind::AcceptedView));
         ring.pause(evicted);
@@ -36,10 +35,8 @@ fn a_candidate_that_loses_power_is_not_seated_in_a_run_that_it_forgets() {
         ring.crash(rebooted);
         ring.start(rebooted);
         heal(&mut ring);
-        for _ in 0..3 {
-            ring.declare_lost(vec![lost]);
-            ring.run_for(PROMISE);
-        }
+        ring.run_for(PROMISE);
+        ring.try_to_recover(rebooted, LOSING_NOTHING).expect("it ends");
         assert_eq!(keys(&mut ring, rebooted).expect("an honest disk is taken for an old copy"), ["first"]);
     }
 }

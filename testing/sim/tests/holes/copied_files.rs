@@ -1,8 +1,7 @@
 //! Data folders that were restored or moved file by file, and can tell (`journal/copied-files.md`).
 
 use torc_protocol::config::Tuning;
-use torc_protocol::keys::KeyRange;
-use torc_sim::script::PROMISE;
+use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
 use super::revived::{Past, in_every_seed, keys, outgrown, write_key};
@@ -44,7 +43,8 @@ fn a_majority_that_is_restored_from_files_waits_for_its_operator() {
             cut_power(&mut ring);
             expect(&mut ring, members[0], None)?;
         }
-        ring.declare_outdated(&KeyRange::ALL);
+        ring.assert_declined(LOSING_NOTHING);
+        ring.recover(TRUSTING_OLD_DISKS);
         expect(&mut ring, members[0], Some(&["first"]))?;
         cut_power(&mut ring);
         expect(&mut ring, members[0], Some(&["first"]))
@@ -72,7 +72,8 @@ fn a_majority_that_is_moved_at_once_acknowledges_nothing_without_its_operator() 
         members[..3].iter().for_each(|&member| ring.start(member));
         ring.run_for(3 * PROMISE);
         expect(&mut ring, members[3], None)?;
-        ring.declare_outdated(&KeyRange::ALL);
+        ring.assert_declined(LOSING_NOTHING);
+        ring.recover(TRUSTING_OLD_DISKS);
         expect(&mut ring, members[3], Some(&["first"]))
     });
 }

@@ -3,7 +3,6 @@
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
-use torc_protocol::disputes::Ruling;
 use torc_protocol::keys::Key;
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
@@ -12,9 +11,9 @@ fn epoch_at(ring: &Scenario, node: MachineId) -> u64 {
     ring.report(node).expect("it runs").seats[0].epoch
 }
 
-/// An operator recovers the first two members with `stand_ins`, while the other three seat a new run. Gives the group and the
-/// spares, of which the last has heard of neither view.
-fn two_views_of_one_epoch(seed: u64, stand_ins: usize) -> (Scenario, Vec<MachineId>, Vec<MachineId>) {
+/// Three members seat a new run. One of them is then restored with its memory, and seats its own next run with the first two.
+/// Gives the group and the spares, of which the last has heard of neither view.
+fn two_views_of_one_epoch(seed: u64) -> (Scenario, Vec<MachineId>, Vec<MachineId>) {
     let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning::default());
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
     let group = ring.settle().group_of("k").machines();
@@ -22,17 +21,23 @@ fn two_views_of_one_epoch(seed: u64, stand_ins: usize) -> (Scenario, Vec<Machine
     let unaware = spares[3];
     read(&mut ring, unaware, Span::key("k"));
     ring.ignore_invariants();
-    let side = [&group[..2], &spares[..stand_ins]].concat();
-    lose(&mut ring, move |it| {
-        side.contains(&it.from) != side.contains(&it.to)
-            || it.carries(MessageKind::Invite)
-            || it.to == unaware && it.carries(MessageKind::Views)
-    });
+    let cut_off = |ring: &mut Scenario, side: Vec<MachineId>| {
+        lose(ring, move |it| {
+            side.contains(&it.from) != side.contains(&it.to)
+                || it.carries(MessageKind::Invite)
+                || it.to == unaware && it.carries(MessageKind::Views)
+        });
+    };
+    cut_off(&mut ring, group[..2].to_vec());
     ring.run_for(3 * PROMISE);
-    let lost = group[2..].iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-    ring.declare_lost(lost);
+    let snapshot = ring.snapshot(group[3]).expect("it has a disk");
     ring.kill(group[2]);
     ring.start(group[2]);
+    ring.run_for(PROMISE);
+    cut_off(&mut ring, vec![group[0], group[1], group[3]]);
+    ring.restore_snapshot(group[3], snapshot);
+    ring.run_for(SECOND);
+    ring.start(group[3]);
     ring.run_for(PROMISE);
     assert_eq!(epoch_at(&ring, group[0]), epoch_at(&ring, group[2]));
     (ring, group, spares)
@@ -42,7 +47,7 @@ fn two_views_of_one_epoch(seed: u64, stand_ins: usize) -> (Scenario, Vec<Machine
 #[test]
 fn a_read_that_goes_on_in_a_later_view_counts_no_member_of_its_rival() {
     for seed in 0..3 {
-        let (mut ring, group, spares) = two_views_of_one_epoch(seed, 1);
+        let (mut ring, group, spares) = two_views_of_one_epoch(seed);
         let (reader, epoch) = (spares[3], epoch_at(&ring, group[0]));
         let has_moved_on = move |ring: &Scenario| {
             ring.node(reader).expect("it runs").cached_epoch(&Key::from("k")) == Some(epoch)
@@ -63,33 +68,4 @@ fn a_read_that_goes_on_in_a_later_view_counts_no_member_of_its_rival() {
         ring.run_for(PROMISE);
         assert_eq!(ring.outcome(call), Some(&Outcome::Refused), "members of two lines have made a majority");
     }
-}
-
-/// Nobody was there to stand in, so both views list the same nodes. The ruling reaches the other three first.
-#[test]
-fn a_ruling_for_a_minority_is_not_taken_up_by_its_rival_with_the_same_members() {
-    let (mut ring, group, _) = two_views_of_one_epoch(0, 0);
-    let seat = ring.report(group[0]).expect("it runs").seats.remove(0);
-    assert_eq!(seat.members, ring.report(group[2]).expect("it runs").seats[0].members);
-    let peers = Vec::from_iter(group.iter().map(|&node| ring.report(node).expect("it runs").peer));
-    let ruling = Ruling {
-        range: seat.range,
-        epoch: seat.epoch,
-        members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
-        rival_epoch: seat.epoch,
-        deserters: peers[2..].iter().map(|peer| peer.id).collect(),
-        overruled: peers,
-    };
-    write(&mut ring, group[2], |attempt| Request::of([put("majority", format!("majority {attempt}"))]));
-    group[..2].iter().for_each(|&node| ring.pause(node));
-    ring.rule(&ruling);
-    ring.run_for(PROMISE);
-    assert_eq!(epoch_at(&ring, group[2]), ruling.epoch, "the group that was not chosen has prevailed");
-    group[..2].iter().for_each(|&node| ring.resume(node));
-    heal(&mut ring);
-    for _ in 0..3 {
-        ring.rule(&ruling);
-        ring.run_for(3 * PROMISE);
-    }
-    assert_eq!(read(&mut ring, group[0], Span::new("a", "z")), ["k"]);
 }

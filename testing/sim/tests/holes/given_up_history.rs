@@ -29,15 +29,13 @@ fn cut_off(ring: &mut Scenario) {
 
 fn give_up(ring: &mut Scenario, first: usize, meanwhile: impl FnOnce(&mut Scenario)) {
     let doomed = ring.machines().split_off(first);
-    let lost = doomed.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
     doomed.iter().for_each(|&node| ring.destroy(node));
     ring.run_for(SECOND);
     heal(ring);
     meanwhile(ring);
     doomed.iter().for_each(|_| _ = ring.add_machine());
     ring.run_for(PROMISE);
-    ring.ignore_invariants();
-    ring.declare_lost(lost);
+    ring.recover(if first > 2 { LOSING_NOTHING } else { LOSING_RECENT_WRITES });
     ring.settle();
 }
 
@@ -67,7 +65,7 @@ fn no_watch_and_no_paged_read_goes_on_from_a_majority_that_was_given_up() {
     assert!(can_follow(&mut ring, present) && read_at(&mut ring, Some(present)).is_some());
 }
 
-/// An open bug: for all that the survivors know, they have missed a write, as in the test above
+/// A limit: for all that the survivors know, they have missed a write, as in the test above
 /// (`journal/history-after-a-recovery.md`).
 #[test]
 #[should_panic(expected = "a recent revision has been compacted")]
@@ -85,7 +83,7 @@ fn a_revision_that_only_the_lost_majority_has_served_outlasts_the_recovery() {
     assert!(read_at(&mut ring, Some(served.revision)).is_some(), "a recent revision has been compacted");
 }
 
-/// An open bug: the history ends as a whole, also where the survivors have every write.
+/// A limit: the history ends as a whole, also where the survivors have every write.
 #[test]
 #[should_panic(expected = "a held revision has been compacted")]
 fn a_held_revision_outlasts_a_recovery_that_may_lose_writes() {
@@ -99,7 +97,7 @@ fn a_held_revision_outlasts_a_recovery_that_may_lose_writes() {
     assert!(read_at(&mut ring, Some(held)).is_some(), "a held revision has been compacted");
 }
 
-/// The survivors of each later recovery have resolved that revision, and a view remembers only its latest forks.
+/// The survivors of each later recovery have resolved that revision.
 #[test]
 fn no_later_recovery_brings_back_a_revision_that_was_given_up() {
     let (mut ring, written) = write_to_majority(cut_off);
@@ -156,7 +154,6 @@ fn start_again_with_slow_clocks(ring: &mut Scenario) {
     ring.machines().into_iter().for_each(|node| ring.set_wall_clock(node, -3600));
 }
 
-/// The segments are recovered one after another, while the nodes still tell of how far the ring's time was behind before.
 #[test]
 fn the_rings_time_leaps_only_once_for_many_segments() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
@@ -176,13 +173,11 @@ fn the_rings_time_leaps_only_once_for_many_segments() {
 fn serve_beyond_recovery(meanwhile: impl FnOnce(&mut Scenario)) {
     let (mut ring, _) = write_to_majority(cut_off);
     let majority = ring.machines().split_off(2);
-    ring.ignore_invariants();
     let side = majority.clone();
     lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
     majority.iter().for_each(|_| _ = ring.add_machine());
     ring.run_for(PROMISE);
-    let lost = majority.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
-    ring.declare_lost(lost);
+    ring.recover(LOSING_RECENT_WRITES);
     ring.run_for(PROMISE);
     meanwhile(&mut ring);
     let Outcome::Answered(answer) = ring.call(MAJORITY, Request::of([put("k", "later")]), PROMISE) else {
@@ -199,7 +194,7 @@ fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
     serve_beyond_recovery(|_| {});
 }
 
-/// An open bug: the two groups give out the same revisions, and a watcher sends nothing else.
+/// A limit: the two groups give out the same revisions, and a watcher sends nothing else.
 #[test]
 #[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
 fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {

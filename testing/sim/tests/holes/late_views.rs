@@ -1,7 +1,6 @@
 //! A proposal is chosen long after it was made, and seats a run whose disk has gone meanwhile (`journal/late-views.md`).
 
 use torc_protocol::config::Tuning;
-use torc_protocol::identity::NodeId;
 use torc_protocol::report::WitnessVerdict;
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
@@ -35,7 +34,7 @@ fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
     assert_eq!(keys(&mut ring, via), None);
     let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
     assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
-    assert_eq!(ring.tend(12 * PROMISE), Ok(1));
+    ring.recover(TRUSTING_OLD_DISKS);
     assert_eq!(keys(&mut ring, via).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
 }
@@ -106,7 +105,6 @@ fn a_late_view_seats_a_spare_that_is_gone() {
     let (mut ring, members) = ring_of(6, 5);
     let [evicted, destroyed, rolled_back, rebooted, honest] = members[..] else { panic!("there are five") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
-    let lost = [spare, destroyed].map(|node| ring.report(node).expect("it runs").peer.id);
     let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
     ring.pause(evicted);
@@ -129,17 +127,15 @@ fn a_late_view_seats_a_spare_that_is_gone() {
     ring.crash(rebooted);
     ring.start(rebooted);
     ring.run_for(SECOND);
-    ring.declare_lost(lost.to_vec());
     demand_refusal_and_recovery(ring, honest);
 }
 
 /// The schedule of seed 263 with `--leases`, when it was found. Three of the five members that have served keep running.
-/// Gives one of them, and the disk that is gone.
-fn seat_a_spare_that_was_rolled_back() -> (Scenario, MachineId, NodeId) {
+/// Gives one of them.
+fn seat_a_spare_that_was_rolled_back() -> (Scenario, MachineId) {
     let (mut ring, members) = ring_of(6, 5);
     let [evicted, destroyed, rolled_back, _, honest] = members[..] else { panic!("there are five") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
-    let lost = ring.report(destroyed).expect("it runs").peer.id;
     let copies = [spare, rolled_back].map(|node| (node, ring.copy_disk(node).expect("it has a disk")));
     let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
@@ -161,32 +157,31 @@ fn seat_a_spare_that_was_rolled_back() -> (Scenario, MachineId, NodeId) {
     heal(&mut ring);
     assert!(ring.step_until(PROMISE, |ring| epoch(ring) > before));
     ring.run_for(6 * PROMISE);
-    (ring, honest, lost)
+    (ring, honest)
 }
 
 #[test]
 #[should_panic(expected = "all faults have ended, but an operator is needed")]
 fn a_late_view_does_not_make_a_group_wait_for_a_lost_disk() {
-    let (mut ring, honest, _) = seat_a_spare_that_was_rolled_back();
+    let (mut ring, honest) = seat_a_spare_that_was_rolled_back();
     assert!(keys(&mut ring, honest).is_some(), "all faults have ended, but an operator is needed");
 }
 
 #[test]
 fn a_group_that_a_late_view_has_left_waiting_is_recovered_with_every_write() {
-    let (mut ring, honest, lost) = seat_a_spare_that_was_rolled_back();
-    ring.declare_lost(vec![lost]);
+    let (mut ring, honest) = seat_a_spare_that_was_rolled_back();
+    ring.recover(TRUSTING_OLD_DISKS);
     assert_eq!(ring.tend(12 * PROMISE), Ok(0));
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
 }
 
 /// The schedule of seed 2433, when it was found. Three of the five members that have served are left, with all their data.
-/// Gives one of them, and the disks that are gone.
-fn lose_most_of_a_late_view() -> (Scenario, MachineId, [NodeId; 3]) {
+/// Gives one of them.
+fn lose_most_of_a_late_view() -> (Scenario, MachineId) {
     let (mut ring, members) = ring_of(6, 5);
     let [evicted, first, second, rebooted, honest] = members[..] else { panic!("there are five") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
-    let lost = [spare, first, second].map(|node| ring.report(node).expect("it runs").peer.id);
     let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
     ring.pause(evicted);
@@ -200,31 +195,18 @@ fn lose_most_of_a_late_view() -> (Scenario, MachineId, [NodeId; 3]) {
     ring.run_for(SECOND);
     assert_eq!(epoch(&ring), before);
     heal(&mut ring);
-    (ring, honest, lost)
+    (ring, honest)
 }
 
 #[test]
 #[should_panic(expected = "the recovery has ended the history")]
 fn a_late_view_does_not_make_a_recovery_end_the_history() {
-    let (mut ring, honest, lost) = lose_most_of_a_late_view();
-    for _ in 0..3 {
-        ring.declare_lost(lost.to_vec());
-        ring.run_for(PROMISE);
-    }
+    let (mut ring, honest) = lose_most_of_a_late_view();
+    ring.run_for(PROMISE);
+    ring.recover(LOSING_RECENT_WRITES);
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
     let seats = ring.report(honest).expect("it runs").seats;
     assert!(seats.iter().all(|seat| seat.given_up_at.0 == 0), "the recovery has ended the history");
-}
-
-/// The simulator's operator, and its check of the ring's time, get through that as they do in a random run.
-#[test]
-fn the_excuse_for_a_late_view_lasts_until_its_recovery() {
-    let (mut ring, honest, _) = lose_most_of_a_late_view();
-    ring.watch_ring_time();
-    assert_eq!(ring.tend(12 * PROMISE), Ok(0));
-    ring.run_for(6 * PROMISE);
-    assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
-    ring.judge().unwrap();
 }
 
 /// Lets the newcomer catch up from its predecessor and two members, and has those three serve a write that no other node
@@ -235,7 +217,6 @@ fn demand_an_end_of_history(
     doomed: [MachineId; 3],
     honest: MachineId,
 ) {
-    let lost = doomed.map(|node| ring.report(node).expect("it runs").peer.id);
     let is_beyond = move |node| doomed.contains(&node) || node == evicted;
     lose(&mut ring, move |it| changes_a_view(it) || is_beyond(it.from) != is_beyond(it.to));
     (0..3).for_each(|_| _ = ring.add_machine());
@@ -244,11 +225,8 @@ fn demand_an_end_of_history(
     doomed.into_iter().for_each(|node| ring.destroy(node));
     ring.run_for(SECOND);
     heal(&mut ring);
-    ring.ignore_invariants();
-    for _ in 0..3 {
-        ring.declare_lost(lost.to_vec());
-        ring.run_for(PROMISE);
-    }
+    ring.run_for(PROMISE);
+    ring.recover(LOSING_RECENT_WRITES);
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
     let seats = ring.report(honest).expect("it runs").seats;
     assert!(seats.iter().all(|seat| seat.given_up_at.0 > 0), "a write is lost, but the history goes on");
@@ -269,14 +247,13 @@ fn a_recovery_ends_the_history_if_the_newcomer_has_served_unseen() {
     demand_an_end_of_history(ring, evicted, [spare, first, second], honest);
 }
 
-/// Here the survivors have finished the view themselves, after the operator's word. But the others were only cut off.
+/// Here the survivors have finished the view themselves. But the others were only cut off.
 #[test]
-fn a_recovery_ends_the_history_if_a_late_view_has_served_since_the_operators_word() {
+fn a_recovery_ends_the_history_if_a_late_view_has_served_behind_a_cut() {
     let (mut ring, members) = ring_of(6, 5);
     let [evicted, first, second, rebooted, honest] = members[..] else { panic!("there are five") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
     let doomed = [spare, first, second];
-    let lost = doomed.map(|node| ring.report(node).expect("it runs").peer.id);
     let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
     ring.pause(evicted);
@@ -288,7 +265,6 @@ fn a_recovery_ends_the_history_if_a_late_view_has_served_since_the_operators_wor
     ring.start(rebooted);
     ring.run_for(SECOND);
 
-    ring.declare_lost(lost.to_vec());
     lose(&mut ring, is_cut);
     assert!(ring.step_until(2 * PROMISE, |ring| epoch(ring) > before));
     lose(&mut ring, move |it| changes_a_view(it) || is_cut(it));
@@ -329,7 +305,6 @@ fn a_late_view_seats_a_run_from_before_a_crash_loop() {
     let (mut ring, members) = ring_of(4, 3);
     let [evicted, destroyed, rebooted] = members[..] else { panic!("there are three members") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
-    let lost = ring.report(destroyed).expect("it runs").peer.id;
     let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
     ring.pause(evicted);
@@ -347,14 +322,8 @@ fn a_late_view_seats_a_run_from_before_a_crash_loop() {
     ring.crash(rebooted);
     ring.start(rebooted);
     heal(&mut ring);
-    ring.declare_lost(vec![lost]);
-    // A last packet from that node may have been on its way, which takes the operator's word back.
-    ring.run_for(SECOND / 10);
-    ring.declare_lost(vec![lost]);
-    assert!(ring.step_until(PROMISE - SECOND / 10, |ring| epoch(ring) > before));
-    assert!(Topology::of(&ring).group_of("first").machines().contains(&spare));
     ring.run_for(PROMISE);
-    ring.declare_lost(vec![lost]);
+    ring.recover(LOSING_NOTHING);
     ring.add_machine();
     assert_eq!(keys(&mut ring, rebooted).expect("an honest disk is taken for an old copy"), ["first"]);
 }

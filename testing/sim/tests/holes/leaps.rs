@@ -6,7 +6,7 @@ use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::api::{HOLD_LASTS, LEAP};
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
-use torc_protocol::identity::NodeId;
+use torc_protocol::era::Stage;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::*;
@@ -26,7 +26,6 @@ struct Damaged {
     ring: Scenario,
     /// That key has been overwritten since.
     revision: Revision,
-    lost: Vec<NodeId>,
 }
 
 impl Damaged {
@@ -46,15 +45,13 @@ impl Damaged {
             panic!("the ring does not serve")
         };
         write(&mut ring, MachineId(0), |_| Request::of([put("m31", "later")]));
-        let lost = doomed.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
         doomed.iter().for_each(|&node| ring.destroy(node));
-        ring.ignore_invariants();
         ring.run_for(PROMISE);
-        Self { ring, revision: answer.revision, lost }
+        Self { ring, revision: answer.revision }
     }
 
     fn recover(&mut self) {
-        self.ring.declare_lost(self.lost.clone());
+        self.ring.recover(LOSING_RECENT_WRITES);
         self.ring.settle();
         assert!(!self.can_read("m00"), "nothing was given up");
     }
@@ -171,13 +168,22 @@ fn a_member_that_has_leapt_alone_does_not_end_its_groups_history() {
 fn a_power_cut_in_the_midst_of_a_leap_ends_no_other_history() {
     for millis in (0..40).map(|it| it * 15) {
         let mut damaged = Damaged::with(30 * PROMISE, 0);
-        damaged.ring.declare_lost(damaged.lost.clone());
+        let entrance = damaged.ring.running()[0];
+        let command = damaged.ring.begin_recovery(entrance, LOSING_RECENT_WRITES);
+        assert!(
+            damaged
+                .ring
+                .step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&Stage::Installing))
+        );
         damaged.ring.run_for(SECOND * millis / 1000);
+        damaged.ring.kill_command(command);
         let running = damaged.ring.running();
         running.iter().for_each(|&node| damaged.ring.crash(node));
         running.iter().for_each(|&node| damaged.ring.start(node));
         damaged.ring.run_for(PROMISE);
-        damaged.recover();
+        damaged.ring.try_to_recover(entrance, LOSING_RECENT_WRITES).expect("it ends");
+        damaged.ring.settle();
+        assert!(!damaged.can_read("m00"), "nothing was given up");
         damaged.assert_has_history();
     }
 }
@@ -186,20 +192,18 @@ fn clock(ring: &Scenario) -> Timestamp {
     ring.running().into_iter().filter_map(|node| Some(ring.report(node)?.clock)).max().expect("some run")
 }
 
-/// The date of the loss stays in the survivors' memory, and later repairs must not act on it.
 #[test]
 fn a_recovery_that_loses_nothing_does_not_leap_then_or_later() {
     let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
     let before = answer(&mut ring, MachineId(0), put("k", "before")).expect("the ring serves");
     let group = ring.settle().group_of("k").machines();
-    let lost = group[..2].iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
     ring.running().into_iter().for_each(|node| ring.crash(node));
     group[..2].iter().for_each(|&node| ring.destroy(node));
     let others = ring.machines().into_iter().filter(|node| !group[..2].contains(node));
     others.for_each(|node| ring.start(node));
     ring.run_for(PROMISE);
     assert_eq!(answer(&mut ring, group[2], get("k")), None, "no operator is needed");
-    ring.declare_lost(lost);
+    ring.recover(LOSING_NOTHING);
     ring.settle();
     for &gone in &group[2..4] {
         ring.destroy(gone);

@@ -133,36 +133,30 @@ fn a_distant_watch_keeps_hearing_of_progress_in_a_long_history() {
 /// The survivor was away for all that time, so every bucket lies after the moment up to which its line has all the writes.
 fn return_after_being_given_up(keys: usize, max_scans_a_turn: usize) {
     let mut ring = ring_with_keys(keys, Tuning { history: 3600 * SECOND, ..small_and_forgetful() });
-    ring.ignore_invariants();
     ring.run_for(6 * PROMISE);
     ring.kill(MachineId(2));
     write_every_second(&mut ring, 0..SECONDS);
     let lost = [MachineId(0), MachineId(1)];
-    let ids = lost.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
     lost.iter().for_each(|&node| ring.kill(node));
     ring.start(MachineId(2));
     ring.add_machine();
     ring.add_machine();
     ring.run_for(3 * PROMISE);
-    ring.declare_lost(ids);
+    ring.recover(LOSING_RECENT_WRITES);
     ring.run_for(3 * PROMISE);
     assert_eq!(read(&mut ring, MachineId(2), Span::key("m00001")), ["m00001"]);
 
     ring.max_scans_a_turn = max_scans_a_turn;
     ring.start(MachineId(0));
     ring.run_for(3 * PROMISE);
-    assert_eq!(read(&mut ring, MachineId(0), Span::key("m00001")), ["m00001"]);
+    assert!(ring.is_out(MachineId(0)));
+    assert_eq!(read(&mut ring, MachineId(2), Span::key("m00001")), ["m00001"]);
 }
 
 #[test]
-fn a_member_that_was_given_up_searches_one_segment_in_a_turn() {
-    return_after_being_given_up(1500, 5000);
-}
-
-#[test]
-#[should_panic(expected = "one turn has scanned the store")]
-fn a_member_that_was_given_up_searches_each_segment_in_short_turns() {
+fn a_member_that_was_given_up_stops_without_a_long_turn() {
     return_after_being_given_up(500, 2 * SECONDS);
+    return_after_being_given_up(1500, 5000);
 }
 
 /// Wipes that push each other's loads out of the cache would cross the empty years six seconds at a time.

@@ -2,9 +2,8 @@
 
 use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
-use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
-use torc_sim::{Group, Layout, MachineId, Scenario, Topology};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 use super::revived::{Past, in_every_seed, keys, write_key};
 
@@ -18,7 +17,6 @@ fn has_second(ring: &mut Scenario, via: MachineId) -> Option<bool> {
 /// The former members are all back on old disks, or only two that were away.
 fn recover_from_before_a_split(seed: u64, overrules: bool) -> Result<(), String> {
     let mut past = Past::of(seed, Layout::even(30, 5), small_and_forgetful());
-    let ids = past.members[2..].iter().map(|&it| past.ring.report(it).expect("it runs").peer.id).collect();
     past.lose_power(2);
     past.roll_back_from(2);
     let outsider = past.outsider();
@@ -34,14 +32,7 @@ fn recover_from_before_a_split(seed: u64, overrules: bool) -> Result<(), String>
     ring.run_for(3 * PROMISE);
     members[..if overrules { 5 } else { 2 }].iter().for_each(|&member| ring.start(member));
     ring.run_for(PROMISE);
-    for _ in 0..10 {
-        if overrules {
-            ring.overrule_witnesses(&KeyRange::ALL)
-        } else {
-            ring.declare_lost(Vec::clone(&ids))
-        }
-        ring.run_for(SECOND);
-    }
+    ring.try_to_recover(members[0], LOSING_EVERYTHING).expect("it ends");
     let mut seen = Vec::from_iter(ring.running().into_iter().map(|via| has_second(&mut ring, via)));
     ring.run_for(3 * PROMISE);
     seen.extend(ring.running().into_iter().map(|via| has_second(&mut ring, via)));
@@ -75,7 +66,7 @@ fn overrule_in_a_partition(seed: u64, left: usize) -> Result<(), String> {
     members.iter().for_each(|&member| ring.start(member));
     ring.run_for(PROMISE);
     assert_eq!(keys(&mut ring, members[0]), None);
-    ring.overrule_witnesses(&KeyRange::ALL);
+    ring.recover_via(members[0], LOSING_EVERYTHING);
     write_key(&mut ring, members[0], "third");
 
     real.iter().for_each(|&node| ring.crash(node));
@@ -84,13 +75,10 @@ fn overrule_in_a_partition(seed: u64, left: usize) -> Result<(), String> {
     ring.run_for(6 * PROMISE);
     real.iter().for_each(|&node| ring.start(node));
     ring.run_for(6 * PROMISE);
-    for node in real {
-        let seats = ring.report(node).expect("it runs").seats;
-        if !seats.first().is_some_and(|seat| seat.complete && seat.dispute.is_some()) {
-            return Err(format!("{node:?} has given its copy up, or calls for nobody: {seats:?}"));
-        }
+    match real.into_iter().find(|&node| !ring.is_out(node) || !ring.has_on_disk(node, "second")) {
+        Some(node) => Err(format!("{node:?} has given its copy up, or has not stopped")),
+        None => Ok(()),
     }
-    keys(&mut ring, members[0]).map_or(Ok(()), |keys| Err(format!("it goes on with {keys:?}")))
 }
 
 #[test]
@@ -119,13 +107,8 @@ fn an_overruling_ends_no_history_in_other_ranges() {
         ring.run_for(3 * PROMISE);
         victims.iter().zip(copies).for_each(|(&node, copy)| ring.roll_back(node, copy));
         victims.iter().for_each(|&node| ring.start(node));
-        let is_doubted = |group: &&Group| victims.iter().all(|node| group.machines().contains(node));
-        let doubted =
-            Vec::from_iter(Topology::of(&ring).groups.iter().filter(is_doubted).map(|it| it.range.clone()));
-        for _ in 0..10 {
-            ring.run_for(SECOND);
-            doubted.iter().for_each(|range| ring.overrule_witnesses(range));
-        }
+        ring.run_for(PROMISE);
+        ring.recover(TRUSTING_OLD_DISKS);
         ring.run_for(9 * PROMISE);
         keys(&mut ring, victims[0]).ok_or("the ring does not serve")?;
         ring.judge()

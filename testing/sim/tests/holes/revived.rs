@@ -5,7 +5,6 @@
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
-use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
 use torc_sim::{Image, Layout, MachineId, Scenario, Topology};
 
@@ -298,14 +297,12 @@ fn disks_that_cannot_vote_make_the_real_group_delete_its_data() {
         if seen.as_ref().is_some_and(|keys| keys.len() == 2) {
             return Ok(());
         }
-        past.ring.declare_outdated(&KeyRange::ALL);
-        past.ring.run_for(PROMISE);
-        Err(format!("read {seen:?}, and an operator's recovery leaves {:?}", keys(&mut past.ring, outsider)))
+        Err(format!("read {seen:?}"))
     });
 }
 
-/// An operator has given up `lost` of five members while there was no spare, so their seats are excused from roll
-/// calls. The survivors' disks are copied, new machines join, and the group is whole again. Later only those few
+/// An operator has given up `lost` of five members with just enough nodes for a majority, so some seats stay
+/// empty. The survivors' disks are copied, new machines join, and the group is whole again. Later only those few
 /// survivors, a minority, are restored, one at a time.
 fn restore_after_a_recovery(seed: u64, lost: usize, copies_before_recovery: bool) -> Result<(), String> {
     // Small keys have a size too, so that a node with a seat counts as loaded.
@@ -315,16 +312,17 @@ fn restore_after_a_recovery(seed: u64, lost: usize, copies_before_recovery: bool
     write_key(&mut ring, members[0], "first");
     ring.run_for(PROMISE);
     let doomed = members.split_off(5 - lost);
-    let ids = doomed.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
     doomed.iter().for_each(|&node| ring.destroy(node));
     ring.run_for(PROMISE);
     let copy =
         |ring: &Scenario| members.iter().map(|&it| ring.copy_disk(it).expect("it has a disk")).collect();
     let early: Vec<_> = copy(&ring);
-    ring.declare_lost(ids);
+    let stand_ins = lost.saturating_sub(2);
+    (0..stand_ins).for_each(|_| _ = ring.add_machine());
     ring.run_for(PROMISE);
+    ring.recover(Operator { even_if_healthy: true, ..LOSING_RECENT_WRITES });
     let copies = if copies_before_recovery { early } else { copy(&ring) };
-    (0..lost).for_each(|_| _ = ring.add_machine());
+    (stand_ins..lost).for_each(|_| _ = ring.add_machine());
     ring.settle();
     (0..4).for_each(|_| _ = ring.add_machine());
     ring.settle();

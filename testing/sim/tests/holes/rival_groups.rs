@@ -1,19 +1,16 @@
-//! A range has got two groups while the network was cut. Once they meet, both stop, and neither loses its writes until an
-//! operator has chosen the other.
+//! A range has got two groups while the network was cut, and neither may lose its writes until an operator has chosen the other.
+//! If old disks have made the second, both halt once they meet. If a recovery has, see [`mistaken_recoveries`].
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
-use torc_protocol::disputes::Ruling;
-use torc_protocol::identity::{Location, Peer};
-use torc_protocol::keys::KeyRange;
-use torc_protocol::{MessageKind, ReplyKind, RequestKind};
+use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 mod comparisons;
+mod mistaken_recoveries;
 
 const SEEDS: std::ops::Range<u64> = 0..3;
 
@@ -26,36 +23,10 @@ struct Divided {
 
 impl Divided {
     fn cut(mut ring: Scenario, inside: Vec<MachineId>) -> Self {
-        ring.ignore_invariants();
         let outside = ring.running().into_iter().filter(|node| !inside.contains(node)).collect();
         let side = inside.clone();
         lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
         Self { ring, inside, outside }
-    }
-
-    /// Cuts off so many members and spares.
-    fn cut_off(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
-        let mut ring = Scenario::calm(seed, Layout::even(nodes, 5), tuning);
-        write_key(&mut ring, MachineId(0), "before");
-        let group = ring.settle().group_of("k").machines();
-        let free = ring.running().into_iter().filter(|node| !group.contains(node));
-        let inside = free.take(spares).chain(group[..members].iter().copied()).collect();
-        Self::cut(ring, inside)
-    }
-
-    /// An operator there then gives up the rest.
-    fn recovered(seed: u64, nodes: usize, [members, spares]: [usize; 2], tuning: Tuning) -> Self {
-        let mut divided = Self::cut_off(seed, nodes, [members, spares], tuning);
-        let Self { ring, inside, outside } = &mut divided;
-        ring.run_for(3 * PROMISE);
-        if members == 0 {
-            ring.found_anew(inside[0], KeyRange::ALL);
-        } else {
-            let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-            ring.declare_lost(lost);
-        }
-        ring.run_for(PROMISE);
-        divided
     }
 
     /// Each side acknowledges a write, and the cut heals.
@@ -77,37 +48,14 @@ impl Divided {
         }
     }
 
-    /// What `torc recover --keep-group-of` would send, to keep the groups that are mostly on one `side`.
-    fn rulings_for(&self, side: &[MachineId]) -> Vec<Ruling> {
-        self.rulings_within(side, |_| true)
-    }
-
-    fn rulings_within(&self, side: &[MachineId], is_wanted: impl Fn(&KeyRange) -> bool) -> Vec<Ruling> {
-        let is_on_side = |(peer, _): &&(Peer, Location)| side.contains(&MachineId::at(peer.address));
-        let seats =
-            self.ring.running().into_iter().flat_map(|node| self.ring.report(node).expect("it runs").seats);
-        let (kept, others): (Vec<_>, Vec<_>) =
-            seats.partition(|seat| 2 * seat.members.iter().filter(is_on_side).count() > seat.members.len());
-        let mut rulings = Vec::new();
-        for seat in kept.into_iter().filter(|seat| is_wanted(&seat.range)) {
-            let dispute = seat.dispute.expect("every member calls for a person");
-            let rivals = || others.iter().filter(|other| other.range.overlaps(&seat.range));
-            let mut overruled = BTreeSet::from_iter(dispute.rivals);
-            overruled.extend(rivals().flat_map(|rival| &rival.members).map(|(peer, _)| *peer));
-            rulings.push(Ruling {
-                range: seat.range.clone(),
-                epoch: seat.epoch,
-                members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
-                rival_epoch: rivals().map(|rival| rival.epoch).fold(dispute.rival_epoch, u64::max),
-                overruled: overruled.into_iter().collect(),
-                deserters: Vec::new(),
-            });
-        }
-        rulings
-    }
-
+    /// The operator wipes the nodes that are not on `side`, recovers if the ring has halted, and starts them again.
     fn keep(&mut self, side: &[MachineId]) -> Vec<String> {
-        self.rulings_for(side).iter().for_each(|ruling| self.ring.rule(ruling));
+        let losers = Vec::from_iter(self.ring.running().into_iter().filter(|node| !side.contains(node)));
+        losers.iter().for_each(|&node| self.ring.wipe(node));
+        self.ring.run_for(SECOND);
+        losers.iter().for_each(|&node| self.ring.start(node));
+        self.ring.run_for(PROMISE);
+        self.ring.try_to_recover(side[0], TRUSTING_OLD_DISKS).expect("it ends");
         self.keys_once_settled()
     }
 
@@ -127,6 +75,7 @@ impl Divided {
             answers.insert(keys);
         }
         assert_eq!(answers.len(), 1, "{answers:?}");
+        self.ring.assert_equal_copies();
         answers.pop_first().expect("there is one")
     }
 }
@@ -155,121 +104,9 @@ fn met(mut divided: Divided) -> Divided {
 }
 
 #[test]
-fn a_recovery_on_one_side_of_a_partition() {
-    either_can_be_kept(&["before", "inside"], |seed| {
-        met(Divided::recovered(seed, 15, [2, 3], Tuning::default()))
-    });
-}
-
-/// The majority has no spare, so it is still in the view that the recovery has ended.
-#[test]
-fn a_majority_that_has_gone_on_without_a_new_view() {
-    either_can_be_kept(&["before", "inside"], |seed| {
-        met(Divided::recovered(seed, 6, [2, 1], Tuning::default()))
-    });
-}
-
-/// The majority's view still names the two survivors, and their own has the same epoch.
-#[test]
-fn two_views_of_one_epoch_that_share_members() {
-    either_can_be_kept(&["before", "inside"], |seed| {
-        let mut ring = Scenario::calm(seed, Layout::even(8, 5), Tuning::default());
-        write_key(&mut ring, MachineId(0), "before");
-        let group = ring.settle().group_of("k").machines();
-        let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there are three");
-        let mut divided = Divided::cut(ring, vec![group[0], group[1], spare]);
-        let (ring, side) = (&mut divided.ring, divided.inside.clone());
-        lose(ring, move |it| {
-            side.contains(&it.from) != side.contains(&it.to) || it.carries(MessageKind::Invite)
-        });
-        ring.run_for(3 * PROMISE);
-        let lost = group[2..].iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-        ring.declare_lost(lost);
-        ring.kill(group[2]);
-        ring.start(group[2]);
-        ring.run_for(PROMISE);
-        let epoch_at = |node| ring.report(node).expect("it runs").seats[0].epoch;
-        assert_eq!(epoch_at(group[0]), epoch_at(group[2]));
-        met(divided)
-    });
-}
-
-#[test]
-fn a_range_that_was_founded_anew_on_one_side() {
-    either_can_be_kept(&["inside"], |seed| met(Divided::recovered(seed, 12, [0, 5], Tuning::default())));
-}
-
-#[test]
-fn one_line_has_been_split_meanwhile() {
-    for splits_inside in [false, true] {
-        either_can_be_kept(&["before", "inside"], |seed| {
-            let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
-            let via = if splits_inside { divided.inside[0] } else { divided.outside[0] };
-            write(&mut divided.ring, via, filler);
-            divided.ring.run_for(3 * PROMISE);
-            met(divided)
-        });
-    }
-}
-
-/// Views do not contradict each other across a merge, so it takes the pedigree to tell them apart.
-#[test]
-fn lines_that_have_been_split_and_merged_again_meanwhile() {
-    for sides in [[true, false], [false, true], [true, true]] {
-        either_can_be_kept(&["before", "inside"], |seed| {
-            let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
-            let Divided { ring, inside, outside } = &mut divided;
-            for (via, _) in [inside[0], outside[0]].into_iter().zip(sides).filter(|(_, splits)| *splits) {
-                write(ring, via, filler);
-            }
-            ring.run_for(2 * PROMISE);
-            let is_whole = |ring: &Scenario| {
-                let mut seats =
-                    ring.running().into_iter().flat_map(|it| ring.report(it).expect("it runs").seats);
-                seats.all(|seat| seat.range == KeyRange::ALL)
-            };
-            assert!(!is_whole(ring));
-            ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
-            for _ in 0..30 {
-                if !is_whole(ring) {
-                    ring.run_for(PROMISE);
-                }
-            }
-            assert!(is_whole(ring));
-            met(divided)
-        });
-    }
-}
-
-/// The outside is left with two remainders of one view.
-#[test]
-fn a_group_that_has_lost_the_middle_of_its_keys_can_be_chosen_for_the_rest() {
-    for seed in SEEDS {
-        let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
-        write(&mut divided.ring, divided.inside[0], filler);
-        write(&mut divided.ring, divided.inside[0], |it| {
-            Request::of((40..99).map(|n| put(&format!("m{n}"), format!("{it} {n:050}"))))
-        });
-        divided.ring.run_for(3 * PROMISE);
-        let mut divided = met(divided);
-        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
-        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
-        let is_middle = |range: &KeyRange| !range.start.is_empty() && range.end.key().is_some();
-        for (side, takes_middle) in [(&inside, true), (&outside, false)] {
-            let rulings = divided.rulings_within(side, |range| is_middle(range) == takes_middle);
-            assert!(!takes_middle || !rulings.is_empty());
-            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
-            divided.ring.run_for(3 * PROMISE);
-        }
-        heal(&mut divided.ring);
-        assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
-    }
-}
-
-#[test]
 fn both_groups_stay_halted_through_a_power_cut_and_another_partition() {
     either_can_be_kept(&["before", "inside"], |seed| {
-        let Divided { mut ring, inside, .. } = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
+        let Divided { mut ring, inside, .. } = outgrown_ring(seed, 1);
         ring.running().into_iter().for_each(|node| ring.crash(node));
         ring.machines().into_iter().for_each(|node| ring.start(node));
         ring.run_for(PROMISE);
@@ -282,36 +119,12 @@ fn both_groups_stay_halted_through_a_power_cut_and_another_partition() {
     });
 }
 
-#[test]
-fn two_operators_who_choose_opposite_groups_at_once_do_not_lose_both() {
-    for (seed, delay) in SEEDS.flat_map(|seed| [0, 100, 250, 500].map(|delay| (seed, SECOND * delay / 1000)))
-    {
-        let mut divided = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
-        let sides = [divided.inside.clone(), divided.outside.clone()];
-        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
-        for rulings in sides.each_ref().map(|side| divided.rulings_for(side)) {
-            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
-            divided.ring.run_for(delay);
-        }
-        divided.ring.run_for(3 * PROMISE);
-        heal(&mut divided.ring);
-        // Members that have accepted the losing ruling may hold out, so it can take a third.
-        let seats = |side: &[MachineId]| -> Vec<_> {
-            side.iter().flat_map(|&node| divided.ring.report(node).expect("it runs").seats).collect()
-        };
-        let larger = sides.iter().max_by_key(|side| seats(side).len()).expect("there are two");
-        if seats(larger).iter().any(|seat| seat.dispute.is_some()) {
-            divided.keep(larger);
-        }
-        assert_eq!(divided.keys_once_settled().len(), 2);
-    }
-}
-
 /// A ring of three is copied and outgrown, and comes back cut off. Its first `rebooted` nodes then lose power again and
 /// again, which raises its epoch above the real one.
 fn outgrown_ring(seed: u64, rebooted: usize) -> Divided {
     let mut ring = Scenario::calm(seed, Layout::even(3, 3), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
+    ring.ignore_invariants();
     let former = ring.settle().group_of("k").machines();
     let copies = Vec::from_iter(former.iter().map(|&it| ring.copy_disk(it).expect("it has a disk")));
     (0..6).for_each(|_| _ = ring.add_machine());
@@ -337,13 +150,13 @@ fn a_whole_former_ring_that_has_served_while_it_was_cut_off() {
     either_can_be_kept(&["before", "inside"], |seed| outgrown_ring(seed, 1));
 }
 
-/// Each power cut of the whole former ring is a fork, and its view lists only the last eight.
+/// The former ring has so many views that its last names none of the common ones.
 #[test]
 fn a_line_that_has_forgotten_where_it_parted_is_noticed_too() {
     either_can_be_kept(&["before", "inside"], |seed| outgrown_ring(seed, 3));
 }
 
-/// Enough to make a view forget all the forks that it has listed before.
+/// Enough to make a view name none of its present ancestors.
 fn cut_power_often(ring: &mut Scenario, nodes: &[MachineId]) {
     for _ in 0..10 {
         nodes.iter().for_each(|&node| ring.crash(node));
@@ -352,11 +165,10 @@ fn cut_power_often(ring: &mut Scenario, nodes: &[MachineId]) {
     }
 }
 
-/// A range that was founded anew has so high an epoch that no later fork of its line contradicts the other.
 #[test]
 fn no_number_of_power_cuts_ends_a_halt() {
-    either_can_be_kept(&["inside"], |seed| {
-        let mut divided = met(Divided::recovered(seed, 12, [0, 5], Tuning::default()));
+    either_can_be_kept(&["before", "inside"], |seed| {
+        let mut divided = outgrown_ring(seed, 1);
         let everyone = divided.ring.running();
         lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
         cut_power_often(&mut divided.ring, &everyone);
@@ -385,7 +197,6 @@ fn a_member_that_has_missed_many_power_cuts_gives_way_by_itself() {
     }
 }
 
-/// A merged view has room for only some of the forks of its halves.
 #[test]
 fn segments_merge_after_many_power_cuts() {
     for seed in SEEDS {
@@ -405,193 +216,6 @@ fn segments_merge_after_many_power_cuts() {
         assert!(is_merged(&ring));
         let mut undivided = Divided { ring, inside: Vec::new(), outside: everyone };
         undivided.keys_once_settled();
-    }
-}
-
-/// The power fails before they have resolved anything since the recovery, so only the write shows that they have gone on.
-#[test]
-fn a_majority_that_loses_power_right_after_its_first_write() {
-    for (seed, delay) in SEEDS.flat_map(|seed| [0, 100].map(|delay| (seed, SECOND * delay / 1000))) {
-        let Divided { mut ring, outside, .. } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
-        write_key(&mut ring, outside[0], "outside");
-        ring.run_for(delay);
-        outside.iter().for_each(|&node| ring.crash(node));
-        outside.iter().for_each(|&node| ring.start(node));
-        heal(&mut ring);
-        ring.run_for(3 * PROMISE);
-        for &node in &outside {
-            let seats = ring.report(node).expect("it runs").seats;
-            let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
-            assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
-        }
-    }
-}
-
-/// The survivors' time leaps, as by the recovery of another segment, and the majority does not hear of that.
-fn write_beyond_a_recovery_after(leap: impl Fn(&mut Scenario, [MachineId; 3])) {
-    for seed in SEEDS {
-        let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
-        let group = ring.settle().group_of("k").machines();
-        let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there is one");
-        let inside = [group[0], group[1], spare];
-        let Divided { mut ring, outside, .. } = Divided::cut(ring, inside.to_vec());
-        ring.run_for(PROMISE);
-        leap(&mut ring, inside);
-        let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-        ring.declare_lost(lost);
-        ring.run_for(PROMISE);
-        write_key(&mut ring, outside[0], "outside");
-        outside.iter().for_each(|&node| ring.crash(node));
-        outside.iter().for_each(|&node| ring.start(node));
-        heal(&mut ring);
-        ring.run_for(3 * PROMISE);
-        for &node in &outside {
-            let seats = ring.report(node).expect("it runs").seats;
-            let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
-            assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
-        }
-    }
-}
-
-fn leap_to(ring: &mut Scenario, node: MachineId, hours: u32) {
-    ring.kill(node);
-    ring.start_ahead(node, hours * 3600 * SECOND);
-    ring.run_for(2 * PROMISE);
-}
-
-#[test]
-fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [.., spare]| leap_to(ring, spare, 1));
-}
-
-/// The proposers of two recoveries may know different wall clocks.
-#[test]
-fn two_leaps_do_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [.., spare]| (1..=2).for_each(|hours| leap_to(ring, spare, hours)));
-}
-
-#[test]
-fn a_leap_before_a_restart_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, inside| {
-        leap_to(ring, inside[2], 1);
-        inside.iter().for_each(|&node| ring.kill(node));
-        inside.iter().for_each(|&node| ring.start(node));
-        ring.run_for(PROMISE);
-    });
-}
-
-#[test]
-fn a_leap_while_the_survivors_were_down_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [first, second, spare]| {
-        [first, second].into_iter().for_each(|node| ring.kill(node));
-        leap_to(ring, spare, 1);
-        [first, second].into_iter().for_each(|node| ring.start(node));
-        ring.run_for(PROMISE);
-    });
-}
-
-/// The survivors' resolved timestamp is beyond the founding, so no jump of their clocks hides the difference.
-fn cut_after_a_write() -> Divided {
-    let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
-    write_key(&mut ring, MachineId(0), "before");
-    ring.run_for(PROMISE);
-    let group = ring.settle().group_of("k").machines();
-    let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there is one");
-    Divided::cut(ring, vec![group[0], group[1], spare])
-}
-
-/// The majority's time has stood still, so its later writes have lower timestamps than the recovery.
-#[test]
-fn a_majority_that_was_paused_before_its_recovery_keeps_what_it_writes_afterwards() {
-    let Divided { mut ring, outside, .. } = cut_after_a_write();
-    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-    outside.iter().for_each(|&node| ring.pause(node));
-    ring.run_for(PROMISE);
-    outside.iter().for_each(|&node| ring.resume(node));
-    ring.run_for(PROMISE);
-    ring.declare_lost(lost);
-    ring.run_for(PROMISE / 2);
-    write_key(&mut ring, outside[0], "outside");
-    outside.iter().for_each(|&node| ring.crash(node));
-    outside.iter().for_each(|&node| ring.start(node));
-    heal(&mut ring);
-    ring.run_for(3 * PROMISE);
-    for &node in &outside {
-        let seats = ring.report(node).expect("it runs").seats;
-        let holds_out = seats.iter().any(|seat| seat.complete && seat.dispute.is_some());
-        assert!(holds_out, "{node:?} has given up a write that is later than the recovery");
-    }
-}
-
-#[test]
-fn a_majority_that_was_lost_while_nothing_was_written_gives_way() {
-    let mut divided = cut_after_a_write();
-    let Divided { ring, outside, .. } = &mut divided;
-    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-    outside.iter().for_each(|&node| ring.crash(node));
-    ring.run_for(PROMISE);
-    ring.declare_lost(lost);
-    ring.run_for(PROMISE);
-    heal(ring);
-    outside.iter().for_each(|&node| ring.start(node));
-    assert_eq!(divided.keys_once_settled(), ["before"]);
-}
-
-/// The majority makes one more write, loses power, and is given up. So many of its members then return after all.
-fn lost_in_the_midst_of_writes(returning: usize) -> Divided {
-    let mut divided = cut_after_a_write();
-    let Divided { ring, outside, .. } = &mut divided;
-    let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-    write_key(ring, outside[0], "outside");
-    ring.run_for(SECOND);
-    outside.iter().for_each(|&node| ring.crash(node));
-    ring.run_for(PROMISE);
-    ring.declare_lost(lost);
-    ring.run_for(PROMISE);
-    heal(ring);
-    outside[..returning].iter().for_each(|&node| ring.start(node));
-    ring.run_for(3 * PROMISE);
-    divided
-}
-
-#[test]
-fn a_minority_that_was_lost_in_the_midst_of_writes_stops_nothing() {
-    let Divided { mut ring, inside, outside } = lost_in_the_midst_of_writes(2);
-    for via in [inside[0], outside[0]] {
-        assert_eq!(read(&mut ring, via, Span::new("a", "z")), ["before"]);
-    }
-}
-
-#[test]
-fn a_ruling_settles_a_majority_that_was_lost_in_the_midst_of_writes() {
-    let mut divided = lost_in_the_midst_of_writes(3);
-    assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
-}
-
-/// An open bug: they would look the same if they had been paused, and had made that write after the recovery.
-#[test]
-#[should_panic(expected = "the range waits for a ruling")]
-fn a_majority_that_was_lost_in_the_midst_of_writes_gives_way() {
-    let Divided { mut ring, inside, .. } = lost_in_the_midst_of_writes(3);
-    let outcome = ring.call(inside[0], Request::of([get("before")]), PROMISE);
-    assert!(matches!(outcome, Outcome::Answered(_)), "the range waits for a ruling");
-}
-
-/// No claim gets through, and one node of the majority hears of no other view, so that it asks its own.
-#[test]
-fn a_member_that_has_seen_a_higher_rival_serves_no_more() {
-    for seed in SEEDS {
-        let Divided { mut ring, inside, outside } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
-        write_key(&mut ring, inside[0], "inside");
-        let unaware = outside[0];
-        lose(&mut ring, move |it| {
-            let is_news = inside.contains(&it.from) || it.carries(MessageKind::Views);
-            it.carries(MessageKind::Claim) || it.to == unaware && is_news
-        });
-        ring.run_for(PROMISE);
-        let outcome = ring.call(unaware, Request::of([get("inside")]), SECOND);
-        let is_stale = matches!(outcome, Outcome::Answered(it) if it.answers[0].entries().is_empty());
-        assert!(!is_stale, "members that know of a higher view have answered without its write");
     }
 }
 
@@ -615,37 +239,6 @@ fn two_lines_without_a_fork_are_noticed_too() {
     former.iter().for_each(|&member| divided.ring.start(member));
     divided.ring.run_for(PROMISE);
     met(divided).assert_halted();
-}
-
-/// The recovery was right, but one of the nodes that were given up returns, with a view that the survivors missed.
-#[test]
-fn a_minority_of_another_line_keeps_its_copies_and_stops_nothing() {
-    for seed in SEEDS {
-        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
-        let Divided { ring, inside, outside } = &mut divided;
-        let is_seated =
-            |node: &&MachineId| ring.report(**node).expect("it runs").seats.iter().any(|it| it.voting);
-        let latecomers = Vec::from_iter(outside.iter().filter(is_seated).take(2).copied());
-        outside.iter().filter(|node| !latecomers.contains(node)).for_each(|&node| ring.destroy(node));
-        heal(ring);
-        ring.run_for(6 * PROMISE);
-        for &node in &latecomers {
-            let seats = ring.report(node).expect("it runs").seats;
-            assert!(
-                seats.iter().any(|seat| seat.complete && seat.dispute.is_some()),
-                "{node:?} has given way"
-            );
-        }
-        for &node in &*inside {
-            assert!(
-                ring.report(node).expect("it runs").seats.iter().all(|seat| seat.voting),
-                "{node:?} has stopped"
-            );
-        }
-        let inside = inside.clone();
-        assert_eq!(divided.keep(&inside), ["before"]);
-        assert_eq!(Topology::of(&divided.ring).groups.len(), 1);
-    }
 }
 
 /// Only two other members of its old view are left to say that they have moved on. The third is its own later disk.
@@ -719,113 +312,18 @@ fn a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself() {
     }
 }
 
-/// The majority's view still names the two survivors, so it tells them of its commits.
-#[test]
-fn a_commit_does_not_reach_a_common_member_of_the_other_line() {
-    for seed in SEEDS {
-        let mut divided =
-            Divided::recovered(seed, 6, [2, 1], Tuning { max_direct_writes: 0, ..Tuning::default() });
-        let inside = divided.inside.clone();
-        lose(&mut divided.ring, move |it| {
-            let is_decision = inside.contains(&it.to) && it.carries(RequestKind::Decide);
-            inside.contains(&it.from) != inside.contains(&it.to) && !is_decision
-        });
-        // Only a member that was never asked for the locks is sent the versions, so it takes some tries.
-        for via in divided.outside.repeat(5) {
-            write_key(&mut divided.ring, via, "outside");
-            divided.ring.run_for(SECOND);
-        }
-        let mut divided = met(Divided::cut(divided.ring, divided.inside));
-        assert_eq!(divided.keep(&divided.inside.clone()), ["before", "inside"]);
-    }
-}
-
-/// The coordinator follows the higher view, whose members say that they lack the writes.
-#[test]
-fn a_commit_that_is_still_being_announced_is_not_given_to_the_other_line() {
-    for seed in SEEDS {
-        announce_across_the_meeting_after(
-            Divided::recovered(seed, 15, [2, 3], Tuning::default()),
-            Duration::ZERO,
-        );
-    }
-}
-
-/// A ruling counts as giving up writes, so the coordinator withholds them from its own line too.
-#[test]
-fn a_commit_that_is_still_being_announced_survives_a_ruling_for_its_own_line() {
-    for seed in SEEDS {
-        let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
-        let is_held_up = |it: &Envelope| {
-            carries_any(it, &[RequestKind::Decide, RequestKind::Retain, RequestKind::PromiseVotes])
-        };
-        let inside = divided.inside.clone();
-        lose(&mut divided.ring, move |it| {
-            inside.contains(&it.from) != inside.contains(&it.to) || is_held_up(it)
-        });
-        write_key(&mut divided.ring, divided.outside[0], "outside");
-        lose(&mut divided.ring, move |it| is_held_up(it) || it.carries(MessageKind::Invite));
-        divided.ring.run_for(3 * PROMISE);
-        lose(&mut divided.ring, is_held_up);
-        divided.rulings_for(&divided.outside).iter().for_each(|ruling| divided.ring.rule(ruling));
-        divided.ring.run_for(PROMISE);
-        heal(&mut divided.ring);
-        assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
-        for report in divided.ring.running().into_iter().filter_map(|node| divided.ring.report(node)) {
-            assert_eq!((report.intents, report.retained_commits), (0, 0), "the commit is still unfinished");
-        }
-    }
-}
-
-/// The majority has been paused, so the commit seems older than the recovery. It is announced just as the recovered members
-/// raise their resolved timestamps past it.
-#[test]
-fn a_commit_that_seems_older_than_the_recovery_is_not_given_to_it_either() {
-    for seed in 0..8 {
-        let mut divided = Divided::cut_off(seed, 15, [2, 3], Tuning::default());
-        let Divided { ring, outside, .. } = &mut divided;
-        let lost = outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-        outside.iter().for_each(|&node| ring.pause(node));
-        ring.run_for(6 * PROMISE);
-        outside.iter().for_each(|&node| ring.resume(node));
-        ring.run_for(PROMISE);
-        ring.declare_lost(lost);
-        ring.run_for(SECOND);
-        announce_across_the_meeting_after(divided, SECOND);
-    }
-}
-
-fn announce_across_the_meeting_after(mut divided: Divided, delay: Duration) {
-    let inside = divided.inside.clone();
-    lose(&mut divided.ring, move |it| {
-        inside.contains(&it.from) != inside.contains(&it.to) || it.carries(RequestKind::Decide)
-    });
-    write_key(&mut divided.ring, divided.outside[0], "outside");
-    divided.ring.run_for(delay);
-    let outside = divided.outside.clone();
-    lose(&mut divided.ring, move |it| {
-        let is_decision = outside.contains(&it.to) && it.carries(RequestKind::Decide);
-        is_decision || carries_any(it, &[MessageKind::Claim, MessageKind::Invite])
-    });
-    divided.ring.run_for(PROMISE);
-    lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
-    divided.ring.run_for(PROMISE);
-    heal(&mut divided.ring);
-    assert_eq!(divided.keep(&divided.inside.clone()), ["before"]);
-}
-
-/// No claim gets through before the network is cut again, and the majority is restarted.
-fn assert_outranked_through_restarts(Divided { mut ring, inside, outside }: Divided) {
+/// No claim gets through before the network is cut again, and the woken majority is restarted.
+fn assert_outranked_through_restarts(Divided { mut ring, inside, .. }: Divided) {
     // Without a write of its own, it would simply give way after a restart.
-    write_key(&mut ring, outside[0], "outside");
+    write_key(&mut ring, inside[0], "inside");
     lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
     ring.run_for(PROMISE);
-    let mut ring = Divided::cut(ring, inside).ring;
+    let mut ring = Divided::cut(ring, inside.clone()).ring;
     for _ in 0..3 {
-        outside.iter().for_each(|&node| ring.kill(node));
-        outside.iter().for_each(|&node| ring.start(node));
+        inside.iter().for_each(|&node| ring.kill(node));
+        inside.iter().for_each(|&node| ring.start(node));
         ring.run_for(PROMISE);
-        assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
+        assert_eq!(ring.call(inside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
     }
 }
 
@@ -833,13 +331,13 @@ fn assert_outranked_through_restarts(Divided { mut ring, inside, outside }: Divi
 #[test]
 fn a_member_that_has_seen_a_higher_rival_does_not_report_that_it_votes() {
     for seed in SEEDS {
-        let Divided { mut ring, inside, outside } = Divided::recovered(seed, 6, [2, 1], Tuning::default());
-        write_key(&mut ring, outside[0], "outside");
+        let Divided { mut ring, inside, .. } = woken_majority(seed, 0);
+        write_key(&mut ring, inside[0], "inside");
         lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
         ring.run_for(PROMISE);
-        let mut ring = Divided::cut(ring, inside).ring;
-        assert_eq!(ring.call(outside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
-        let seats = outside.iter().flat_map(|&node| ring.report(node).expect("it runs").seats);
+        let mut ring = Divided::cut(ring, inside.clone()).ring;
+        assert_eq!(ring.call(inside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
+        let seats = inside.iter().flat_map(|&node| ring.report(node).expect("it runs").seats);
         let voters = seats.filter(|seat| seat.voting).count();
         assert!(voters < 3, "{voters} members say that they vote, and no read is served");
     }
@@ -848,81 +346,7 @@ fn a_member_that_has_seen_a_higher_rival_does_not_report_that_it_votes() {
 #[test]
 fn a_member_that_has_seen_a_higher_rival_serves_no_more_after_restarts() {
     for seed in SEEDS {
-        assert_outranked_through_restarts(Divided::recovered(seed, 6, [2, 1], Tuning::default()));
-    }
-}
-
-/// The survivors reach no witness, so their recovery has only the next epoch.
-#[test]
-fn a_group_that_counts_past_its_rival_serves_no_more() {
-    for seed in SEEDS {
-        let mut ring = Scenario::calm(seed, Layout::even(8, 5), Tuning::default());
-        write_key(&mut ring, MachineId(0), "before");
-        let group = ring.settle().group_of("k").machines();
-        let mut divided = Divided::cut(ring, group[..2].to_vec());
-        let (ring, side) = (&mut divided.ring, divided.inside.clone());
-        lose(ring, move |it| {
-            side.contains(&it.from) != side.contains(&it.to) || it.carries(MessageKind::Invite)
-        });
-        ring.run_for(3 * PROMISE);
-        let lost = divided.outside.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-        ring.declare_lost(lost);
-        ring.run_for(PROMISE);
-        let epoch_at = |node| ring.report(node).expect("it runs").seats[0].epoch;
-        assert_eq!(epoch_at(group[0]), epoch_at(group[2]) + 1);
-        assert_outranked_through_restarts(divided);
-    }
-}
-
-/// The inside has split the range, and is chosen for its first segment only.
-#[test]
-fn a_group_that_has_lost_some_of_its_keys_can_be_chosen_for_the_rest() {
-    for (seed, loses_power) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
-        let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
-        write(&mut divided.ring, divided.inside[0], filler);
-        divided.ring.run_for(3 * PROMISE);
-        let mut divided = met(divided);
-        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
-        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
-        let rule = |divided: &mut Divided, side: &[MachineId], is_first: bool| {
-            let rulings = divided.rulings_within(side, |range| range.start.is_empty() == is_first);
-            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
-            divided.ring.run_for(3 * PROMISE);
-        };
-        rule(&mut divided, &inside, true);
-        if loses_power {
-            outside.iter().for_each(|&node| divided.ring.crash(node));
-            outside.iter().for_each(|&node| divided.ring.start(node));
-            divided.ring.run_for(PROMISE);
-            // This only seats the new runs, so the command has to be run again.
-            rule(&mut divided, &outside, false);
-        }
-        rule(&mut divided, &outside, false);
-        heal(&mut divided.ring);
-        assert_eq!(divided.keys_once_settled(), ["before", "inside", "outside"]);
-    }
-}
-
-/// Both rulings have the same epoch. The outside has accepted its own, but never hears that it has.
-#[test]
-fn the_chosen_group_reports_members_that_hold_out_for_another_ruling() {
-    for seed in SEEDS {
-        let mut divided = met(Divided::recovered(seed, 15, [2, 3], Tuning::default()));
-        let (inside, outside) = (divided.inside.clone(), divided.outside.clone());
-        let rulings = [&outside, &inside].map(|side| divided.rulings_for(side));
-        lose(&mut divided.ring, move |it| {
-            it.carries(MessageKind::Invite) || outside.contains(&it.to) && it.carries(ReplyKind::AcceptedView)
-        });
-        for rulings in &rulings {
-            rulings.iter().for_each(|ruling| divided.ring.rule(ruling));
-            divided.ring.run_for(PROMISE);
-        }
-        divided.ring.run_for(3 * PROMISE);
-        for node in inside {
-            let seats = divided.ring.report(node).expect("it runs").seats;
-            assert!(seats[0].epoch > rulings[1][0].epoch, "{node:?} has not been chosen");
-            assert!(seats[0].dispute.is_some(), "{node:?} does not call for a person");
-        }
+        assert_outranked_through_restarts(woken_majority(seed, 0));
     }
 }
 
@@ -990,7 +414,7 @@ fn a_woken_majority_that_is_scattered_keeps_its_copies() {
 
 /// Whichever of them hold out, they do so through restarts, and until an operator has chosen.
 #[test]
-fn a_woken_member_that_has_forgotten_its_promise_waits_for_a_ruling() {
+fn a_woken_member_that_has_forgotten_its_promise_waits_for_its_operator() {
     for (seed, restarts) in SEEDS.flat_map(|seed| [(seed, 0), (seed, 8)]) {
         let mut divided = woken_majority(seed, restarts);
         let Divided { ring, inside, outside } = &mut divided;
@@ -1089,7 +513,8 @@ fn a_rebooted_member_keeps_a_write_although_the_real_group_has_been_recovered() 
         let lost = Vec::from_iter(latest.members[..3].iter().map(|(peer, _)| *peer));
         lost.iter().for_each(|peer| ring.destroy(MachineId::at(peer.address)));
         ring.run_for(PROMISE);
-        ring.declare_lost(lost.iter().map(|peer| peer.id).collect());
+        let entrance = MachineId::at(latest.members[4].0.address);
+        ring.recover_via(entrance, LOSING_RECENT_WRITES);
         ring.run_for(PROMISE);
     });
 }
@@ -1128,7 +553,8 @@ fn holdouts_once_scattered(ring: &mut Scenario, inside: &[MachineId]) -> Vec<Mac
     });
     ring.run_for(3 * PROMISE);
     let holds_out = |node: &MachineId| {
-        ring.report(*node).expect("it runs").seats.iter().any(|it| it.complete && it.dispute.is_some())
+        ring.is_out(*node)
+            || ring.report(*node).expect("it runs").seats.iter().any(|it| it.complete && it.dispute.is_some())
     };
     inside.iter().copied().filter(holds_out).collect()
 }
@@ -1204,7 +630,7 @@ fn a_majority_that_wakes_in_the_midst_of_a_change_and_is_still_seated_keeps_its_
 
 /// The other woken members have given way, so its copy is the only one with their write.
 #[test]
-fn a_lone_holdout_can_be_chosen_by_a_ruling() {
+fn a_lone_holdout_can_be_kept() {
     for is_rebooted in [false, true] {
         choose_a_lone_holdout(is_rebooted);
     }
@@ -1218,7 +644,7 @@ fn choose_a_lone_holdout(is_rebooted: bool) {
         ring.crash(holdout);
         ring.start(holdout);
     }
-    assert_ruling_brings_back_the_write(Divided { ring, inside, outside }, &[holdout]);
+    assert_recovery_brings_back_the_write(Divided { ring, inside, outside }, &[holdout]);
 }
 
 /// The real group has never heard of the transaction, and would call it aborted.
@@ -1231,32 +657,14 @@ fn a_holdout_keeps_a_commit_that_it_has_only_accepted() {
         inside.iter().for_each(|&node| ring.crash(node));
         inside.iter().for_each(|&node| ring.start(node));
         let holdouts = holdouts_once_scattered(&mut ring, &inside);
-        assert_ruling_brings_back_the_write(Divided { ring, inside, outside }, &holdouts);
+        assert_recovery_brings_back_the_write(Divided { ring, inside, outside }, &holdouts);
     }
 }
 
-fn assert_ruling_brings_back_the_write(divided: Divided, holdouts: &[MachineId]) {
-    let Divided { mut ring, inside, outside } = divided;
-    heal(&mut ring);
-    ring.run_for(PROMISE);
-
-    let [seat] = &ring.report(holdouts[0]).expect("it runs").seats[..] else { panic!("it has one seat") };
-    let dispute = seat.dispute.as_ref().expect("it calls for a person");
-    let others = ring.running().into_iter().filter(|node| !holdouts.contains(node));
-    let kept = Vec::from_iter(holdouts.iter().map(|&node| ring.report(node).expect("it runs").peer.id));
-    let ruling = Ruling {
-        range: seat.range.clone(),
-        epoch: seat.epoch,
-        members: seat.members.iter().map(|(peer, _)| peer.id).collect(),
-        rival_epoch: dispute.rival_epoch,
-        overruled: others.map(|node| ring.report(node).expect("it runs").peer).collect(),
-        deserters: seat.members.iter().map(|(peer, _)| peer.id).filter(|node| !kept.contains(node)).collect(),
-    };
-    ring.rule(&ruling);
-    ring.run_for(6 * PROMISE);
-    let keys = read(&mut ring, outside[0], Span::new("a", "z"));
-    assert_eq!(keys, ["before", "inside"], "the ruling has not brought back the holdout's write");
-    assert_eq!(Divided { ring, inside, outside }.keys_once_settled(), ["before", "inside"]);
+fn assert_recovery_brings_back_the_write(mut divided: Divided, holdouts: &[MachineId]) {
+    heal(&mut divided.ring);
+    divided.ring.run_for(PROMISE);
+    assert_eq!(divided.keep(holdouts), ["before", "inside"], "the recovery has not kept the holdout's write");
 }
 
 /// The others were rebooted, and the roll call cannot tell the copy from them. The copy is gone when the original wakes.
@@ -1407,32 +815,15 @@ fn a_lone_survivor_that_has_missed_many_views_can_be_recovered() {
         lose(&mut ring, |it| it.carries(MessageKind::Descent));
         ring.start(survivor);
         ring.run_for(PROMISE);
-        let lost = group.iter().map(|&it| ring.report(it).expect("it runs").peer.id).collect();
-        ring.ignore_invariants();
         group.iter().for_each(|&node| ring.destroy(node));
         heal(&mut ring);
         ring.run_for(3 * PROMISE);
         assert!(ring.report(survivor).expect("it runs").seats[0].dispute.is_some(), "it is in no doubt");
-        ring.declare_lost(lost);
+        ring.recover(LOSING_RECENT_WRITES);
         let everyone = ring.running();
         let mut undivided = Divided { ring, inside: Vec::new(), outside: everyone };
         assert_eq!(undivided.keys_once_settled(), ["before"]);
     }
-}
-
-/// A backup or a watcher may have read that revision from the other group.
-#[test]
-fn a_ruling_ends_the_history() {
-    let mut divided = Divided::recovered(1, 15, [2, 3], Tuning::default());
-    let (kept, inside) = (divided.outside.clone(), divided.inside[0]);
-    let Outcome::Answered(answer) = divided.ring.call(inside, Request::of([get("inside")]), PROMISE) else {
-        panic!("the inside does not serve")
-    };
-    let mut divided = met(divided);
-    divided.keep(&kept);
-    let again = Read { revision: Some(answer.revision), ..Read::of(Span::key("inside")) };
-    let outcome = divided.ring.call(inside, Request::of([Step::Read(again)]), PROMISE);
-    assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
 }
 
 /// Nobody is left to say what the later line has, and an operator goes on from the one disk that there is.
@@ -1444,7 +835,6 @@ fn the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised(
         write_key(&mut ring, MachineId(0), "before");
         let mut group = ring.settle().group_of("k").machines();
         let spare = ring.running().into_iter().find(|node| !group.contains(node)).expect("there are six");
-        ring.ignore_invariants();
         ring.run_for(PROMISE);
         let survivor = group.remove(survivor);
         let backup = ring.copy_disk(survivor).expect("it has a disk");
@@ -1454,17 +844,12 @@ fn the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised(
             ring.run_for(PROMISE);
         }
         ring.running().into_iter().for_each(|via| _ = read(&mut ring, via, Span::new("a", "z")));
-        let lost = Vec::from_iter(group.iter().map(|&node| ring.report(node).expect("it runs").peer.id));
         group.iter().for_each(|&node| ring.destroy(node));
         ring.crash(survivor);
         ring.roll_back(survivor, backup);
         ring.start(survivor);
         ring.run_for(3 * PROMISE);
-        for _ in 0..6 {
-            ring.declare_lost(lost.clone());
-            ring.overrule_witnesses(&KeyRange::ALL);
-            ring.run_for(PROMISE);
-        }
+        ring.recover(TRUSTING_OLD_DISKS);
         assert_eq!(read(&mut ring, spare, Span::new("a", "z")), ["before"]);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use torc_checker::{Request, Span};
 use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
+use torc_protocol::era::Stage;
 use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -129,24 +130,20 @@ fn a_member_that_never_caught_up_gets_away_once_its_successor_has() {
     assert_survives_power_cut(&mut ring);
 }
 
-/// The recovery takes longer to be accepted than one of its stand-ins would take to leave.
+/// The plan takes longer to be installed than one of its stand-ins would take to leave.
 #[test]
 fn a_stand_in_that_leaves_during_a_recovery_is_not_missed() {
     let (mut ring, members, spares) = ring_of(1, 8, Tuning::default());
-    let id = |&node: &MachineId| ring.report(node).unwrap().peer.id;
-    let (lost, leaver) = (Vec::from_iter(members[..3].iter().map(id)), id(&spares[0]));
     members[..3].iter().for_each(|&node| ring.destroy(node));
     ring.run_for(PROMISE);
-    ring.declare_lost(lost);
-    run_until(&mut ring, Event::RecoveredByOperator);
+    let command = ring.begin_recovery(members[4], LOSING_RECENT_WRITES);
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&Stage::Installing)));
     members[3..].iter().for_each(|&node| ring.hang_disk(node, 2 * SECOND));
     ring.leave(spares[0]);
     let deadline = ring.now() + 3 * PROMISE;
     let has_served = ring.insist(members[4], deadline, |_| Request::of([get("first")])).is_some();
-
-    ring.declare_lost(vec![leaver]);
-    assert_eq!(read(&mut ring, members[4], Span::key("first")), ["first"]);
     assert!(has_served, "the recovery waits for a stand-in that has left");
+    assert_eq!(read(&mut ring, members[4], Span::key("first")), ["first"]);
 }
 
 #[test]
@@ -233,11 +230,10 @@ fn a_leaver_waits_for_a_long_copy() {
 fn a_recovery_passes_over_a_spare_that_does_not_agree_to_stand_in() {
     for silent in 0..4 {
         let (mut ring, members, spares) = ring_of(1, 9, Tuning::default());
-        let lost = Vec::from_iter(members[..3].iter().map(|&node| ring.report(node).unwrap().peer.id));
         members[..3].iter().for_each(|&node| ring.destroy(node));
         ring.run_for(PROMISE);
         ring.hang_disk(spares[silent], 6 * PROMISE);
-        ring.declare_lost(lost);
+        ring.begin_recovery(members[4], LOSING_RECENT_WRITES);
         let deadline = ring.now() + 2 * PROMISE;
         assert!(ring.insist(members[4], deadline, |_| Request::of([get("first")])).is_some());
     }

@@ -3,9 +3,7 @@
 
 use std::time::Duration;
 
-use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
-use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -129,60 +127,4 @@ fn the_members_finish_the_proposal_of_a_twin_that_is_gone() {
         ring.resume(members[0]);
         demand_service(&mut ring, members, 6 * PROMISE);
     }
-}
-
-/// The nodes that an operator has given up are back before the recovery is known to be chosen, and the group serves again.
-#[test]
-fn the_members_do_not_finish_a_recovery_that_gives_up_their_majority() {
-    for seed in 1..=3 {
-        let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
-        write_key(&mut ring, MachineId(0), "first");
-        let members = ring.settle().group_of("first").machines();
-        let (before, away) = (epoch(&ring), members[..3].to_vec());
-        let lost = away.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
-        away.iter().for_each(|&node| ring.pause(node));
-        lose(&mut ring, move |envelope| is_acceptance(envelope) || away.contains(&envelope.to));
-        ring.run_for(5 * SECOND);
-        ring.declare_lost(lost);
-        run_until(&mut ring, Event::RecoveredByOperator);
-        ring.run_for(SECOND);
-        lose(&mut ring, |envelope| is_acceptance(envelope) || envelope.carries(RequestKind::PromiseView));
-        members[..3].iter().for_each(|&node| ring.resume(node));
-        ring.run_for(2 * PROMISE);
-
-        heal(&mut ring);
-        write_key(&mut ring, members[0], "second");
-        ring.run_for(6 * PROMISE);
-        assert_eq!(epoch(&ring), before, "the recovery was finished");
-        assert_eq!(keys(&mut ring, members[4]).expect("the range has stopped"), ["first", "second"]);
-        ring.judge().unwrap();
-    }
-}
-
-/// An open bug: the survivors have accepted the recovery, so somebody may be serving in its view.
-#[test]
-#[should_panic(expected = "the range waits for a ruling")]
-fn a_recovery_that_its_lost_nodes_have_overtaken_needs_no_ruling() {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
-    write_key(&mut ring, MachineId(0), "first");
-    let members = ring.settle().group_of("first").machines();
-    let away = members[..3].to_vec();
-    let lost = away.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect();
-    away.iter().for_each(|&node| ring.pause(node));
-    lose(&mut ring, move |envelope| is_acceptance(envelope) || away.contains(&envelope.to));
-    ring.run_for(5 * SECOND);
-    ring.ignore_invariants();
-    ring.declare_lost(lost);
-    run_until(&mut ring, Event::RecoveredByOperator);
-    ring.run_for(SECOND);
-    lose(&mut ring, |envelope| is_acceptance(envelope) || envelope.carries(RequestKind::PromiseView));
-    members[..3].iter().for_each(|&node| ring.resume(node));
-    ring.run_for(2 * PROMISE);
-    heal(&mut ring);
-    write_key(&mut ring, members[0], "second");
-
-    ring.kill(members[0]);
-    ring.start(members[0]);
-    ring.run_for(6 * PROMISE);
-    assert_eq!(keys(&mut ring, members[4]).expect("the range waits for a ruling"), ["first", "second"]);
 }

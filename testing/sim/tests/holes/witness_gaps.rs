@@ -2,7 +2,6 @@
 
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_protocol::keys::KeyRange;
 use torc_protocol::report::WitnessVerdict;
 use torc_protocol::{MessageKind, ReplyKind};
 use torc_sim::script::*;
@@ -256,9 +255,9 @@ fn folders_that_were_left_behind_do_not_vouch_for_each_other() {
     });
 }
 
-/// Three members run on disks from before their seats. An operator who accepts that may not have seen the objection yet.
+/// Three members run on disks from before their seats. An operator who accepts a loss may not have seen the objection yet.
 #[test]
-fn consent_to_outdated_disks_does_not_settle_an_objection() {
+fn consent_to_lost_writes_does_not_settle_an_objection() {
     in_every_seed(|seed| {
         let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
         let founders = ring.settle().group_of("first").machines();
@@ -281,7 +280,7 @@ fn consent_to_outdated_disks_does_not_settle_an_objection() {
         let verdict =
             ring.running().into_iter().filter_map(|it| ring.report(it)?.seats.first()?.witnesses).max();
         assert_eq!(verdict, Some(WitnessVerdict::Objection));
-        ring.declare_outdated(&KeyRange::ALL);
+        ring.assert_declined(LOSING_RECENT_WRITES);
         keys(&mut ring, founders[0]).map_or(Ok(()), |_| Err("it serves although witnesses object".to_owned()))
     });
 }

@@ -2,7 +2,6 @@
 
 use torc_protocol::config::Tuning;
 use torc_protocol::identity::NodeId;
-use torc_protocol::keys::KeyRange;
 use torc_protocol::report::WitnessVerdict;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -17,8 +16,8 @@ fn ids(ring: &Scenario, machines: &[MachineId]) -> Vec<NodeId> {
     machines.iter().map(|&node| ring.report(node).expect("it runs").peer.id).collect()
 }
 
-/// A ring of six loses power, and its spare stays away. Gives the members, the spare and its id.
-fn without_the_only_spare() -> (Scenario, Vec<MachineId>, MachineId, Vec<NodeId>) {
+/// A ring of six loses power, and its spare stays away. Gives the members and the spare.
+fn without_the_only_spare() -> (Scenario, Vec<MachineId>, MachineId) {
     let past = Past::of(1, Layout::even(6, 5), Tuning::default());
     let spare = past.outsider();
     let Past { mut ring, members, .. } = past;
@@ -30,20 +29,20 @@ fn without_the_only_spare() -> (Scenario, Vec<MachineId>, MachineId, Vec<NodeId>
     assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Awaited));
     let awaited = &ring.report(members[0]).expect("it runs").seats[0].awaited_witnesses;
     assert_eq!(Vec::from_iter(awaited.iter().map(|(peer, _)| peer.id)), id);
-    (ring, members, spare, id)
+    (ring, members, spare)
 }
 
 #[test]
 fn the_wait_ends_when_the_witness_is_back() {
-    let (mut ring, members, spare, _) = without_the_only_spare();
+    let (mut ring, members, spare) = without_the_only_spare();
     ring.start(spare);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
 
 #[test]
 fn the_wait_ends_when_the_witness_is_declared_lost() {
-    let (mut ring, members, _, id) = without_the_only_spare();
-    ring.declare_lost(id);
+    let (mut ring, members, _) = without_the_only_spare();
+    ring.recover(LOSING_NOTHING);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
 
@@ -53,16 +52,12 @@ fn an_objection_yields_to_nothing_but_being_overruled() {
     let Past { mut ring, members, copies } = Past::of(1, Layout::even(9, 5), Tuning::default());
     write_key(&mut ring, members[0], "second");
     ring.run_for(2 * PROMISE);
-    let mut spares = ring.running();
-    spares.retain(|node| !members.contains(node));
-    let spares = ids(&ring, &spares);
     members.iter().zip(copies).for_each(|(&member, copy)| ring.roll_back(member, copy));
     members.iter().for_each(|&member| ring.start(member));
     ring.run_for(PROMISE);
     assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Objection));
 
-    ring.declare_lost(spares);
-    ring.declare_outdated(&KeyRange::ALL);
+    ring.assert_declined(LOSING_RECENT_WRITES);
     assert_eq!(keys(&mut ring, members[0]), None);
     // The disks remember it.
     ring.running().into_iter().for_each(|node| ring.crash(node));
@@ -70,34 +65,34 @@ fn an_objection_yields_to_nothing_but_being_overruled() {
     assert_eq!(keys(&mut ring, members[0]), None);
     assert_eq!(verdict(&ring, &members), Some(WitnessVerdict::Objection));
 
-    ring.overrule_witnesses(&KeyRange::ALL);
+    ring.assert_declined(LOSING_RECENT_WRITES);
+    ring.recover(TRUSTING_OLD_DISKS);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
 
+/// A plan with fewer nodes than a majority would let one disk be a roll call by itself.
 #[test]
-fn a_survivor_that_is_rebooted_before_its_group_is_whole_needs_its_operator_again() {
+fn a_lone_survivor_is_recovered_only_once_it_has_company() {
     let Past { mut ring, members, .. } = Past::of(1, Layout::even(5, 5), Tuning::default());
-    let lost = ids(&ring, &members[1..]);
     members[1..].iter().for_each(|&node| ring.destroy(node));
     ring.run_for(PROMISE);
-    ring.declare_lost(lost.clone());
-    ring.run_for(PROMISE);
+    ring.try_to_recover(members[0], LOSING_RECENT_WRITES).expect("it ends");
     ring.crash(members[0]);
     ring.start(members[0]);
     (0..4).for_each(|_| _ = ring.add_machine());
     assert_eq!(keys(&mut ring, members[0]), None);
-    ring.declare_lost(lost);
+    ring.recover(LOSING_RECENT_WRITES);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
 
 /// With an empty folder the spare is a new node, which would confirm a former group just as well.
 #[test]
 fn a_spare_that_is_wiped_in_a_power_cut_is_still_awaited() {
-    let (mut ring, members, spare, id) = without_the_only_spare();
+    let (mut ring, members, spare) = without_the_only_spare();
     ring.wipe(spare);
     ring.start(spare);
     assert_eq!(keys(&mut ring, members[0]), None);
-    ring.declare_lost(id);
+    ring.recover(LOSING_NOTHING);
     assert_eq!(keys(&mut ring, members[0]).expect("it serves"), ["first"]);
 }
 

@@ -29,7 +29,6 @@ const MOST_TELLINGS: u64 = 240;
 fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
     Some(match bug {
         Bug::CountAcrossEpochs => views::five_become_six,
-        Bug::TakeFromSuspects => views::both_sides_think_the_other_dead,
         Bug::CatchUpFromOne => views::the_first_source_missed_the_write,
         Bug::TrustOneRound => snapshots::a_write_falls_between_two_segments_replies,
         Bug::ReadWithoutFence => snapshots::a_later_write_has_a_lower_timestamp,
@@ -86,7 +85,6 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::SpeakForAnotherRun
         | Bug::DoubtKilledPredecessor
         | Bug::OnlyVotersChoose
-        | Bug::RecoverFromThinAlone
         | Bug::TokenWithoutPosition
         | Bug::RestartCopies
         | Bug::CompactLocally
@@ -106,6 +104,13 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::FillClearsFirst => thin::a_read_comes_in_the_middle_of_a_fill,
         Bug::OnlyLockedWritesAreNoted => thin::no_member_of_a_majority_has_locked_the_write,
         Bug::LearnerKeepsOwnProposal => thin::a_holder_returns_with_a_late_intent,
+        // Random recoveries expose these, in `tests/blind_spots.rs`.
+        Bug::CrossEras
+        | Bug::WorkWhileSealed
+        | Bug::MergeFromMajority
+        | Bug::KeepOtherCopies
+        | Bug::DecideOrphans
+        | Bug::ForgetClosedCommits => return None,
         // It costs a bulk copy and no wrong answer, as `tests/thin_voters.rs` shows.
         Bug::HolderLetsGo => return None,
     })
@@ -150,5 +155,15 @@ fn the_stories_of_stamps_hold_at_one_site_too() {
     ] {
         assert!(wrong_answer(bug, true, true).is_some(), "its story does not expose {bug}");
         assert_eq!(wrong_answer(bug, false, true), None);
+    }
+}
+
+/// Only a recovery can give a member up, so there is no shortcut to plant here.
+#[test]
+fn a_minority_does_not_take_over_from_members_that_look_dead() {
+    for seed in 0..TELLINGS {
+        views::both_sides_think_the_other_dead(Casting { seed, bug: None, at_one_site: false })
+            .judge()
+            .unwrap();
     }
 }

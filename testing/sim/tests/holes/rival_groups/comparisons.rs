@@ -130,7 +130,7 @@ fn a_write_that_a_stalled_group_has_not_resolved_goes_on_in_it() {
         ring.run_for(3 * PROMISE);
         let objects = |node| seats_of(&ring, node)[0].witnesses == Some(WitnessVerdict::Objection);
         assert!(inside.iter().copied().any(objects));
-        ring.overrule_witnesses(&KeyRange::ALL);
+        ring.recover(TRUSTING_OLD_DISKS);
         ring.settle();
         assert_eq!(read(&mut ring, outside[0], Span::key("inside")), ["inside"]);
     }
@@ -166,39 +166,6 @@ fn a_member_keeps_a_commit_that_it_applies_while_it_compares() {
         holdouts_once_scattered(&mut ring, &inside);
         assert_kept(&ring, &late, "inside");
     }
-}
-
-/// The line splits, and the half with the member's last write loses all its other members. The other half can still answer.
-#[test]
-fn a_member_compares_the_rest_when_one_part_of_the_line_is_given_up() {
-    let mut told = 0;
-    for seed in 0..6 {
-        let mut ring = ring_with_filler(seed, 7);
-        let sleepers = ring.settle().group_of("k").machines()[..3].to_vec();
-        let Divided { mut ring, inside, outside } = sleep_and_wake(ring, sleepers, |ring, _| {
-            set_segment_bytes(ring, HALF_THE_FILLER);
-            ring.run_for(12 * PROMISE);
-            ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1, 1 << 20));
-            ring.run_for(3 * PROMISE);
-        });
-        write_in_turn(&mut ring, inside[0], [HIGH, LOW]);
-        let (me, line) = (ring.report(inside[0]).expect("it runs").peer.id, Topology::of(&ring));
-        let [lower, upper] = [LOW, HIGH].map(|key| line.group_of(key).members.clone());
-        let mut lost = Vec::from_iter(lower.iter().filter(|peer| peer.id != me));
-        if lost.len() == lower.len() || upper.iter().all(|peer| lower.contains(peer)) {
-            continue;
-        }
-        lost.sort_by_key(|peer| upper.contains(peer));
-        outside.iter().for_each(|&via| _ = read(&mut ring, via, Span::new("a", "z")));
-        lower.iter().for_each(|peer| ring.destroy(MachineId::at(peer.address)));
-        inside[1..].iter().for_each(|&node| ring.destroy(node));
-        holdouts_once_scattered(&mut ring, &inside[..1]);
-        ring.declare_lost(lost[..3].iter().map(|peer| peer.id).collect());
-        ring.run_for(3 * PROMISE);
-        assert_kept(&ring, &inside[..1], HIGH);
-        told += 1;
-    }
-    assert!(told > 0, "the halves never had the members that the story needs");
 }
 
 /// Three members fall asleep before they hear of the split or merge that segments of so many bytes bring about. `announcement` is

@@ -1,0 +1,31 @@
+//! What the simulator may ask of a recovery, and no real driver does.
+
+use super::plan::Plan;
+use crate::types::{Era, KeyRange, Timestamp};
+
+/// As much of a plan as it takes to judge the answers of its era.
+#[derive(Clone, Debug)]
+pub struct IssuedPlan {
+    pub era: Era,
+    /// The era that it builds on.
+    pub base: Era,
+    /// Set if it makes the ring's time leap.
+    pub leap: Option<Timestamp>,
+    pub lossy: Vec<KeyRange>,
+    /// Where the history of each segment begins, if it has ever been given up.
+    pub given_up: Vec<(KeyRange, Timestamp)>,
+}
+
+impl From<&Plan> for IssuedPlan {
+    fn from(Plan { summary, assignments, losses, .. }: &Plan) -> Self {
+        let views =
+            assignments.iter().map(|it| &it.view).filter(|it| it.ancestry.given_up_at > Timestamp::ZERO);
+        Self {
+            era: summary.era,
+            base: summary.former.last().copied().unwrap_or(Era::FIRST),
+            leap: Some(summary.leapt_to).filter(|&at| at > Timestamp::ZERO),
+            lossy: losses.iter().map(|loss| loss.range.clone()).collect(),
+            given_up: views.map(|view| (view.range.clone(), view.ancestry.given_up_at)).collect(),
+        }
+    }
+}

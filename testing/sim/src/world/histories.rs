@@ -1,0 +1,193 @@
+//! Judges the clients' calls across recoveries.
+//!
+//! A recovery that loses nothing is judged as if there had been none. One that gives something up begins a new line, whose
+//! history is judged by itself, as is that of the nodes which were left behind. Its leap divides the revisions between the two:
+//!
+//! - The new line begins with whatever it shows from below the leap, but only with values that the old line may have written.
+//! - Outside of the lossy ranges and the dropped intents, that must be just what the old line had at the leap.
+//! - A read or a watch from below the leap is judged as one of the old line, and a lossy range must refuse it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torc_checker::{
+    Answer, Entry, Notice, Operation, Outcome, Page, Read, Request, Response, Revision, Span, Step, Watch,
+};
+use torc_protocol::era::Era;
+
+use super::eras::Eras;
+use super::translate;
+
+/// The calls that this module makes up have this client.
+const STAND_IN: usize = 999_999;
+
+#[derive(Default)]
+struct History {
+    calls: Vec<Operation>,
+    watches: Vec<Watch>,
+}
+
+pub(super) struct Histories<'a> {
+    eras: &'a Eras,
+    lines: BTreeMap<Era, History>,
+}
+
+impl<'a> Histories<'a> {
+    pub fn new(eras: &'a Eras) -> Self {
+        Self { eras, lines: BTreeMap::new() }
+    }
+
+    pub fn add_call(&mut self, era: Era, call: &Operation) -> Result<(), String> {
+        let mut line = self.eras.line_of(era);
+        if let (Some(Step::Read(Read { span, revision: Some(revision), .. })), Some(_)) =
+            (call.request.lone_step(), call.response())
+        {
+            line = self.line_with(line, span, *revision).map_err(|flaw| format!("{flaw}: {call}"))?;
+        }
+        self.lines.entry(line).or_default().calls.push(call.clone());
+        Ok(())
+    }
+
+    /// `eras` has the era that confirmed the watch, if it is from now, and then that of each notice.
+    pub fn add_watch(&mut self, watch: &Watch, eras: &[Era]) -> Result<(), String> {
+        let mut pieces = vec![(self.eras.line_of(eras[0]), Watch { notices: Vec::new(), ..watch.clone() })];
+        let mut told = watch.after;
+        for (notice, &era) in watch.notices.iter().zip(&eras[watch.creation.iter().len()..]) {
+            let told_before = told;
+            loop {
+                let line = self.eras.line_of(era);
+                let owner = self.line_with(line, &watch.span, told + 1);
+                let owner =
+                    owner.map_err(|flaw| format!("{flaw}: a watch of {} goes on from {told}", watch.span))?;
+                let end = self.end_of(owner, line).filter(|&end| end < notice.through);
+                if pieces.last().is_none_or(|(last, _)| *last != owner) {
+                    pieces.push((
+                        owner,
+                        Watch { after: told, creation: None, notices: Vec::new(), ..watch.clone() },
+                    ));
+                }
+                // An event that is out of order stays in, for the checker to find.
+                let is_first = told == told_before;
+                let events = notice.events.iter().filter(|event| {
+                    (is_first || told < event.revision) && end.is_none_or(|end| event.revision <= end)
+                });
+                let through = end.unwrap_or(notice.through);
+                let piece = Notice { received: notice.received, through, events: events.cloned().collect() };
+                pieces.last_mut().expect("there is one").1.notices.push(piece);
+                told = through;
+                if end.is_none() {
+                    break;
+                }
+            }
+        }
+        pieces.into_iter().for_each(|(line, piece)| self.lines.entry(line).or_default().watches.push(piece));
+        Ok(())
+    }
+
+    pub fn judge(mut self) -> Result<(), String> {
+        // Later lines go first, since what they began with is evidence about the earlier ones.
+        while let Some((line, mut history)) = self.lines.pop_last() {
+            if let Some((earlier, leap)) = self.leap_into(line) {
+                let puts = self.earlier_puts(earlier);
+                let mut known = history.entries_from_before(leap);
+                known.extend(history.absences_at_first(&puts));
+                known.retain(|key, _| !self.eras.may_have_lost(line, key));
+                let reads = known.into_iter().map(|(key, entry)| read_at(leap - 1, key, entry));
+                self.lines.entry(earlier).or_default().calls.extend(reads);
+                history.calls.extend(puts);
+            }
+            torc_checker::check_with_watches(&history.calls, &history.watches)
+                .map_err(|violation| format!("{violation}\n(in the line that begins with {line:?})"))?;
+        }
+        Ok(())
+    }
+
+    /// The line before this one, and the lowest revision that is not that line's.
+    fn leap_into(&self, line: Era) -> Option<(Era, Revision)> {
+        let plan = self.eras.beginning_of(line)?;
+        Some((self.eras.line_of(plan.base), plan.leap?.0.cast_signed()))
+    }
+
+    /// The line that owns a revision of `span` which `line` has served.
+    fn line_with(&self, mut line: Era, span: &Span, revision: Revision) -> Result<Era, &'static str> {
+        while let Some((earlier, _)) = self.leap_into(line).filter(|&(_, leap)| revision < leap) {
+            if self.eras.lossy_ranges(line).any(|range| range.overlaps(&translate::range(span))) {
+                return Err("a lossy range has served its history");
+            }
+            line = earlier;
+        }
+        Ok(line)
+    }
+
+    /// The last revision of `owner`, as `line` or one before it has taken over.
+    fn end_of(&self, owner: Era, line: Era) -> Option<Revision> {
+        let mut leaps = std::iter::successors(self.leap_into(line), |&(earlier, _)| self.leap_into(earlier));
+        leaps.find(|&(earlier, _)| earlier == owner).map(|(_, leap)| leap - 1)
+    }
+
+    /// Each put that may have run in `line` or before it, as a call of its own with an unknown outcome.
+    fn earlier_puts(&self, line: Era) -> Vec<Operation> {
+        let lines = std::iter::successors(Some(line), |&line| Some(self.leap_into(line)?.0));
+        let calls = lines.filter_map(|line| self.lines.get(&line)).flat_map(|history| &history.calls);
+        let steps = calls.flat_map(|call| match &call.outcome {
+            Outcome::Answered(response) => [call.request.branch(response.succeeded), &[]],
+            Outcome::Unknown => [true, false].map(|succeeded| call.request.branch(succeeded)),
+            Outcome::Refused => [&[][..]; 2],
+        });
+        let put = |step: &Step| {
+            let Step::Put { key, value, .. } = step else { return None };
+            let request =
+                Request::of([Step::Put { key: key.clone(), value: value.clone(), previous: false }]);
+            Some(Operation { client: STAND_IN, began: 0, ended: 0, request, outcome: Outcome::Unknown })
+        };
+        steps.flatten().filter_map(put).collect()
+    }
+}
+
+impl History {
+    fn entries_from_before(&self, leap: Revision) -> BTreeMap<&str, Option<&Entry>> {
+        let answers =
+            self.calls.iter().filter_map(Operation::response).flat_map(|response| &response.answers);
+        let entries = answers.flat_map(Answer::entries).filter(|entry| entry.mod_revision < leap);
+        entries.map(|entry| (entry.key.as_str(), Some(entry))).collect()
+    }
+
+    /// Those keys of the `puts` that a read has found absent before anything could have deleted them.
+    fn absences_at_first<'p>(&self, puts: &'p [Operation]) -> Vec<(&'p str, Option<&Entry>)> {
+        let key_of = |put: &'p Operation| match put.request.lone_step()? {
+            Step::Put { key, .. } => Some(key.as_str()),
+            _ => None,
+        };
+        let was_absent = |key: &&str| {
+            let may_delete = |call: &&Operation| {
+                let mut steps = call.request.success.iter().chain(&call.request.failure);
+                call.outcome != Outcome::Refused
+                    && steps.any(|it| matches!(it, Step::Delete(span) if span.contains(key)))
+            };
+            let first_delete = self.calls.iter().filter(may_delete).map(|call| call.began).min();
+            let mut early =
+                self.calls.iter().filter(|call| first_delete.is_none_or(|began| call.ended < began));
+            early.any(|call| shows_absence(call, key))
+        };
+        let keys = BTreeSet::from_iter(puts.iter().filter_map(key_of));
+        keys.into_iter().filter(was_absent).map(|key| (key, None)).collect()
+    }
+}
+
+fn shows_absence(call: &Operation, key: &str) -> bool {
+    let Some(response) = call.response() else { return false };
+    call.request.branch(response.succeeded).iter().zip(&response.answers).any(|shown| match shown {
+        (Step::Read(read), Answer::Read(page)) if !read.count_only && !page.more => {
+            read.span.contains(key) && page.entries.iter().all(|entry| entry.key != key)
+        }
+        _ => false,
+    })
+}
+
+/// A read that ends after every other call.
+fn read_at(revision: Revision, key: &str, entry: Option<&Entry>) -> Operation {
+    let request = Request::of([Step::Read(Read { revision: Some(revision), ..Read::of(Span::key(key)) })]);
+    let entries = Vec::from_iter(entry.cloned());
+    let answers = vec![Answer::Read(Page { count: entries.len(), entries, more: false })];
+    let outcome = Outcome::Answered(Response { revision, succeeded: true, answers });
+    Operation { client: STAND_IN, began: 0, ended: u64::MAX, request, outcome }
+}

@@ -51,7 +51,7 @@ impl Loss {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     #[error("two groups hold the keys {range:?}; stop the nodes of the one that is to be given up")]
-    TwoLines { range: KeyRange, sides: [Vec<Peer>; 2] },
+    TwoLines { range: Box<KeyRange>, sides: [Vec<Peer>; 2] },
     #[error("two recoveries have made two rings of this one; ask a node of the ring that is to be kept")]
     TwoEras,
     #[error("too few nodes answer to make a majority; start {needed} more, with empty folders")]

@@ -142,7 +142,10 @@ fn rule_out_rivals(range: &KeyRange, held: &[Held]) -> Result<(), Obstacle> {
                 let rivals = staked().filter(|it| is_rival(side, it) || is_rival(it, side));
                 Vec::from_iter(rivals.map(|it| it.signer.peer))
             };
-            return Err(Obstacle::TwoLines { range: range.clone(), sides: [opposing(other), opposing(one)] });
+            return Err(Obstacle::TwoLines {
+                range: range.clone().into(),
+                sides: [opposing(other), opposing(one)],
+            });
         }
     }
     Ok(())

@@ -286,7 +286,7 @@ impl View {
 
     /// How many members the segment can do without.
     pub fn slack(&self) -> usize {
-        self.members.len() - self.majority()
+        self.members.len().saturating_sub(self.majority())
     }
 
     pub fn peers(&self) -> impl Iterator<Item = Peer> + Clone {

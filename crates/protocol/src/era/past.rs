@@ -143,8 +143,8 @@ fn rule_out_rivals(range: &KeyRange, held: &[Held]) -> Result<(), Obstacle> {
                 Vec::from_iter(rivals.map(|it| it.signer.peer))
             };
             return Err(Obstacle::TwoLines {
-                range: range.clone(),
-                sides: Box::new([opposing(other), opposing(one)]),
+                range: range.clone().into(),
+                sides: [opposing(other), opposing(one)],
             });
         }
     }

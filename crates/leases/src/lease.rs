@@ -97,9 +97,15 @@ impl<H: Host> Call<'_, H> {
         let answer = self
             .execute(Transaction { conditions: vec![lease.exists()], then, otherwise: Vec::new() })
             .await?;
-        let revision = answer.timestamp;
+        let (revision, exists) = (answer.timestamp, answer.outcome.conditions_held);
         let mut entries = pages(answer).flat_map(|page| page.entries);
-        let Some(renewal) = entries.next() else { return Err(self.not_found(lease.id).await) };
+        let Some(renewal) = entries.next().filter(|entry| entry.key == lease.renewal_key()) else {
+            if !exists {
+                return Err(self.not_found(lease.id).await);
+            }
+            // A recovery has lost the row, and without one the lease would never end.
+            return self.renew(lease).await.map(|_| None);
+        };
         let renewal = Renewal::from_entry(&renewal);
         if is_leap_ahead(revision, renewal.written) {
             return Ok(None);

@@ -181,6 +181,10 @@ fn seat(member: &Member, view: &View, sources: &[Held], signers: &Signers) -> Se
     let is_copied =
         |it: &Member| signers.get(&it.peer.id).is_none_or(|signer| signer.is_copied_since(it.incarnation));
     let is_moved_whole = view.members.iter().all(is_copied);
+    // It has not voted. But if it counted without signing, it would count on both sides of a cut.
+    if member.is_lost() && !signers.contains_key(&member.peer.id) {
+        return Seat::Silent;
+    }
     let heir = matches!(member.origin, Origin::Heir(_));
     let stays = member.stays().skip(member.is_lost().into()).take(if heir { 1 } else { usize::MAX });
     for Predecessor { peer, incarnation, replica_id, .. } in stays {

@@ -234,7 +234,7 @@ impl Recovery {
             target.client_address = client_address.or(target.client_address);
         };
         if let (Some(inventory), State::Surveying | State::Sealing(_)) = (&response.inventory, &self.state) {
-            inventory.contacts.iter().for_each(|&(peer, address)| add(peer, Some(address)));
+            inventory.contacts.iter().for_each(|&(peer, address)| add(peer, address));
             inventory.witnesses.iter().for_each(|&(peer, _)| add(peer, None));
             for view in inventory.holdings.iter().map(|holding| &holding.view) {
                 let former = view.relieved().map(|(_, peer)| peer).chain(view.holders());

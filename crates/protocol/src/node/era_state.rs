@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::io::{Disk, Output, SyncTicket};
-use crate::types::{Change, Era, Key, NodeId, Table};
+use crate::types::{Change, Era, Key, NodeId, Peer, Table};
 use crate::wire::{Assignment, Message, PlanSummary};
 
 const KEY: &[u8] = b"era";
@@ -38,6 +38,8 @@ pub(super) struct Eras {
     pub(super) pending: Vec<(SyncTicket, Pending)>,
     /// The nodes of other eras that have been told of this one since the last tick.
     pub(super) told: BTreeSet<NodeId>,
+    /// The nodes that it has heard since it was sealed. It may be the only one that knows of a node which has just joined.
+    pub(super) callers: BTreeMap<NodeId, Peer>,
     /// The part of its share that peers have sent, by first key.
     pub(super) collected: BTreeMap<Key, Assignment>,
 }

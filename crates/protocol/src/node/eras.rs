@@ -53,7 +53,8 @@ impl Node {
             return false;
         }
         let Some(ring) = packet.ring_config else {
-            if self.eras.present() != Era::FIRST && !self.is_sealed() {
+            // Too few survivors can be recovered only once new nodes have joined them, even if they are sealed.
+            if self.eras.present() != Era::FIRST || self.is_sealed() {
                 self.tell_era(from);
             }
             return !self.is_sealed();
@@ -62,6 +63,9 @@ impl Node {
             None => return packet.era == Era::FIRST || self.join_era(packet),
             Some(ours) if !ours.agrees_with(ring) => return !self.is_sealed(),
             Some(_) => {}
+        }
+        if self.is_sealed() {
+            self.eras.callers.insert(from.id, from);
         }
         let is_foreign = packet.era != self.eras.present();
         let mut has_summary = false;
@@ -169,6 +173,7 @@ impl Node {
         let clock = self.server.latest_timestamp(&mut self.cx.io);
         let (io, me) = (&self.cx.io, &self.ring.descriptor);
         let lineage = &io.testimony.lineage;
+        let contacts = self.ring.contacts.all().map(|it| (it.peer, Some(it.client_address)));
         Inventory {
             summary: self.eras.row.summary.clone(),
             incarnation: io.me.incarnation,
@@ -182,7 +187,7 @@ impl Node {
             runs: lineage.disk_runs(),
             witnessed: self.witnessed_milestones().into_iter().map(|(peer, it)| (peer.id, it)).collect(),
             witnesses: lineage.witnesses().iter().map(|it| (it.peer, it.location.clone())).collect(),
-            contacts: self.ring.contacts.all().map(|it| (it.peer, it.client_address)).collect(),
+            contacts: contacts.chain(self.eras.callers.values().map(|&peer| (peer, None))).collect(),
             holdings: self.server.holdings(io),
             records: self.server.records(io),
             intents: self.server.intent_names(),
@@ -200,7 +205,7 @@ impl Node {
             if self.is_stranded_by(&summary) {
                 self.end_run(Stop::Out(from.address));
             }
-        } else if row.seals.last() > Some(&summary.era) && (share.is_some() || holds_nothing) {
+        } else if row.seals.last() > Some(&summary.era) && share.is_some() {
             // A later recovery is under way, and may count on this node as it is.
         } else if let Some(count) = share {
             self.eras.collected.extend(assignments.into_iter().map(|it| (it.view.range.start.clone(), it)));
@@ -209,6 +214,8 @@ impl Node {
                 self.install(Share { summary, assignments });
             }
         } else if holds_nothing {
+            // Whatever it has signed was for the era that has ended.
+            self.eras.row.promised = summary.era;
             self.identity.ring_config = Some(ring);
             self.install(Share { summary, assignments: Vec::new() });
         } else {

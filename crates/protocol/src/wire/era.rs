@@ -111,8 +111,8 @@ pub(crate) struct Inventory {
     /// The latest milestones of the nodes whose witness it is.
     pub witnessed: Vec<(NodeId, Milestone)>,
     pub witnesses: Vec<(Peer, Location)>,
-    /// Each with its client address.
-    pub contacts: Vec<(Peer, SocketAddr)>,
+    /// Each with its client address, if that is known.
+    pub contacts: Vec<(Peer, Option<SocketAddr>)>,
     pub holdings: Vec<Holding>,
     /// The newest views that it knows of segments in which it has nothing.
     pub records: Vec<(KeyRange, Epoch)>,

@@ -14,7 +14,8 @@ use super::signer::signers;
 use crate::types::{End, Era, Instant, Key, KeyRange, NodeId, Peer, RingConfig};
 use crate::wire::{Action, Order, PlanSummary, Response, Share};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How often an order is repeated before its node counts as silent.
+const ORDERS_PER_PATIENCE: u32 = 10;
 /// In multiples of the patience: how long a merge may stand still although all its signers answer.
 const LONGEST_STALL: u32 = 12;
 
@@ -281,6 +282,12 @@ impl Recovery {
     }
 
     fn install(&mut self, now: Instant, plan: Plan) {
+        // The last round was given up although nobody had died, so these nodes need more time to restart.
+        if !self.issued.is_empty()
+            && self.last.signers.iter().all(|&(node, _)| plan.summary.share_of(node).is_some())
+        {
+            self.options.patience *= 2;
+        }
         self.issued.extend(self.open_seal.take());
         let further = Vec::from_iter(plan.losses.iter().filter(|it| !it.is_among(&self.losses)).cloned());
         self.losses.extend(further);
@@ -407,9 +414,10 @@ impl Recovery {
     }
 
     fn send_orders(&mut self, now: Instant) {
+        let interval = self.options.patience / ORDERS_PER_PATIENCE;
         let Some(ring) = self.ring else {
             if matches!(self.state, State::Surveying) && self.entrance.next_order <= now {
-                self.entrance.next_order = now + ASK_AGAIN_AFTER;
+                self.entrance.next_order = now + interval;
                 self.steps.push(Step::Send { to: None, client_address: None, order: Order(Action::Survey) });
             }
             return;
@@ -426,14 +434,13 @@ impl Recovery {
                     Some(share) if response.is_some_and(|it| it.era == share.summary.era) => Action::Poll,
                     Some(_) if now < target.next_share => Action::Poll,
                     Some(share) => {
-                        target.next_share = now + 2 * ASK_AGAIN_AFTER;
+                        target.next_share = now + 2 * interval;
                         Action::Install(share.clone())
                     }
                 },
                 _ => continue,
             };
-            target.next_order =
-                now + if matches!(action, Action::Poll) { ASK_AGAIN_AFTER / 2 } else { ASK_AGAIN_AFTER };
+            target.next_order = now + if matches!(action, Action::Poll) { interval / 2 } else { interval };
             self.steps.push(Step::Send {
                 to: Some(peer),
                 client_address: target.client_address,

@@ -38,7 +38,7 @@ pub(super) struct Eras {
     pub(super) pending: Vec<(SyncTicket, Pending)>,
     /// The nodes of other eras that have been told of this one since the last tick.
     pub(super) told: BTreeSet<NodeId>,
-    /// The nodes that it has heard since it was sealed. It may be the only one that knows of a node which has just joined.
+    /// The nodes that it has heard while either of the two was sealed, and so without gossip. Nobody else may know them.
     pub(super) callers: BTreeMap<NodeId, Peer>,
     /// The part of its share that peers have sent, by first key.
     pub(super) collected: BTreeMap<Key, Assignment>,

@@ -64,9 +64,6 @@ impl Node {
             Some(ours) if !ours.agrees_with(ring) => return !self.is_sealed(),
             Some(_) => {}
         }
-        if self.is_sealed() {
-            self.eras.callers.insert(from.id, from);
-        }
         let is_foreign = packet.era != self.eras.present();
         let mut has_summary = false;
         let is_for_eras = |message: &mut Message| {
@@ -93,6 +90,9 @@ impl Node {
                 Message::Report(report) => self.notices.push(Output::Report(report)),
                 _ => {}
             }
+        }
+        if self.is_sealed() || has_summary && !is_foreign {
+            self.eras.callers.insert(from.id, from);
         }
         if is_foreign
             && (!packet.messages.is_empty()
@@ -283,8 +283,12 @@ impl Node {
         let io = &mut self.cx.io;
         let members = self.server.replicas.iter().flat_map(|replica: &Replica| replica.view.peers());
         let witnesses = io.testimony.lineage.witnesses().iter().map(|witness| witness.peer);
-        let addresses =
-            members.chain(witnesses).map(|peer| peer.address).chain(self.ring.seeds().iter().copied());
+        let contacts = self.ring.contacts.all().map(|it| it.peer).chain(self.eras.callers.values().copied());
+        let addresses = members
+            .chain(witnesses)
+            .chain(contacts)
+            .map(|peer| peer.address)
+            .chain(self.ring.seeds().iter().copied());
         if let Some(address) = io.rng.choice(BTreeSet::from_iter(addresses)) {
             let share = Share { summary: self.eras.row.summary.clone(), assignments: Vec::new() };
             self.send_to(None, address, Message::Era(share));

@@ -95,7 +95,7 @@ fn silent_nodes(topology: &Topology, forecast: &Forecast, stuck: &[&Segment]) ->
         let remark = match needed_by.get(&peer.id) {
             Some(&count) => format!(", is needed by {}", segments(count)),
             None if topology.nodes.iter().any(|node| node.peer.id == peer.id) => {
-                ", ran a moment ago, but its peers do not reach it".to_owned()
+                ", answered when this command began, but its peers do not reach it".to_owned()
             }
             None => String::new(),
         };
@@ -120,7 +120,7 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
 
 fn stakes(loss: Option<LossKind>, segment: Option<&Segment>) -> &'static str {
     let is = |test: fn(&Segment) -> bool| segment.is_some_and(test);
-    if loss == Some(LossKind::RefutedDisks) || is(|it| it.is_refuted) {
+    if is(|it| it.is_refuted) || loss == Some(LossKind::RefutedDisks) && !is(|it| it.is_outdated) {
         "Witnesses know of later copies of its members' disks. A LATER GROUP MAY BE SERVING THESE KEYS."
     } else if is(|it| it.is_outdated) {
         "Most of the disks are older than their seats, or are copies. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."

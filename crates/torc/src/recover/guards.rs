@@ -34,12 +34,15 @@ pub fn check_ring(topology: &Topology) -> Result<()> {
 }
 
 pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
-    rule_out_partition(args, topology, forecast)?;
     let loses = |kind| forecast.losses.iter().any(|loss| loss.kind == kind);
     // Witnesses object when former members have come back on old disks. To recover those would make a second group.
     let is_refuted = topology.segments.iter().any(|segment| !segment.serves() && segment.is_refuted);
+    // Where all the members answer and no witness objects, the disks are merely copies, or older than their seats.
+    let is_outdated =
+        |key| topology.segment_at(key).is_some_and(|index| topology.segments[index].is_outdated);
+    let mut old_disks = forecast.losses.iter().filter(|loss| loss.kind == LossKind::RefutedDisks);
     ensure!(
-        args.overrule_witnesses || !(is_refuted || loses(LossKind::RefutedDisks)),
+        args.overrule_witnesses || !is_refuted && old_disks.all(|loss| is_outdated(&loss.range.start)),
         "witnesses object to the members' disks. Look for the later group, and start these nodes \
          on their latest disks or empty, or if no later disk will ever return, add --overrule-witnesses"
     );
@@ -52,11 +55,6 @@ pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Res
         "some keys stay unavailable until one of their nodes returns. If none ever will, \
          --found-anew gives them up"
     );
-    Ok(())
-}
-
-/// A majority that is only out of reach goes on acknowledging writes, and is stopped when the two sides meet.
-fn rule_out_partition(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
     // Witnesses that are only out of reach may know that the members were replaced long ago.
     let gives_up_witnesses =
         topology.segments.iter().any(|it| !it.serves() && !it.missing_witnesses.is_empty());
@@ -66,7 +64,12 @@ fn rule_out_partition(args: &Args, topology: &Topology, forecast: &Forecast) -> 
             .map(|nodes| Vec::from_iter(nodes.iter().map(|(_, location)| &*location.site)));
         Silence::if_wide(&answering, &silent)
     });
-    if let Some(silence) = silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()) {
+    rule_out_partition(args, silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()))
+}
+
+/// A majority that is only out of reach goes on acknowledging writes, and is stopped when the two sides meet.
+pub fn rule_out_partition(args: &Args, silence: Option<Silence>) -> Result<()> {
+    if let Some(silence) = silence {
         println!("{silence}");
         ensure!(
             args.not_a_partition,

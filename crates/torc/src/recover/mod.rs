@@ -124,7 +124,11 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
                 Step::Done(Outcome::Declined) => {
                     return Err(refusal(objection.expect("this command has declined"), is_committed));
                 }
-                Step::Done(Outcome::Refused(obstacle)) => return Err(refusal(obstacle.into(), is_committed)),
+                Step::Done(Outcome::Refused(obstacle)) => {
+                    // To start more nodes behind a partition would be the wrong remedy.
+                    let partition = guards::rule_out_partition(args, topology.likely_partition());
+                    return Err(refusal(partition.err().unwrap_or(obstacle.into()), is_committed));
+                }
                 Step::Done(outcome) => return Ok(outcome),
             }
         }

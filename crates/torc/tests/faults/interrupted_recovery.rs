@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{env, fs};
 
-use bytes::Bytes;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde_json::Value;
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -21,10 +21,10 @@ use crate::support::client::{Client, Request, Transport, entries_of, everything,
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
-const NODES: usize = 9;
+const NODES: usize = 10;
 const LIBRARY: &str = "stop_at_post.so";
-/// The ends of the keys that one transaction writes, which lie in different segments.
-const ENDS: [&str; 2] = ["a", "z"];
+/// Each is followed by the keys that the load writes there.
+const BALLAST: u64 = 40;
 /// How the command's line for each stage begins.
 const SEALING: &str = "Pausing";
 const INSTALLING: &str = "Restarting";
@@ -43,25 +43,33 @@ struct Scene {
 
 impl Scene {
     async fn set() -> Self {
-        let fleet = Fleet::found_with(NODES, &["--segment-kib=32"]).await;
+        let fleet = Fleet::found_with(NODES, &["--segment-kib=16"]).await;
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/stop_at_post.c");
         let flags = ["-shared", "-fPIC", source, "-o", LIBRARY];
         assert!(Command::new("cc").args(flags).current_dir(fleet.folder()).status().unwrap().success());
         let client = Client::new(fleet.endpoint());
-        for number in 0..40 {
-            let request = put(format!("m/{number:02}"), vec![0; 4000]);
+        for number in 0..BALLAST {
+            let request = put(format!("{number:02}"), vec![0; 4000]);
             eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await;
         }
-        eventually(async || fleet.status()["segments"].get(3).map(drop).ok_or("too few splits".into())).await;
-        fleet.await_whole().await;
         let mut scene = Self { fleet, acknowledged: Arc::default(), writers: JoinSet::new(), rebooted: 0 };
         for node in scene.fleet.running() {
             scene.writers.spawn(keep_writing(Client::new(node.client), scene.acknowledged.clone()));
         }
         scene.await_more().await;
 
+        // Some other segment is to go on serving, so that the seal meets commits.
         let members = eventually(async || {
-            Some(scene.fleet.members()).filter(|it| it.len() == 5).ok_or("a seat is moving".into())
+            let (members, status) = (scene.fleet.members(), scene.fleet.status());
+            let is_spared =
+                |client: &&Value| members.iter().all(|&it| scene.fleet[it].client.to_string() != **client);
+            let serves_on = |segment: &Value| {
+                segment["members"].as_array().unwrap().iter().filter(is_spared).count() >= 3
+            };
+            let has_spread = status["segments"].as_array().is_some_and(|all| all.iter().any(serves_on));
+            (members.len() == 5 && has_spread)
+                .then_some(members)
+                .ok_or(format!("nothing has spread: {status:#}"))
         });
         let members = members.await;
         scene.fleet.kill(members.clone()).await;
@@ -97,17 +105,17 @@ impl Scene {
             listings.push(BTreeMap::from_iter(entries));
         }
         assert!(listings.iter().all(|listing| *listing == listings[0]), "the nodes list different keys");
-        let [firsts, seconds] = ENDS.map(|end| {
-            let name = |key: &Bytes| str::from_utf8(key).unwrap().strip_prefix(end)?.parse::<u64>().ok();
-            BTreeMap::from_iter(
-                listings[0].iter().filter_map(|(key, &revision)| Some((name(key)?, revision))),
-            )
-        });
-        assert!(firsts == seconds, "a transaction is kept in part");
-        for (name, revision) in self.acknowledged.lock().unwrap().iter() {
-            assert_eq!(firsts.get(name), Some(revision), "an acknowledged write is lost");
+        let revisions = |name| keys_of(name).map(|key| listings[0].get(key.as_bytes()).copied());
+        for key in listings[0].keys().map(|key| str::from_utf8(key).unwrap()) {
+            if let Some(name) = key.split('/').nth(1) {
+                let [first, second] = revisions(name.parse().unwrap());
+                assert_eq!(first, second, "the transaction of {key} is kept in part");
+            }
         }
-        assert_eq!(listings[0].len(), 2 * firsts.len() + 40);
+        for (&name, &revision) in self.acknowledged.lock().unwrap().iter() {
+            assert_eq!(revisions(name), [Some(revision); 2], "an acknowledged write is lost");
+        }
+        assert_eq!(listings[0].keys().filter(|key| key.len() == 2).count() as u64, BALLAST);
     }
 
     fn recover(&self) -> Recovery {
@@ -130,11 +138,17 @@ impl Scene {
     }
 }
 
+/// What one transaction writes, mostly in two segments.
+fn keys_of(name: u64) -> [String; 2] {
+    [(name, "a"), (name / BALLAST, "b")].map(|(place, end)| format!("{:02}/{name}/{end}", place % BALLAST))
+}
+
 async fn keep_writing(client: Client, acknowledged: Arc<Mutex<BTreeMap<u64, i64>>>) {
     loop {
         let name = rand::random::<u64>();
-        let request = txn(ENDS.map(|end| put(format!("{end}{name}"), "")));
-        if let Ok(Ok(answer)) = timeout(Duration::from_secs(2), client.call(Transport::Grpc, &request)).await
+        let request = txn(keys_of(name).map(|key| put(key, "")));
+        if let Ok(Ok(answer)) =
+            timeout(Duration::from_millis(300), client.call(Transport::Grpc, &request)).await
         {
             acknowledged.lock().unwrap().insert(name, revision_of(&answer));
         }

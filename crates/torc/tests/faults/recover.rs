@@ -142,6 +142,14 @@ async fn a_mistaken_recovery_is_undone_by_stopping_its_nodes_and_starting_those_
     let (mut fleet, receipts) = recover_by_mistake().await;
     fleet.kill([0, 1, 5, 6, 7]).await;
     (2..5).for_each(|number| fleet.start(number));
+    // As they woke, they may have signed the seal that was waiting in their sockets.
+    fleet.await_meeting().await;
+    eventually(async || {
+        let (succeeded, said) = recover(&fleet, "recover");
+        assert!(!said.contains("LOST"), "{said}");
+        succeeded.then_some(()).ok_or(said)
+    })
+    .await;
     for number in 0..2 {
         std::fs::remove_dir_all(&fleet[number].data).unwrap();
         fleet.start(number);

@@ -110,7 +110,8 @@ impl Fleet {
             process: None,
         });
         if self.has_tls() {
-            self.authority(&format!("invite node{number} --site default --join {}", self[0].peer));
+            let seed = self.running().next().unwrap_or(&self[0]).peer;
+            self.authority(&format!("invite node{number} --site default --join {seed}"));
         }
         number
     }

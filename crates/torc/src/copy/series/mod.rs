@@ -4,6 +4,7 @@
 
 mod folder;
 pub mod follow;
+mod given_up;
 mod overlay;
 mod past;
 mod readings;

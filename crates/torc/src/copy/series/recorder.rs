@@ -14,6 +14,7 @@ use torc_etcd_api::pb::watch_create_request::FilterType;
 use torc_protocol::keys::KeyRange;
 
 use super::folder::changes_path;
+use super::given_up;
 use super::readings::Readings;
 use crate::caller::Caller;
 use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin};
@@ -70,7 +71,8 @@ impl<'a> Recorder<'a> {
 
     /// It may be dropped at any point, and the open file then closed.
     pub async fn run(&mut self, caller: &Caller, ring: &Store) -> Result<Compacted> {
-        let range = self.settings.range;
+        let Settings { folder, range, unbroken_since, .. } = self.settings;
+        let noted = given_up::noted(folder, unbroken_since);
         let mut patience = LONGEST_SILENCE;
         loop {
             let request = pb::WatchCreateRequest {
@@ -84,7 +86,9 @@ impl<'a> Recorder<'a> {
                 watch.map_err(|it| anyhow!("cannot watch the keys: {}", it.message()))?;
             // The ring refuses only the revisions before a recovery. A majority that was given up may have leapt too.
             match caller.given_up_at(&node.address, ring.ring_id(), range).await {
-                Ok(at) if at > self.settings.unbroken_since => return Ok(Compacted { after: self.through }),
+                Ok(at) if at > unbroken_since || noted.is_some_and(|noted| noted != at) => {
+                    return Ok(Compacted { after: self.through });
+                }
                 Ok(_) => {}
                 Err(error) => {
                     eprintln!("{} cannot say yet whether writes have been given up: {error}", node.address);

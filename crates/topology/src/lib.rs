@@ -28,6 +28,7 @@ use torc_protocol::report::{ContactReport, Report};
 pub use concerns::{Concern, Severity, Verdict};
 pub use moves::Move;
 pub use partition::Silence;
+pub use recoveries::UNKNOWN_CLIENT_ADDRESS;
 pub use segments::{LostPast, Member, ReplicaStatus, Segment};
 pub use traffic::{TrafficSample, client_ops_per_second};
 
@@ -79,8 +80,8 @@ impl Topology {
         let mut known = HashSet::from([(first.peer.address, first.client_address)]);
         let mut newcomers = |report: &Report| -> Vec<_> {
             let is_new =
-                |contact: &&ContactReport| known.insert((contact.peer.address, contact.client_address));
-            report.contacts.iter().filter(is_new).cloned().collect()
+                |contact: &ContactReport| known.insert((contact.peer.address, contact.client_address));
+            report.contacts.iter().cloned().chain(recoveries::named_on_disk(report)).filter(is_new).collect()
         };
 
         let mut waiting = newcomers(&first);
@@ -101,6 +102,7 @@ impl Topology {
                     waiting.extend(newcomers(&report));
                     nodes.push(report);
                 }
+                (asked, _) if asked.client_address == UNKNOWN_CLIENT_ADDRESS => {}
                 (asked, _) => silent.push(asked),
             }
         }

@@ -1,11 +1,28 @@
 //! What there is to say before, during and after a `torc recover`.
 
 use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use torc_protocol::report::Report;
+use torc_protocol::report::{ContactReport, Report};
 
 use crate::concerns::{Concern, NODES_NAMED, Severity, name_some};
 use crate::{Segment, Topology};
+
+/// That of a contact which can be asked only through its peer port.
+pub const UNKNOWN_CLIENT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+/// A node that has restarted under a seal makes no contacts, so its fellow members and its witnesses stand in for them.
+pub(crate) fn named_on_disk(node: &Report) -> impl Iterator<Item = ContactReport> {
+    let named = node.seats.iter().flat_map(|seat| &seat.members).chain(&node.witnesses);
+    named.filter(|_| node.era.seal.is_some() && node.contacts.is_empty()).map(|(peer, location)| {
+        ContactReport {
+            peer: *peer,
+            client_address: UNKNOWN_CLIENT_ADDRESS,
+            location: location.clone(),
+            ..node.as_contact()
+        }
+    })
+}
 
 /// Takes out the nodes of other eras than the first node's, whose views say nothing about its ring.
 ///

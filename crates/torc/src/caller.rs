@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
-use torc_topology::Topology;
+use torc_topology::{Topology, UNKNOWN_CLIENT_ADDRESS};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A client port that has been silent for this long is probably behind a firewall.
@@ -100,6 +100,11 @@ impl Caller {
 
     /// A donor may have forwarded only the peer port. The entry node can then fetch the report.
     async fn reach(&self, contact: &ContactReport, entrance: &str) -> Option<(Report, Way)> {
+        let relay_path = format!("/node/{}", contact.peer.address);
+        let mut contact = contact.clone();
+        if contact.client_address == UNKNOWN_CLIENT_ADDRESS {
+            contact = self.report(entrance, &relay_path).await.ok()?.as_contact();
+        }
         let has_failed = Notify::new();
         let direct = async {
             // A private address may lead to quite another node from here.
@@ -113,7 +118,7 @@ impl Caller {
         };
         let relayed = async {
             _ = timeout(RELAY_AFTER, has_failed.notified()).await;
-            let report = self.report(entrance, &format!("/node/{}", contact.peer.address)).await;
+            let report = self.report(entrance, &relay_path).await;
             report.map(|report| (report, Way::Relayed)).map_err(drop)
         };
         let ways = select_ok([direct.boxed(), relayed.boxed()]);

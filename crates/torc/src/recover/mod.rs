@@ -117,7 +117,7 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
                     deadline = WallInstant::now() + wait;
                 }
                 Step::Entered(next) => {
-                    eprintln!("{}", progress(next));
+                    println!("{}", progress(next));
                     is_committed |= matches!(next, Stage::Installing);
                     stage = next;
                 }

@@ -256,6 +256,18 @@ macro_rules! at_each_stage {
 at_each_stage!(kill_the_command, kill_a_signer, run_twice);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_power_fails_again_while_the_nodes_are_sealed() {
+    let mut scene = Scene::set().await;
+    drop(scene.recover_until(INSTALLING, 0).await);
+    let numbers = Vec::from_iter(scene.fleet.running().map(|node| node.number));
+    scene.fleet.kill(numbers.clone()).await;
+    numbers.iter().for_each(|&number| scene.fleet.start_after_power_cut(number));
+    scene.fleet.await_meeting().await;
+    scene.recover().finish().await.unwrap();
+    scene.assert_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_operators_begin_at_the_same_moment() {
     let scene = Scene::set().await;
     let (first, second) = tokio::join!(scene.recover_until(SEALING, 0), scene.recover_until(SEALING, 0));

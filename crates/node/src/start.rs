@@ -1,9 +1,13 @@
 //! The beginning of one run of a node: its ports, its store, and the tasks that go on beside the driver.
 
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::prctl::{get_thp_disable, set_thp_disable};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_storage::{DiskStore, Folder, Syncer};
@@ -58,7 +62,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
     tokio::spawn(health_log::run(node.clone()));
-    tokio::spawn(keep_tidy(node.clone(), settings.release_memory));
+    tokio::spawn(keep_tidy(node.clone(), syncer.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
     tokio::spawn(follow_cpu_share(node.clone()));
     tokio::spawn(keep_vitals_fresh(node.clone()));
@@ -91,10 +95,12 @@ async fn follow_cpu_share(node: Handle) {
     }
 }
 
-async fn keep_tidy(node: Handle, release_memory: fn()) {
+async fn keep_tidy(node: Handle, syncer: Syncer, release_memory: fn()) {
     let shuns_huge_pages = get_thp_disable().unwrap_or(true);
     loop {
         sleep(TIDY_EVERY).await;
+        let syncer = syncer.clone();
+        _ = spawn_blocking(move || syncer.measure_room()).await;
         let is_quiet = node.tidy().await;
         // Transparent huge pages would undo the release of memory, since one touch brings a whole page back.
         _ = set_thp_disable(is_quiet || shuns_huge_pages);
@@ -107,7 +113,9 @@ async fn keep_tidy(node: Handle, release_memory: fn()) {
 /// If the folder's last node has left a ring, `config` is changed to join that ring again.
 fn open_store(settings: &Settings, config: &mut Config) -> Result<DiskStore, Error> {
     let unusable = |error| Error::Data(settings.data.clone(), error);
-    let store = Folder::claim(&settings.data).and_then(DiskStore::open).map_err(unusable)?;
+    let store = Folder::claim(&settings.data)
+        .and_then(|folder| DiskStore::open(folder.restarting_with(restart_in_place)))
+        .map_err(unusable)?;
     let former_peers = store.former_peers().map_err(unusable)?;
     if !store.is_blank() || !settings.addresses.seeds.is_empty() {
         return Ok(store);
@@ -125,4 +133,15 @@ fn open_store(settings: &Settings, config: &mut Config) -> Result<DiskStore, Err
         return Err(Error::NoRing);
     }
     Ok(store)
+}
+
+/// Replaces this process with a new run of the same command. To the ring that is a kill and an immediate start, and it
+/// needs no service manager.
+fn restart_in_place() {
+    tracing::warn!("starting again");
+    let mut arguments = env::args_os();
+    // The program's file may have been replaced by an upgrade, which is to take effect only when the operator says.
+    let error =
+        Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    tracing::error!("cannot start again: {error}");
 }

@@ -3,25 +3,32 @@
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use torc_protocol::room::Room;
 use torc_protocol::store::Table;
-use torc_wal::{Contents, DirectFile, EntryBuffer, Lsn, SyncPoint, SyncPointFile, Writer, files};
+use torc_wal::{
+    Action, Contents, DirectFile, EntryBuffer, GROWTH_BYTES, Lsn, SyncPoint, SyncPointFile, Writer, files,
+};
 
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
+use crate::reclaim::Reclaimer;
 use crate::recovery::Recovered;
+use crate::reserve::{ENGINE_OVERHEAD, Holdings, Measurement, Reserve};
 use crate::span::Span;
+use crate::values::Emptying;
 use crate::{checkpoint, recovery};
 
 /// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
 const EXIT_DELAY: Duration = Duration::from_millis(250);
+const AWAIT_ROOM: Duration = Duration::from_millis(500);
 /// A writer who is this far ahead of the disk waits for it.
 const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
 /// One commit may change so many rows that it fills several files. Rather than hold the node up for a checkpoint after
@@ -41,6 +48,13 @@ impl Syncer {
     /// Returns once every write that came before the call is on the disk.
     pub fn sync(&self) {
         self.0.sync(Caller::Syncer);
+    }
+
+    /// Each sync does this too. It lets an idle store notice that another program has taken its room.
+    pub fn measure_room(&self) {
+        if let Some(active) = self.0.active.try_lock() {
+            self.0.or_stop("measure", self.0.tables.measure(active.wal.end()));
+        }
     }
 }
 
@@ -80,12 +94,22 @@ struct ActiveFile {
     old_at: Instant,
     /// The checkpoint of the file before. It gives back what it has read, whose memory the next one can use.
     checkpoint: Option<JoinHandle<Contents>>,
+    reclaimer: Reclaimer,
 }
 
 struct Tables {
     engine: Engine,
     _lock: File,
     sizes: Sizes,
+    reserve: Reserve,
+    /// What the engine held after the last checkpoint or compaction.
+    holdings: Mutex<Holdings>,
+    /// The room when the WAL ended at this LSN.
+    measured: Mutex<(Lsn, Measurement)>,
+    /// Whether the tables may hold deleted rows that no compaction for room has seen.
+    has_garbage: AtomicBool,
+    /// Whether a checkpoint would give room back by emptying files of values.
+    has_wasteful_files: AtomicBool,
     checkpointed: AtomicU64,
     /// Where the engine had no rows after the checkpoint that ended at this LSN.
     empty_ends: Mutex<(Lsn, Vec<(Table, Span)>)>,
@@ -95,12 +119,28 @@ struct Tables {
 
 impl Disk {
     pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let Recovered { engine, lock, wal, empty_ends } = recovery::open(&folder, sizes)?;
+        let Recovered { engine, lock, reserve, replayed, wal, empty_ends } = recovery::open(&folder)?;
         let checkpointed = AtomicU64::new(wal.start());
         let sync_point = SyncPointFile::open(&folder.store())?;
         let empty_ends = Mutex::new((wal.start(), empty_ends));
-        let tables = Arc::new(Tables { engine, _lock: lock, sizes, checkpointed, empty_ends, folder });
-        let checkpoint = Some(tables.spawn(Tables::finish_recovery)?);
+        let tables = Arc::new(Tables {
+            engine,
+            _lock: lock,
+            sizes,
+            reserve,
+            holdings: Mutex::default(),
+            measured: Mutex::default(),
+            has_garbage: true.into(),
+            has_wasteful_files: true.into(),
+            checkpointed,
+            empty_ends,
+            folder,
+        });
+        let room_to_flush = tables.reserve.lend(replayed + ENGINE_OVERHEAD)?;
+        tables.take_stock()?;
+        tables.measure(wal.start())?;
+        drop(room_to_flush);
+        let checkpoint = Some(tables.spawn(move |tables| tables.finish_recovery(replayed))?);
         let active = ActiveFile {
             wal,
             sync_point,
@@ -109,6 +149,7 @@ impl Disk {
             weight: 0,
             old_at: draw_old_age(),
             checkpoint,
+            reclaimer: Reclaimer::default(),
         };
         Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
     }
@@ -124,6 +165,16 @@ impl Disk {
     /// The engine has the WAL up to here.
     pub fn checkpointed(&self) -> Lsn {
         self.tables.checkpointed.load(Ordering::Acquire)
+    }
+
+    /// The room that is left once the WAL has been written up to `written`.
+    pub fn room(&self, written: Lsn) -> Room {
+        let (as_of, measurement) = *self.tables.measured.lock();
+        measurement.room_after(written.saturating_sub(as_of))
+    }
+
+    pub fn has_wasteful_files(&self) -> bool {
+        self.tables.has_wasteful_files.load(Ordering::Relaxed)
     }
 
     /// Spans in which the engine had no rows when it had the WAL up to `checkpointed`, if that is still known.
@@ -158,8 +209,13 @@ impl Disk {
     fn sync(&self, caller: Caller) {
         let active = &mut *self.active.lock();
         let wants_checkpoint = mem::take(&mut self.unwritten.lock().wants_checkpoint);
-        self.or_stop("write", self.write_out(active));
+        self.take_unwritten(active);
+        self.insist(active.entries.size() as u64, || self.write_out(active));
         self.or_stop("sync", active.wal.sync());
+        let room = self.or_stop("measure", self.tables.measure(active.wal.end()));
+        if room.is_short() {
+            self.or_stop("write", self.reclaim(active));
+        }
         let synced =
             SyncPoint { file_start: active.wal.start(), end: active.wal.end(), offset: active.wal.offset() };
         // A sync point that stays behind is still true, and a failing disk will fail the WAL too.
@@ -172,7 +228,11 @@ impl Disk {
         }
         // Each sync takes at least a block, so a file of many small ones is far longer than their weight.
         let is_full = active.weight.max(synced.offset as usize) >= self.full_size(is_busy);
-        if caller == Caller::Writer && !wants_checkpoint && active.may_grow(self.tables.sizes) {
+        if caller == Caller::Writer
+            && !wants_checkpoint
+            && !room.is_short()
+            && active.may_grow(self.tables.sizes)
+        {
             return;
         }
         // The file after an empty one would have the same name, and be removed by its checkpoint.
@@ -189,15 +249,46 @@ impl Disk {
 
     fn full_size(&self, is_busy: bool) -> usize {
         let usual = self.tables.sizes.wal_file;
-        if is_busy { usual } else { usual / OLD_FILE_DIVISOR }
+        let usual = if is_busy { usual } else { usual / OLD_FILE_DIVISOR };
+        usual.min(self.tables.room().longest_wal_file())
     }
 
-    fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
+    /// Repeats a write of about so many bytes until there is room for it. Meanwhile the disk looks hung to the node, which
+    /// goes on by itself once somebody has made room.
+    fn insist<T>(&self, bytes: u64, mut write: impl FnMut() -> io::Result<T>) -> T {
+        let mut has_warned = false;
+        loop {
+            match write().map_err(OpenError::from) {
+                Err(error) if error.is_lack_of_room() => files::remove_spare(&self.folder().store()),
+                result => return self.or_stop("write", result),
+            }
+            if !self.or_stop("write", self.tables.reserve.release(bytes + GROWTH_BYTES)) {
+                if !mem::replace(&mut has_warned, true) {
+                    tracing::error!("the disk is full and the reserve is used up; waiting for room");
+                }
+                self.tables.measured.lock().1.usable = 0;
+                thread::sleep(AWAIT_ROOM);
+            }
+        }
+    }
+
+    fn reclaim(&self, active: &mut ActiveFile) -> io::Result<()> {
+        files::remove_spare(&self.folder().store());
+        if !active.reclaimer.is_ready() || !self.tables.has_garbage.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let tables = self.tables.clone();
+        active.reclaimer.begin(move || tables.or_stop("compact", tables.compact()))
+    }
+
+    fn take_unwritten(&self, active: &mut ActiveFile) {
         let mut unwritten = self.unwritten.lock();
         mem::swap(&mut unwritten.entries, &mut active.entries);
         active.values.append(&mut unwritten.values);
         active.weight += mem::take(&mut unwritten.weight);
-        drop(unwritten);
+    }
+
+    fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
         let before = active.wal.offset();
         active.wal.append(&mut active.entries)?;
         self.wal_bytes.fetch_add(active.wal.offset() - before, Ordering::Relaxed);
@@ -209,7 +300,7 @@ impl Disk {
         let buffer = active.await_checkpoint();
         let full_file = active.wal.start()..active.wal.end();
         let values = mem::take(&mut active.values);
-        active.wal = files::create(&self.folder().store(), full_file.end)?;
+        active.wal = self.insist(0, || files::create(&self.folder().store(), full_file.end));
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
         active.old_at = draw_old_age();
@@ -219,6 +310,12 @@ impl Disk {
     }
 }
 
+/// Whether the change deletes what may have been long on the disk.
+pub fn frees_room(table: Table, action: Action) -> bool {
+    matches!(table, Table::Current | Table::History)
+        && matches!(action, Action::Delete | Action::DeleteRange | Action::DeleteOnward)
+}
+
 fn draw_old_age() -> Instant {
     Instant::now() + Duration::from_secs(fastrand::u64(OLD_FILE_SECONDS))
 }
@@ -226,11 +323,16 @@ fn draw_old_age() -> Instant {
 impl Drop for Disk {
     fn drop(&mut self) {
         let active = &mut *self.active.lock();
+        self.take_unwritten(active);
         if self.write_out(active).is_ok() {
             let length = active.wal.offset();
             let _ = active.wal.file_mut().truncate(length);
         }
         active.await_checkpoint();
+        if active.reclaimer.is_running() {
+            self.tables.engine.cancel_compactions();
+        }
+        active.reclaimer.wait();
     }
 }
 
@@ -259,8 +361,43 @@ impl Tables {
         thread::Builder::new().name("checkpoint".into()).spawn(move || tables.or_stop("write", work(&tables)))
     }
 
-    fn finish_recovery(&self) -> Result<Contents, OpenError> {
+    fn room(&self) -> Measurement {
+        self.measured.lock().1
+    }
+
+    fn measure(&self, wal_end: Lsn) -> io::Result<Measurement> {
+        let pending = wal_end - self.checkpointed.load(Ordering::Acquire);
+        let measurement = self.reserve.measure(Holdings { pending, ..*self.holdings.lock() })?;
+        *self.measured.lock() = (wal_end, measurement);
+        Ok(measurement)
+    }
+
+    fn take_stock(&self) -> Result<(), OpenError> {
+        let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
+        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), values, pending: 0 };
+        Ok(())
+    }
+
+    /// The tables of old versions come first, since they shrink the most and so make room for the others.
+    fn compact(&self) -> Result<(), OpenError> {
+        for table in [
+            Table::History,
+            Table::ChangeIndex,
+            Table::Deletions,
+            Table::TxnRecords,
+            Table::Intents,
+            Table::Current,
+        ] {
+            let _room = self.reserve.lend(self.engine.table_bytes().min(self.room().usable / 4 * 3))?;
+            self.engine.compact(table);
+        }
+        self.take_stock()
+    }
+
+    fn finish_recovery(&self, replayed: u64) -> Result<Contents, OpenError> {
+        let _room = self.reserve.lend(replayed + ENGINE_OVERHEAD)?;
         recovery::finish(&self.engine, &self.folder.store(), self.checkpointed.load(Ordering::Acquire))?;
+        self.take_stock()?;
         Ok(Contents::default())
     }
 
@@ -274,11 +411,28 @@ impl Tables {
     ) -> Result<Contents, OpenError> {
         let store = self.folder.store();
         let contents = checkpoint::read_file(&store, file.clone(), buffer)?;
-        checkpoint::run(&self.engine, self.sizes, &contents, values)?;
+        let room = self.room();
+        let movable = (room.usable / 2).min(self.sizes.wal_file as u64);
+        let (emptying, moved) = match (room.is_short(), self.has_wasteful_files.load(Ordering::Relaxed)) {
+            (true, true) => (Emptying::Eager(movable), movable),
+            (true, false) => (Emptying::None, 0),
+            (false, _) => (Emptying::Thrifty(self.sizes.emptied_at_once().min(movable / 2)), 0),
+        };
+        let referred: u64 = values.iter().map(|value| value.len() as u64).sum();
+        let loan = self.reserve.lend(file.end - file.start + referred + moved + ENGINE_OVERHEAD)?;
+        checkpoint::run(&self.engine, emptying, &contents, values)?;
+        drop(loan);
+        self.take_stock()?;
+        let wasteful = self.engine.ledger()?.to_empty(Emptying::Eager(movable));
+        self.has_wasteful_files.store(!wasteful.is_empty(), Ordering::Relaxed);
+        self.has_garbage.fetch_or(
+            contents.entries().any(|entry| frees_room(entry.table, entry.action)),
+            Ordering::Relaxed,
+        );
         let empty_ends = self.engine.empty_ends()?;
         *self.empty_ends.lock() = (file.end, empty_ends);
         self.checkpointed.store(file.end, Ordering::Release);
-        if is_busy {
+        if is_busy && !room.is_short() {
             files::recycle(&store, file.start)?;
             Ok(contents)
         } else {
@@ -302,6 +456,10 @@ impl Tables {
             }
         }
         thread::sleep(EXIT_DELAY);
+        // RocksDB takes no writes after a failure, and a start makes room from the reserve.
+        if let Some(restart) = self.folder.restart.filter(|_| error.is_lack_of_room()) {
+            restart();
+        }
         // Other threads go on logging. An operator looks at the last line, so none may follow the advice.
         let _log = io::stderr().lock();
         if !error.is_damage() {
@@ -319,7 +477,7 @@ mod tests {
     use std::process::Command;
     use std::sync::mpsc;
 
-    use torc_wal::{Action, Entry};
+    use torc_wal::Entry;
 
     use super::*;
 

@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
-use rocksdb::properties::ESTIMATE_PENDING_COMPACTION_BYTES;
+use rocksdb::properties::{ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName};
 use rocksdb::{
-    Cache, ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, FlushOptions, ReadOptions,
-    ReadTier, WriteBatch,
+    Cache, ColumnFamily, CompactOptions, DB, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, FlushOptions,
+    ReadOptions, ReadTier, WriteBatch,
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
@@ -54,8 +54,27 @@ impl Engine {
     }
 
     pub fn pending_compaction_bytes(&self) -> u64 {
-        let of =
-            |&table| self.db.property_int_value_cf(self.family(table), ESTIMATE_PENDING_COMPACTION_BYTES);
+        self.sum_over_tables(ESTIMATE_PENDING_COMPACTION_BYTES)
+    }
+
+    pub fn table_bytes(&self) -> u64 {
+        self.sum_over_tables(LIVE_SST_FILES_SIZE)
+    }
+
+    /// Rewrites the table without its deleted rows. A failure shows at the next flush.
+    pub fn compact(&self, table: Table) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        self.db.compact_range_cf_opt(self.family(table), None::<&[u8]>, None::<&[u8]>, &options);
+    }
+
+    /// The engine is of no use afterwards.
+    pub fn cancel_compactions(&self) {
+        self.db.cancel_all_background_work(false);
+    }
+
+    fn sum_over_tables(&self, property: &PropName) -> u64 {
+        let of = |&table| self.db.property_int_value_cf(self.family(table), property);
         Table::VARIANTS.iter().filter_map(|table| of(table).ok()?).sum()
     }
 

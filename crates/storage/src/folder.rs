@@ -5,6 +5,7 @@
 //! FORMAT       the version of everything below
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
+//! store/RESERVE room that no other program can take
 //! store/SYNCED how far the WAL is known to have been synced
 //! store/WIPE   left by a node that has handed everything over, until its files are deleted
 //! LEFT         some peers of the ring that the node has left
@@ -21,6 +22,8 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use torc_protocol::formats::DISK as FORMAT;
 use torc_wal::Lsn;
+
+use crate::reserve::BALLAST_FILE;
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
@@ -56,6 +59,16 @@ impl OpenError {
         Self::Damaged(format!("its WAL cannot be read beyond LSN {end}"))
     }
 
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        match self {
+            Self::Io(error) => {
+                matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            }
+            Self::Engine(error) => error.as_ref().contains("No space left on device"),
+            _ => false,
+        }
+    }
+
     /// A full or failing disk is not damage: the data may be whole once the cause is gone.
     pub(crate) fn is_damage(&self) -> bool {
         match self {
@@ -73,6 +86,7 @@ pub struct Folder {
     pub(crate) path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
     directory: File,
+    pub(crate) restart: Option<fn()>,
 }
 
 impl Folder {
@@ -84,7 +98,7 @@ impl Folder {
     /// Takes `path` for this process, creating it if need be. A refused folder is left as it was.
     pub fn claim(path: &Path) -> Result<Self, OpenError> {
         DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path)?;
-        let folder = Self { path: path.canonicalize()?, directory: File::open(path)? };
+        let folder = Self { path: path.canonicalize()?, directory: File::open(path)?, restart: None };
         folder.directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::InUse,
             TryLockError::Error(error) => error.into(),
@@ -96,6 +110,12 @@ impl Folder {
         }
         folder.finish_wipe()?;
         Ok(folder)
+    }
+
+    /// A store that cannot go on, but that a new start would mend, calls this in place of ending the process.
+    pub fn restarting_with(mut self, restart: fn()) -> Self {
+        self.restart = Some(restart);
+        self
     }
 
     fn initialize(&self) -> Result<(), OpenError> {
@@ -172,6 +192,7 @@ impl Folder {
     pub(crate) fn set_store_aside(&self) -> io::Result<PathBuf> {
         let mut places = (1..).map(|number| self.damaged_store(number));
         let place = places.find(|place| !place.exists()).expect("the numbers do not run out");
+        let _ = fs::remove_file(self.store().join(BALLAST_FILE));
         fs::rename(self.store(), &place)?;
         self.sync()?;
         Ok(place)
@@ -195,7 +216,8 @@ impl Drop for Folder {
 
 /// Whether the engine or the WAL makes files of this name.
 pub(crate) fn is_store_file(name: &str) -> bool {
-    const FIXED: [&str; 7] = ["CURRENT", "IDENTITY", "LOCK", "LOG", "changes.spare", "SYNCED", DAMAGE_NOTE];
+    const FIXED: [&str; 8] =
+        [BALLAST_FILE, "CURRENT", "IDENTITY", "LOCK", "LOG", "changes.spare", "SYNCED", DAMAGE_NOTE];
     const AROUND_A_NUMBER: [(&str, &str); 9] = [
         ("", ".sst"),
         ("", ".values"),

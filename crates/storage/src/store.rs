@@ -12,12 +12,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
+use torc_protocol::room::{Room, Space};
 use torc_protocol::store::{Change, Extent, Head, Loaded, Miss, Source, Store, Table, Tidied, Visitor};
 use torc_wal::{Action, Entry, Lsn};
 
 use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
 use crate::checkpoint;
-use crate::disk::{Disk, Syncer, Unwritten};
+use crate::disk::{Disk, Syncer, Unwritten, frees_room};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
@@ -38,6 +39,8 @@ pub struct DiskStore {
     written: Lsn,
     /// The last checkpoint whose empty ends the caches have learned.
     ends_learned_at: Lsn,
+    /// The end of the last batch whose checkpoint will give room back.
+    freed_at: Lsn,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
 }
@@ -57,6 +60,7 @@ impl DiskStore {
             caches,
             written,
             ends_learned_at: 0,
+            freed_at: 0,
             idleness: IdleDetector::new(written),
             blocking_reads: Arc::default(),
         };
@@ -330,15 +334,42 @@ impl Store for DiskStore {
         // Intents are gone by the time of their checkpoint.
         let lasting = batch.iter().filter(|change| table_of(change) != Table::Intents);
         let weight = lasting.map(|change| change.weight() + SLOT_BYTES).sum();
+        let frees = batch.iter().any(|change| {
+            matches!(change, Change::Delete { .. } | Change::DeleteRange { .. })
+                && frees_room(table_of(change), Action::Delete)
+        });
         let size = self.disk.append(weight, |wal| {
             for change in batch {
                 apply(change, &self.disk, &mut self.caches, wal, changed_at, checkpointed);
             }
         });
         self.written += size as u64;
+        if frees {
+            self.freed_at = self.written;
+        }
     }
 
+    fn room(&self) -> Room {
+        self.disk.room(self.written)
+    }
+
+    /// Room is reclaimed at syncs, and a node that is full makes few by itself.
     fn tidy(&mut self) -> Tidied {
+        let tidied = self.give_up_memory();
+        if self.room().space == Space::Enough {
+            return tidied;
+        }
+        if self.freed_at > self.disk.checkpointed() || self.disk.has_wasteful_files() {
+            // An empty file of the WAL has no checkpoint.
+            self.write(vec![Change::Delete { table: Table::Meta, key: Vec::new() }]);
+            self.disk.checkpoint_at_next_sync();
+        }
+        Tidied::WantsSync
+    }
+}
+
+impl DiskStore {
+    fn give_up_memory(&mut self) -> Tidied {
         let cached_bytes = self.caches.iter_mut().map(|cache| cache.get_mut().bytes()).sum();
         self.idleness.end_round(self.written, cached_bytes);
         if !self.idleness.is_idle() {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde::Serialize;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Ailment, Report, UnreachablePeer};
+use torc_protocol::room::Space;
 
 use crate::segments::PASSING_SILENCE;
 use crate::stalls::stalled_repairs;
@@ -80,7 +81,10 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
     let flaws = two_groups(topology).into_iter().chain(partition(topology));
     let flaws =
         flaws.chain(flawed_ranges(topology, replicas)).chain(awaited(topology)).chain(fullness(topology));
-    let flaws = flaws.chain(beyond_quota(topology)).chain(needed_after_a_power_cut(topology));
+    let flaws = flaws
+        .chain(beyond_quota(topology))
+        .chain(full_disks(topology))
+        .chain(needed_after_a_power_cut(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology)
         .chain(unreachable(topology))
@@ -231,6 +235,8 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
                     segment.members.iter().filter(|it| domain(&it.location) == domain(&node.location));
                 sharers.count() < limit
                     && node.max_bytes.is_none_or(|most| node.bytes + segment.bytes <= most)
+                    && node.room.space == Space::Enough
+                    && segment.bytes <= node.room.spare
             })
         })
     };
@@ -420,6 +426,37 @@ fn beyond_quota(topology: &Topology) -> Option<Concern> {
         name_some(nodes, NODES_NAMED)
     );
     Some(Concern { severity: NeedsPerson, text })
+}
+
+/// A full node gives its seats away by itself, if any other has room for them.
+fn full_disks(topology: &Topology) -> Option<Concern> {
+    let full = Vec::from_iter(topology.nodes.iter().filter(|node| node.room.space >= Space::Low));
+    let is_full = |peer: &torc_protocol::identity::Peer| full.iter().any(|node| node.peer.id == peer.id);
+    let seats = || full.iter().flat_map(|node| &node.seats);
+    let refuses = seats()
+        .any(|seat| 2 * seat.members.iter().filter(|(it, _)| is_full(it)).count() > seat.members.len());
+    let has_nobody_to_take_it = |seat: &torc_protocol::report::SeatReport| {
+        let mut others =
+            topology.nodes.iter().filter(|node| seat.members.iter().all(|(it, _)| it.id != node.peer.id));
+        !others.any(|node| node.room.spare > seat.bytes)
+    };
+    let (severity, consequence) = if refuses {
+        (
+            NeedsPerson,
+            "Some keys refuse all writes but deletes. Delete keys, make room on those disks, or add nodes.",
+        )
+    } else if seats().any(has_nobody_to_take_it) {
+        (
+            NeedsPerson,
+            "Writes go on with fewer copies, and no other node has room. Make room there, or add nodes.",
+        )
+    } else {
+        (Notice, "It takes no more data, and other nodes take over from it.")
+    };
+    let names =
+        Vec::from_iter(full.iter().map(|node| format!("{} ({})", node.location.host, node.client_address)));
+    let text = |names| format!("The disk is full on {}. {consequence}", name_some(names, NODES_NAMED));
+    (!names.is_empty()).then(|| Concern { severity, text: text(names) })
 }
 
 fn fullness(topology: &Topology) -> Option<Concern> {

@@ -77,6 +77,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         clock_offset_ms: 0,
         bytes: 0,
         max_bytes: None,
+        room: torc_protocol::room::Room::UNLIMITED,
         ops_per_second: 0,
         pointers: Vec::new(),
         successors: Vec::new(),

@@ -77,6 +77,8 @@ fn as_json(topology: &Topology) -> Value {
             "slow": node.slow,
             "sick": node.sick,
             "client_ops_per_second": client_ops_per_second(node),
+            "space": node.room.space,
+            "spare_bytes": node.room.spare,
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })
     };

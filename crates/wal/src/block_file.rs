@@ -9,7 +9,7 @@ use nix::fcntl::{FcntlArg, OFlag, fcntl};
 /// A power cut may garble any block of this size that is being written, and is assumed to spare all others.
 pub const BLOCK_BYTES: usize = 4 << 10;
 /// A file grows by this many zeros at a time.
-const GROWTH_BYTES: u64 = 64 << 10;
+pub const GROWTH_BYTES: u64 = 64 << 10;
 /// Each write is copied to aligned memory, and this bounds how much that takes.
 const LARGEST_WRITE: usize = 1 << 20;
 
@@ -47,7 +47,6 @@ impl DirectFile {
         let mut end = offset + blocks.len() as u64;
         if end > self.length {
             end = end.next_multiple_of(GROWTH_BYTES);
-            self.length = end;
         }
         let size = (end - offset) as usize;
         let mut buffer = Vec::<u8>::with_capacity(size + BLOCK_BYTES);
@@ -62,7 +61,9 @@ impl DirectFile {
                 self.file.write_all_at(&buffer[aligned..], offset)
             }
             written => written,
-        }
+        }?;
+        self.length = self.length.max(end);
+        Ok(())
     }
 }
 

@@ -50,6 +50,11 @@ pub fn recycle(folder: &Path, start: Lsn) -> io::Result<()> {
     fs::rename(path(folder, start), folder.join(SPARE))
 }
 
+/// Gives up the room of the file that was kept for reuse, if there is one.
+pub fn remove_spare(folder: &Path) {
+    let _ = fs::remove_file(folder.join(SPARE));
+}
+
 fn start_in_name(name: &str) -> Option<Lsn> {
     Lsn::from_str_radix(name.strip_prefix("changes-")?.strip_suffix(".log")?, 16).ok()
 }

@@ -12,7 +12,7 @@ mod reader;
 mod sync_point;
 mod writer;
 
-pub use block_file::{BLOCK_BYTES, BlockFile, DirectFile};
+pub use block_file::{BLOCK_BYTES, BlockFile, DirectFile, GROWTH_BYTES};
 pub use frame::{Action, Entry, EntryBuffer, Lsn};
 pub use reader::Contents;
 pub use sync_point::{SyncPoint, SyncPointFile};

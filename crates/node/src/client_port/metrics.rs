@@ -14,6 +14,7 @@ use strum::VariantArray;
 use tokio::task::spawn_blocking;
 use torc_protocol::events::Events;
 use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
+use torc_protocol::room::Space;
 
 use crate::driver::{Handle, Snapshot};
 use crate::meters::{Labels, Meters};
@@ -166,6 +167,13 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     registry.register("clock_offset_seconds", "How far the wall clock is ahead of its peers' median", offset);
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
+    gauge(registry, "spare_bytes", "What is free on the disk beyond the store's reserve", report.room.spare);
+    gauge(
+        registry,
+        "disk_full",
+        "Whether the node refuses writes for want of room",
+        u64::from(report.room.space >= Space::Low),
+    );
     if let Some(max_bytes) = report.max_bytes {
         gauge(registry, "gift_bytes", "The most that this node stores", max_bytes);
     }

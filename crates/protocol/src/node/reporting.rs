@@ -102,6 +102,7 @@ impl Node {
             clock_offset_ms: ring.wall_clock_offset / 1000,
             bytes: descriptor.load.bytes,
             max_bytes: Some(cx.io.tuning.max_bytes).filter(|&most| most < u64::MAX),
+            room: cx.io.disk.store().room(),
             ops_per_second: descriptor.load.work,
             pointers: ring.pointers().to_vec(),
             successors: ring.successors().to_vec(),

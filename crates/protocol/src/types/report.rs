@@ -10,6 +10,7 @@ use super::disputes::DisputeReport;
 use super::formats::Versions;
 use super::identity::{Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
+use super::room::Room;
 use super::time::Timestamp;
 
 /// A larger offset is pointed out, although it does no harm to data.
@@ -48,6 +49,7 @@ pub struct Report {
     pub bytes: u64,
     /// The most that its owner lets it hold, if there is a limit.
     pub max_bytes: Option<u64>,
+    pub room: Room,
     pub ops_per_second: u64,
     /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
     pub pointers: Vec<NodeId>,
@@ -84,6 +86,8 @@ pub enum Ailment {
     LatePackets,
     #[strum(to_string = "its disk is slow")]
     SlowDisk,
+    #[strum(to_string = "its disk is full")]
+    FullDisk,
 }
 
 impl Report {

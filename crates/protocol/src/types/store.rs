@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::keys::Direction;
+use super::room::Room;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::VariantArray, strum::IntoStaticStr,
@@ -132,6 +133,11 @@ pub trait Store {
 
     /// Applies the changes in order, all or none.
     fn write(&mut self, batch: Vec<Change>);
+
+    /// It never waits for the disk.
+    fn room(&self) -> Room {
+        Room::UNLIMITED
+    }
 
     /// Gives up memory that it has had no use for lately. It is called every few seconds, and changes no row.
     fn tidy(&mut self) -> Tidied {

@@ -9,7 +9,7 @@ use torc_wal::{Action, Lsn};
 use super::changes::{RowChange, TableChanges};
 use crate::engine::Engine;
 use crate::folder::OpenError;
-use crate::values::{LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
+use crate::values::{Emptying, LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
 
 pub struct Draft<'a> {
     engine: &'a Engine,
@@ -87,10 +87,10 @@ impl<'a> Draft<'a> {
     }
 
     /// Moves the newest versions out of files that hold little else. It must follow the changes to their table.
-    pub fn empty_sparse_files(&mut self, most_bytes: u64) -> Result<(), OpenError> {
+    pub fn empty_sparse_files(&mut self, emptying: Emptying) -> Result<(), OpenError> {
         const TABLE: Table = Table::Current;
         let changes = &self.changes[TABLE as usize];
-        let mut files = self.ledger.worth_emptying(most_bytes);
+        let mut files = self.ledger.to_empty(emptying);
         files.retain(|&file| file != self.start);
         for file in files {
             for (offset, key, record) in records(&self.engine.value_files.read_whole(file)?) {

@@ -17,8 +17,8 @@ use torc_wal::{Contents, Entry, Lsn, files};
 
 use crate::engine::Engine;
 use crate::folder::OpenError;
-use crate::options::Sizes;
 use crate::value_ref::{self, LoggedChange, ValueRef};
+use crate::values::Emptying;
 use changes::TableChanges;
 use draft::Draft;
 
@@ -39,8 +39,13 @@ pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Resu
 
 /// The file must be synced, and begin where the last checkpoint ended. `values` has the whole value of each put that
 /// refers to another row. If a crash cuts this short, [`redo`] gives the same tables.
-pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes]) -> Result<(), OpenError> {
-    write(engine, sizes, contents, values, |unused| {
+pub fn run(
+    engine: &Engine,
+    emptying: Emptying,
+    contents: &Contents,
+    values: &[Bytes],
+) -> Result<(), OpenError> {
+    write(engine, emptying, contents, values, |unused| {
         engine.flush()?;
         Ok(engine.value_files.remove(&unused)?)
     })
@@ -48,14 +53,14 @@ pub fn run(engine: &Engine, sizes: Sizes, contents: &Contents, values: &[Bytes])
 
 /// Gives the engine a file that an earlier run of the node has left. That file, and those of the values which it replaces,
 /// are needed until the engine has been flushed.
-pub fn redo(engine: &Engine, sizes: Sizes, contents: &Contents) -> Result<(), OpenError> {
-    write(engine, sizes, contents, &resolve_refs(engine, contents)?, |_| Ok(()))
+pub fn redo(engine: &Engine, contents: &Contents) -> Result<(), OpenError> {
+    write(engine, Emptying::None, contents, &resolve_refs(engine, contents)?, |_| Ok(()))
 }
 
 /// `after_batch` is told which files of values each batch has left unused.
 fn write(
     engine: &Engine,
-    sizes: Sizes,
+    emptying: Emptying,
     contents: &Contents,
     values: &[Bytes],
     after_batch: impl Fn(Vec<Lsn>) -> Result<(), OpenError>,
@@ -74,7 +79,7 @@ fn write(
     SOURCES.into_iter().try_for_each(|table| rest.delete_spans(table))?;
     // History comes after the newest versions, so that it can inherit their pointers.
     SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rest.write_rows(table))?;
-    rest.empty_sparse_files(sizes.emptied_at_once())?;
+    rest.empty_sparse_files(emptying)?;
     after_batch(rest.write(contents.end())?)
 }
 

@@ -17,6 +17,19 @@ const WASTE_DIVISOR: u64 = 2;
 /// A file counts as at least this fraction of what a checkpoint may read, so that tiny ones are merged.
 const SMALLEST_DIVISOR: u64 = 128;
 
+/// A store that is short of room empties every file of which this fraction is waste.
+const EAGER_DIVISOR: u64 = 16;
+
+/// Which files a checkpoint empties.
+#[derive(Clone, Copy)]
+pub enum Emptying {
+    None,
+    /// Those that are worth it, up to about so many bytes of them.
+    Thrifty(u64),
+    /// All that would then go, as far as their values fit into so many bytes.
+    Eager(u64),
+}
+
 #[derive(Default)]
 pub struct Ledger(BTreeMap<Lsn, Usage>);
 
@@ -75,8 +88,27 @@ impl Ledger {
         }
     }
 
-    /// The files whose newest versions should move now, the sparsest first. They take about `most_bytes` to read.
-    pub fn worth_emptying(&self, most_bytes: u64) -> Vec<Lsn> {
+    /// The files whose newest versions should move now.
+    pub fn to_empty(&self, emptying: Emptying) -> Vec<Lsn> {
+        match emptying {
+            Emptying::None => Vec::new(),
+            Emptying::Thrifty(most_bytes) => self.worth_emptying(most_bytes),
+            Emptying::Eager(room) => self.wasteful(room),
+        }
+    }
+
+    fn wasteful(&self, mut room: u64) -> Vec<Lsn> {
+        let would_go = |usage: &Usage| usage.current > 0 && usage.current == usage.held;
+        let is_wasteful = |usage: &Usage| usage.held < usage.size - usage.size / EAGER_DIVISOR;
+        let mut files =
+            Vec::from_iter(self.0.iter().filter(|(_, usage)| would_go(usage) && is_wasteful(usage)));
+        files.sort_by_key(|(_, usage)| usage.held * EAGER_DIVISOR / usage.size);
+        files.retain(|(_, usage)| room.checked_sub(usage.current).map(|left| room = left).is_some());
+        files.into_iter().map(|(&file, _)| file).collect()
+    }
+
+    /// The sparsest come first. They take about `most_bytes` to read.
+    fn worth_emptying(&self, most_bytes: u64) -> Vec<Lsn> {
         let room = |usage: &Usage| usage.size.max(most_bytes / SMALLEST_DIVISOR);
         let waste_in = |usage: &Usage| room(usage).saturating_sub(usage.held);
         let held: u64 = self.0.values().map(|usage| usage.held).sum();

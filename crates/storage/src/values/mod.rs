@@ -10,7 +10,7 @@ mod pointer;
 use torc_protocol::store::Table;
 
 pub use file::{ValueFiles, ValueWriter, records};
-pub use ledger::Ledger;
+pub use ledger::{Emptying, Ledger};
 pub use pointer::{Digest, Pointer, Stored};
 
 /// Smaller values stay in their rows, where one read from the disk brings several of them.

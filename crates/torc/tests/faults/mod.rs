@@ -4,6 +4,7 @@ mod copies;
 mod covers;
 mod crash;
 mod disk;
+mod full_disks;
 mod peer_port;
 mod recover;
 mod sick;

@@ -19,7 +19,7 @@ use crate::maintenance::transfer::handoff::invitation_lifetime;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::OfferCause;
-use crate::types::{Instant, Key, KeyRange, NodeId, Peer};
+use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Space};
 use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
@@ -163,7 +163,7 @@ impl Balancer {
         let kept = || self.kept(&cx.io, replicas);
         let load = self.prospect(&cx.io, replicas);
         let weight = scale.weigh(load);
-        let is_disk_crowded = load.bytes as f64 > cx.io.tuning.max_bytes as f64 * DISK_CROWDED;
+        let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
         let motives = [
             (Motive::Room, is_disk_crowded || weight.bytes > OVERFULL),
             (Motive::Work, load.work as f64 > scale.most_work()),
@@ -211,8 +211,11 @@ impl Balancer {
         load: Load,
         ceiling: Option<Load>,
     ) -> bool {
+        if io.disk.space() >= Space::Low {
+            return false;
+        }
         self.incoming.contains_key(key)
-            || (self.committed(io, replicas) + load).bytes <= io.tuning.max_bytes
+            || (self.committed(io, replicas) + load).bytes <= capacity(io, replicas)
                 && ceiling.is_none_or(|ceiling| {
                     (self.prospect(io, replicas) + load).is_within(ceiling)
                         && load.bytes < self.room(io, replicas)
@@ -246,9 +249,15 @@ impl Balancer {
     /// The bytes that balance may still bring to this node. An overloaded one takes none: in a ring that is
     /// overloaded everywhere, measured work means little and copying only adds to it.
     fn room(&self, io: &Io, replicas: &Replicas) -> u64 {
-        let limit = if io.now < self.strained_until { 0.0 } else { io.tuning.max_bytes as f64 * DISK_FILLED };
+        let limit =
+            if io.now < self.strained_until { 0.0 } else { capacity(io, replicas) as f64 * DISK_FILLED };
         (limit as u64).saturating_sub(self.committed(io, replicas).bytes)
     }
+}
+
+/// The most that this node can hold, by its quota and by the room on its disk.
+fn capacity(io: &Io, replicas: &Replicas) -> u64 {
+    replicas.load_of_seats(io).bytes.saturating_add(io.disk.store().room().spare).min(io.tuning.max_bytes)
 }
 
 fn spot_work(io: &Io, replicas: &Replicas) -> u64 {

@@ -1,0 +1,193 @@
+//! Keeps a full disk from stopping the store.
+//!
+//! The store says that it is full while it still has a reserve. Another program can take free space at any time, so the
+//! part that a store needs to open, to serve reads and to delete is held in a file, the ballast. That shrinks by just
+//! what each write lacks, and grows back when there is room.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use nix::fcntl::posix_fallocate;
+use nix::sys::statvfs::fstatvfs;
+use parking_lot::Mutex;
+use torc_protocol::room::{Room, Space};
+
+pub const BALLAST_FILE: &str = "RESERVE";
+
+const MIB: u64 = 1 << 20;
+/// RocksDB's manifests and options, and the smallest table of each kind.
+pub const ENGINE_OVERHEAD: u64 = MIB / 2;
+/// A thousand nearly empty nodes may share one disk.
+const LEAST_BALLAST: u64 = 2 * MIB;
+const MOST_BALLAST: u64 = 256 * MIB;
+/// The ballast changes in such steps, and not at every sync.
+const STEP: u64 = MIB / 4;
+/// RocksDB divides its work into compactions that are no larger.
+const LARGEST_COMPACTION: u64 = 2048 * MIB;
+/// For the writes that are under way when the store becomes full.
+const MOST_MARGIN: u64 = 256 * MIB;
+/// A file of the WAL and its checkpoint take no more than a small share of what is left.
+const WAL_FILE_DIVISOR: u64 = 16;
+
+/// What the store holds, in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Holdings {
+    pub tables: u64,
+    pub values: u64,
+    /// The entries of the WAL that have yet to be checkpointed.
+    pub pending: u64,
+}
+
+impl Holdings {
+    /// Enough to compact the tables of a small store, and to move some values out of half-empty files.
+    fn ballast(self) -> u64 {
+        (LEAST_BALLAST + self.tables + self.values / 8).min(MOST_BALLAST)
+    }
+}
+
+/// The room at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Measurement {
+    /// What is free or in the ballast, less what the next checkpoints will take.
+    pub usable: u64,
+    /// The store enters each stage of [`Space`] below these.
+    low: u64,
+    scarce: u64,
+    exhausted: u64,
+}
+
+impl Measurement {
+    fn new(free: u64, total: u64, holdings: Holdings) -> Self {
+        let kept = holdings.ballast().max(holdings.tables.min(LARGEST_COMPACTION));
+        let margin = (total / 10).min(MOST_MARGIN);
+        Self {
+            usable: free.saturating_sub(holdings.pending),
+            low: kept + margin,
+            scarce: kept + margin / 2,
+            exhausted: (holdings.ballast() / 4).max(2 * ENGINE_OVERHEAD),
+        }
+    }
+
+    /// After so many more bytes of entries, which go both to the WAL and to the engine.
+    pub fn room_after(self, written: u64) -> Room {
+        let usable = self.usable.saturating_sub(2 * written);
+        let space = match usable {
+            _ if usable < self.exhausted => Space::Exhausted,
+            _ if usable < self.scarce => Space::Scarce,
+            _ if usable < self.low => Space::Low,
+            _ => Space::Enough,
+        };
+        Room { spare: usable.saturating_sub(self.low), space }
+    }
+
+    pub fn is_short(self) -> bool {
+        self.usable < self.low
+    }
+
+    pub fn longest_wal_file(self) -> usize {
+        (self.usable / WAL_FILE_DIVISOR).max(STEP) as usize
+    }
+}
+
+pub struct Reserve(Mutex<Ballast>);
+
+struct Ballast {
+    file: File,
+    length: u64,
+    /// The free space that work in progress is counting on.
+    lent: u64,
+}
+
+/// Keeps the ballast from growing back into room that was made for some work.
+pub struct Loan<'a>(&'a Reserve, u64);
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().lent -= self.1;
+    }
+}
+
+impl Reserve {
+    pub fn open(store: &Path) -> io::Result<Self> {
+        let file = File::options().write(true).create(true).truncate(false).open(store.join(BALLAST_FILE))?;
+        Ok(Self(Ballast { length: file.metadata()?.len(), file, lent: 0 }.into()))
+    }
+
+    /// Sees to it that so many bytes are free, as far as the ballast reaches.
+    pub fn lend(&self, bytes: u64) -> io::Result<Loan<'_>> {
+        let ballast = &mut *self.0.lock();
+        let lacking = (ballast.lent + bytes).saturating_sub(ballast.free_and_total()?.0);
+        ballast.shrink_by(lacking)?;
+        ballast.lent += bytes;
+        Ok(Loan(self, bytes))
+    }
+
+    /// For a write that has just failed for want of room. Returns whether there was anything left to give.
+    pub fn release(&self, bytes: u64) -> io::Result<bool> {
+        let ballast = &mut *self.0.lock();
+        let had_any = ballast.length > 0;
+        ballast.shrink_by(bytes)?;
+        Ok(had_any)
+    }
+
+    /// Also brings the ballast to the size that these holdings call for, as far as there is room.
+    pub fn measure(&self, holdings: Holdings) -> io::Result<Measurement> {
+        let ballast = &mut *self.0.lock();
+        let (free, total) = ballast.free_and_total()?;
+        let measurement = Measurement::new(free + ballast.length, total, holdings);
+        let wanted = (holdings.ballast() + holdings.pending).min(MOST_BALLAST);
+        let growth = wanted.saturating_sub(ballast.length).min(free.saturating_sub(ballast.lent + STEP));
+        if growth >= STEP {
+            ballast.grow_by(growth - growth % STEP)?;
+        } else if ballast.length > 2 * wanted {
+            ballast.shrink_by(ballast.length - wanted)?;
+        }
+        Ok(measurement)
+    }
+}
+
+impl Ballast {
+    fn free_and_total(&self) -> io::Result<(u64, u64)> {
+        let system = fstatvfs(&self.file)?;
+        // Some file systems do not say how large they are.
+        if system.blocks() == 0 {
+            return Ok((u64::MAX / 2, u64::MAX));
+        }
+        Ok((system.blocks_available() * system.fragment_size(), system.blocks() * system.fragment_size()))
+    }
+
+    fn grow_by(&mut self, bytes: u64) -> io::Result<()> {
+        // Another program may have been quicker, and then the file has grown by less.
+        let _ = posix_fallocate(&self.file, self.length as i64, bytes as i64);
+        self.length = self.file.metadata()?.len();
+        Ok(())
+    }
+
+    fn shrink_by(&mut self, bytes: u64) -> io::Result<()> {
+        if bytes > 0 && self.length > 0 {
+            self.length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
+            self.file.set_len(self.length)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filling_disk_passes_each_stage_with_room_to_open_left() {
+        for (total, tables, values) in [(64, 1, 40), (300, 100, 0), (40_000, 8000, 11_000), (4_000_000, 0, 0)]
+        {
+            let holdings = Holdings { tables: tables * MIB, values: values * MIB, pending: 0 };
+            let at = |free| Measurement::new(free, total * MIB, holdings).room_after(0).space;
+            let mut stages = Vec::from_iter((0..3000 * 4).rev().map(|quarters| at(quarters * MIB / 4)));
+            stages.dedup();
+            assert_eq!(stages, [Space::Enough, Space::Low, Space::Scarce, Space::Exhausted]);
+            assert_eq!(at(holdings.ballast()), Space::Scarce, "the ballast alone must allow deletes");
+            assert_eq!(at(ENGINE_OVERHEAD), Space::Exhausted);
+        }
+    }
+}

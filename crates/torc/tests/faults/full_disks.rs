@@ -1,0 +1,190 @@
+//! Disks that fill up, by the ring's own data or by another program's.
+
+mod as_root {
+    use std::fs::{self, File};
+    use std::io::Write;
+    use std::path::PathBuf;
+    use std::process::Command;
+
+    use bytes::Bytes;
+    use nix::sched::{CloneFlags, unshare};
+    use nix::sys::signal::Signal;
+    use rand::RngExt;
+    use torc_etcd_api::pb;
+
+    use crate::support::client::{Client, Request, Transport, entries_of, put, txn};
+    use crate::support::fleet::{Fleet, eventually};
+
+    const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
+
+    /// Each node has a disk of 48 MiB, which only this thread and its children can see.
+    struct SmallDisks {
+        fleet: Fleet,
+        disks: Vec<PathBuf>,
+    }
+
+    impl SmallDisks {
+        async fn found(nodes: usize) -> Self {
+            unshare(CloneFlags::CLONE_NEWNS).expect("this test needs root");
+            run("mount --make-rprivate /");
+            let mut ring = Self { fleet: Fleet::without_nodes(&["--history-secs=1"]), disks: Vec::new() };
+            for number in 0..nodes {
+                let disk = ring.fleet.folder().join(format!("disk{number}"));
+                fs::create_dir(&disk).unwrap();
+                run(&format!("mount -t tmpfs -o size=48m none {}", disk.display()));
+                ring.disks.push(disk.clone());
+                ring.fleet.prepare();
+                // The log lies beside the link, and not on the small disk.
+                fs::create_dir(disk.join("data")).unwrap();
+                std::os::unix::fs::symlink(disk.join("data"), &ring.fleet[number].data).unwrap();
+                ring.fleet.start(number);
+            }
+            ring.fleet.await_whole().await;
+            ring
+        }
+
+        fn take_every_byte(&self, number: usize) {
+            let mut file =
+                File::options().create(true).append(true).open(self.disks[number].join("films")).unwrap();
+            while file.write_all(&[1; 4096]).is_ok() {}
+        }
+
+        async fn call(&self, request: &Request) -> Result<serde_json::Value, String> {
+            let reply = Client::new(self.fleet.endpoint()).call(Transport::Grpc, request).await;
+            reply.map_err(|failure| failure.message)
+        }
+
+        /// Writes a quarter of a MiB at a time until that is refused for want of room. Returns how often it has.
+        async fn fill(&self, value_bytes: usize) -> usize {
+            for batch in 0.. {
+                let writes =
+                    (0..(256 << 10) / value_bytes).map(|row| put(key(batch, row), noise(value_bytes)));
+                let request = txn(writes);
+                let is_full = eventually(async || match self.call(&request).await {
+                    Err(message) if message != NO_SPACE => Err(message),
+                    reply => Ok(reply.is_err()),
+                });
+                if is_full.await {
+                    return batch;
+                }
+            }
+            unreachable!()
+        }
+
+        async fn rows_in(&self, batch: usize) -> usize {
+            let (key, range_end) = (key(batch, 0), key(batch + 1, 0));
+            let read = Request::RequestRange(pb::RangeRequest { key, range_end, ..Default::default() });
+            entries_of(&eventually(async || self.call(&read).await).await).len()
+        }
+
+        async fn delete(&self, key: Bytes, range_end: Bytes) {
+            let delete =
+                Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv: false });
+            eventually(async || self.call(&delete).await).await;
+        }
+
+        async fn restart_all(&mut self) {
+            for number in 0..self.disks.len() {
+                self.fleet[number].stop(Signal::SIGKILL).await;
+                self.take_every_byte(number);
+                self.fleet.start(number);
+            }
+        }
+
+        async fn await_text(&self, text: &str) {
+            eventually(async || {
+                let status = self.fleet.status().to_string();
+                status.contains(text).then_some(()).ok_or(status)
+            })
+            .await
+        }
+    }
+
+    impl Drop for SmallDisks {
+        fn drop(&mut self) {
+            self.disks.iter().for_each(|disk| run(&format!("umount --lazy {}", disk.display())));
+        }
+    }
+
+    fn run(line: &str) {
+        let mut words = line.split(' ');
+        assert!(Command::new(words.next().unwrap()).args(words).status().unwrap().success(), "{line}");
+    }
+
+    fn key(batch: usize, row: usize) -> Bytes {
+        format!("{batch:04}/{row:04}").into()
+    }
+
+    fn noise(length: usize) -> Vec<u8> {
+        rand::rng().random_iter().take(length).collect()
+    }
+
+    /// Half of each batch goes, so that no file becomes empty by itself.
+    async fn deletes_give_the_room_back(value_bytes: usize, least_batches: usize) {
+        let ring = SmallDisks::found(5).await;
+        let (batches, rows) = (ring.fill(value_bytes).await, (256 << 10) / value_bytes);
+        assert!(batches >= least_batches, "full after {batches} batches");
+        assert_eq!(ring.rows_in(batches).await, 0, "a refused write has had an effect");
+        for batch in 0..batches {
+            assert_eq!(ring.rows_in(batch).await, rows);
+            ring.delete(key(batch, 0), key(batch, rows / 2)).await;
+        }
+        for batch in batches..batches + batches / 4 {
+            let request = txn((0..rows).map(|row| put(key(batch, row), noise(value_bytes))));
+            eventually(async || ring.call(&request).await).await;
+        }
+        for batch in 0..batches {
+            assert_eq!(ring.rows_in(batch).await, rows / 2);
+        }
+        ring.fleet.await_whole().await;
+    }
+
+    #[tokio::test]
+    async fn a_ring_full_of_large_values_refuses_writes_until_some_are_deleted() {
+        deletes_give_the_room_back(16 << 10, 110).await;
+    }
+
+    /// These lie in RocksDB's tables, which need as much room again to be compacted.
+    #[tokio::test]
+    async fn a_ring_full_of_small_values_refuses_writes_until_some_are_deleted() {
+        deletes_give_the_room_back(512, 50).await;
+    }
+
+    #[tokio::test]
+    async fn nodes_serve_and_open_when_another_program_has_taken_every_last_byte() {
+        let mut ring = SmallDisks::found(5).await;
+        for batch in 0..8 {
+            let request = txn((0..16).map(|row| put(key(batch, row), noise(16 << 10))));
+            eventually(async || ring.call(&request).await).await;
+        }
+        for round in 0..3 {
+            (0..5).for_each(|number| ring.take_every_byte(number));
+            ring.await_text("refuse all writes but deletes").await;
+            assert_eq!(ring.call(&put("more", "value")).await.unwrap_err(), NO_SPACE);
+            ring.delete(key(round, 0), key(round + 1, 0)).await;
+            ring.restart_all().await;
+            assert_eq!((ring.rows_in(round).await, ring.rows_in(7).await), (0, 16));
+            ring.fleet.await_whole().await;
+        }
+        ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
+        eventually(async || ring.call(&put("more", "value")).await).await;
+    }
+
+    #[tokio::test]
+    async fn one_full_disk_refuses_no_write_and_its_seat_goes_to_a_node_with_room() {
+        let ring = SmallDisks::found(6).await;
+        let full = ring.fleet.members()[0];
+        ring.take_every_byte(full);
+        ring.await_text("The disk is full on").await;
+        for row in 0..100 {
+            let reply = ring.call(&put(key(0, row), noise(16 << 10))).await;
+            assert_ne!(reply.err().as_deref(), Some(NO_SPACE));
+        }
+        eventually(async || {
+            let members = ring.fleet.members();
+            (members.len() == 5 && !members.contains(&full)).then_some(()).ok_or(format!("{members:?}"))
+        })
+        .await;
+        ring.fleet.await_whole().await;
+    }
+}

@@ -2,9 +2,10 @@
 //!
 //! A [`Ring`] starts, signals and ends its [`Node`]s, and asks for their [`Status`]. No process outlives the thread that
 //! started it. Nodes listen on loopback addresses, which needs no privilege. A [`Sandbox`] gives the program a network of
-//! its own, in which a [`Firewall`] can cut links.
+//! its own, in which a [`Firewall`] can cut links, or each node can have the machine of one of the [`donors`].
 
 mod authority;
+pub mod donors;
 mod firewall;
 mod node;
 mod retry;
@@ -21,5 +22,5 @@ pub use retry::retry;
 pub use ring::{Endpoints, Id, POLL, Ring, SITES, Settings};
 pub use sandbox::Sandbox;
 pub use seat::Seat;
-pub use status::{Borders, Browser, Status};
+pub use status::{Borders, Browser, Segment, Status};
 pub use tools::child_command;

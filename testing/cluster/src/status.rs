@@ -20,7 +20,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default, Deserialize)]
 pub struct Status {
     nodes: Vec<Listed>,
-    segments: Vec<Segment>,
+    pub segments: Vec<Segment>,
     #[serde(default)]
     pub keeps_restarting: BTreeSet<SocketAddr>,
 }
@@ -32,10 +32,11 @@ struct Listed {
 }
 
 #[derive(Deserialize)]
-struct Segment {
+pub struct Segment {
     #[serde(flatten)]
-    borders: Borders,
-    members: BTreeSet<SocketAddr>,
+    pub borders: Borders,
+    pub members: BTreeSet<SocketAddr>,
+    pub bytes: u64,
 }
 
 /// The last segment's open end is empty, like the first one's start.
@@ -44,7 +45,7 @@ pub struct Borders {
     #[serde(deserialize_with = "from_base64")]
     pub start: Vec<u8>,
     #[serde(deserialize_with = "from_base64")]
-    end: Vec<u8>,
+    pub end: Vec<u8>,
 }
 
 impl Borders {
@@ -115,7 +116,7 @@ impl Status {
             .zip(successors)
             .all(|(segment, next)| segment.borders.end == next.borders.start);
         ensure!(adjoin && !self.segments.is_empty(), "the segments leave a gap");
-        for Segment { borders, members } in &self.segments {
+        for Segment { borders, members, .. } in &self.segments {
             let start = borders.start.escape_ascii();
             let caught_up = members.intersection(running).count();
             ensure!(

@@ -1,0 +1,77 @@
+//! Holds the packets from one site to another for a fixed time. Not every kernel has netem, so threads do it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::num::NonZero;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+/// While packets wait, a thread looks only this often. Waking for each of them would cost more than moving them.
+const TICK: Duration = Duration::from_micros(500);
+const CORES_PER_THREAD: usize = 8;
+const QUEUE_PACKETS: u32 = 20_000;
+/// So that a flood of arrivals does not keep back what is due.
+const READS_PER_TICK: usize = 512;
+
+#[derive(Clone, Copy)]
+pub struct Path {
+    pub from: usize,
+    pub to: usize,
+    pub delay: Duration,
+}
+
+impl Path {
+    pub fn device(self) -> String {
+        format!("delay{}{}", self.from, self.to)
+    }
+}
+
+/// Creates the path's device, which hands every packet back after the delay. Each flow keeps to one thread.
+pub fn start(path: Path) -> io::Result<()> {
+    let builder =
+        DeviceBuilder::new().name(path.device()).mtu(1500).multi_queue(true).tx_queue_len(QUEUE_PACKETS);
+    let mut queues = vec![builder.build_sync()?];
+    for _ in 1..thread::available_parallelism().map_or(1, NonZero::get).div_ceil(CORES_PER_THREAD) {
+        queues.push(queues[0].try_clone()?);
+    }
+    for queue in queues {
+        queue.set_nonblocking(true)?;
+        thread::Builder::new().name(path.device()).spawn(move || hold_packets(&queue, path.delay))?;
+    }
+    Ok(())
+}
+
+/// A wire is never short of processor time, so it goes before the nodes.
+pub fn hurry_this_thread() {
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
+}
+
+fn hold_packets(queue: &SyncDevice, delay: Duration) -> ! {
+    hurry_this_thread();
+    // On average a packet waits half a tick to be read, and half a tick to be written.
+    let hold = delay.saturating_sub(TICK);
+    let mut held: VecDeque<(Instant, Vec<u8>)> = VecDeque::new();
+    let mut buffer = [0; 2048];
+    loop {
+        let mut reads = 0;
+        while reads < READS_PER_TICK
+            && let Ok(length) = queue.recv(&mut buffer)
+        {
+            held.push_back((Instant::now() + hold, buffer[..length].to_vec()));
+            reads += 1;
+        }
+        let now = Instant::now();
+        while let Some((_, packet)) = held.pop_front_if(|(due, _)| *due <= now) {
+            // The probe notices losses.
+            _ = queue.send(&packet);
+        }
+        if held.is_empty() {
+            _ = poll(&mut [PollFd::new(queue, PollFlags::IN)], None);
+        } else if reads < READS_PER_TICK {
+            thread::sleep(TICK);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a node has used, by the kernel's count, so that every build is measured alike.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+
+use super::Donors;
+use crate::Node;
+
+const TICKS_PER_SECOND: f64 = 100.0;
+const SECTOR_BYTES: u64 = 512;
+
+/// All but the memory are totals. The CPU's begins anew with each run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub packets_sent: u64,
+    pub packets_received: u64,
+    /// This and the next two are 0 without a disk of its own.
+    pub disk_reads: u64,
+    /// Each flush of the disk's cache is one too.
+    pub disk_writes: u64,
+    pub bytes_written: u64,
+}
+
+impl Donors {
+    /// Fails if the node is not running.
+    pub fn usage(&self, node: &Node) -> Result<Usage> {
+        let read = |file| anyhow::Ok(fs::read_to_string(format!("/proc/{}/{file}", node.pid()?))?);
+        let process = numbers(read("stat")?.rsplit_once(") ").context("a process has no state")?.1);
+        let link = link_counters(&read("net/dev")?, "eth0")?;
+        let disk = match self.disks.get(&node.number) {
+            Some(disk) => numbers(&fs::read_to_string(disk.in_sysfs().join("stat"))?),
+            None => vec![0; 7],
+        };
+        Ok(Usage {
+            cpu_seconds: (process[11] + process[12]) as f64 / TICKS_PER_SECOND,
+            resident_bytes: process[21] * rustix::param::page_size() as u64,
+            bytes_received: link[0],
+            packets_received: link[1],
+            bytes_sent: link[8],
+            packets_sent: link[9],
+            disk_reads: disk[0],
+            disk_writes: disk[4],
+            bytes_written: disk[6] * SECTOR_BYTES,
+        })
+    }
+}
+
+/// A device's line in /proc/net/dev.
+pub(super) fn link_counters(table: &str, device: &str) -> Result<Vec<u64>> {
+    let line = table.lines().find_map(|line| line.trim_start().strip_prefix(device)?.strip_prefix(':'));
+    line.map(numbers).with_context(|| format!("there is no link {device}"))
+}
+
+fn numbers(line: &str) -> Vec<u64> {
+    line.split_whitespace().map(|word| word.parse().unwrap_or(0)).collect()
+}

@@ -2,13 +2,13 @@
 
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
+use torc_workload::{Habits, Shape, Share};
 
 use crate::client::{Address, Endpoints};
-use crate::site::{Habits, Shape, Share};
 
 /// This keeps a thread a third busy. One that is near its limit reads answers late, and the store would get the blame.
 const RATE_PER_THREAD: u32 = 10_000;
@@ -30,7 +30,7 @@ pub struct Args {
     /// Changes of the rate, counted from the end of the warm-up, as in 20=255000,40=85000
     #[arg(long, value_name = "TIME=RATE,...", value_delimiter = ',', value_parser = parse_change)]
     pub rate_from: Vec<(Duration, u32)>,
-    /// When --hot-reads and --hot-edits apply, counted in the same way [default: always]
+    /// When --hot-reads, --hot-edits and the story of --news apply, counted in the same way [default: always]
     #[arg(long, value_names = ["FROM", "TO"], num_args = 2, value_parser = parse_duration)]
     pub hot_between: Vec<Duration>,
     /// How long to measure: seconds, or with a unit as in 5m
@@ -63,6 +63,9 @@ pub struct Args {
     /// Watchers of the whole site, likewise
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
     pub watch_everything: u32,
+    /// A bulk job that runs beside the traffic, as fast as it is allowed to. Give it to only one of the shares
+    #[arg(long, value_enum)]
+    pub job: Option<Job>,
     #[command(flatten, next_help_heading = "Data")]
     pub shape: Shape,
     #[command(flatten, next_help_heading = "Traffic")]
@@ -73,6 +76,14 @@ pub struct Args {
     pub output: Output,
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Job {
+    /// Write new keys in their order, beside the site's, and read them back at the end
+    Import,
+    /// Read the whole site again and again, each page as it is now
+    Crawl,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -151,9 +162,12 @@ impl Args {
         f64::from(change.map_or(self.rate, |&(_, rate)| rate)) / f64::from(self.sharing.share.count())
     }
 
-    pub(crate) fn is_hot(&self, elapsed: Option<Duration>) -> bool {
+    /// For what is `due`, the time since the warm-up began, unless no article is hot then.
+    pub(crate) fn heat(&self, start: Instant, due: Instant) -> Option<Duration> {
+        let elapsed = due.checked_duration_since(start);
         let mut spans = self.hot_between.chunks_exact(2).map(|span| Some(span[0])..Some(span[1]));
-        self.hot_between.is_empty() || spans.any(|span| span.contains(&elapsed))
+        let is_hot = self.hot_between.is_empty() || spans.any(|span| span.contains(&elapsed));
+        is_hot.then(|| due + self.warm_up - start)
     }
 
     pub(crate) fn threads(&self) -> usize {

@@ -1,14 +1,14 @@
 //! `torc bench`: the Tallgrass workload, through etcd's public API and nothing else.
 //!
-//! `site` defines the data and the traffic, `phases` sends them through `client`, `check` judges what
+//! `torc_workload` defines the data and the traffic, `phases` sends them through `client`, `check` judges what
 //! comes back, and `report` adds it up. `docs/performance.md` describes it all for users.
 
 mod args;
 mod check;
 mod client;
 mod phases;
-mod report;
-mod site;
+pub mod report;
+mod requests;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -19,13 +19,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use rand::prelude::*;
+use torc_workload::{Mix, Site};
 
 pub use args::Args;
 use args::Phase;
 use check::Oracle;
 pub use phases::Progress;
-use report::Report;
-use site::{Mix, Site};
+use report::{Report, Traffic};
 
 /// Runs the benchmark and reports on it. The exit code is a failure unless the run was correct.
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -67,7 +67,7 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
 
     let mut traffic = None;
     if args.has(Phase::Traffic) {
-        let (tally, cpu, watchers) = phases::traffic(args, &oracle, &mix, rng)?;
+        let phases::Offered { tally, cpu, watchers, job } = phases::traffic(args, &oracle, &mix, rng)?;
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
         misses.map(|file| tally.write_misses(file)).transpose().context("cannot write the misses")?;
         // No file means that no node was disturbed.
@@ -78,7 +78,7 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
         measured
             .retain(|commit| oracle.owns(commit.stamp) && (tally.start..tally.end).contains(&commit.known));
         figures.add_watchers(watchers, measured);
-        traffic = Some(figures);
+        traffic = Some(Traffic { job, ..figures });
     }
     let mut report = Report {
         seed,

@@ -19,6 +19,10 @@ impl Dice {
         self.0.random()
     }
 
+    pub fn rng(&mut self) -> &mut SmallRng {
+        &mut self.0
+    }
+
     /// Dice whose rolls do not disturb these.
     pub fn fork(&mut self) -> Self {
         Self::new(self.seed())

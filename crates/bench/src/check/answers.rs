@@ -1,9 +1,9 @@
 //! Checks of reads as they are answered. A right answer also becomes evidence against later ones.
 
 use torc_etcd_api::pb::{KeyValue, RangeResponse};
+use torc_workload::{Listing, PAGE_ENTRIES, Page, Record, Stamp};
 
 use super::{Anomaly, Flaw, Oracle, Snapshot};
-use crate::site::{Listing, PAGE_ENTRIES, Page, Record, Stamp};
 
 impl Oracle {
     /// Checks the answer to a read of `article`, and returns the version read with its `mod_revision`.
@@ -32,6 +32,37 @@ impl Oracle {
             .last()
             .filter(|_| remaining >= *PAGE_ENTRIES.start())
             .map(|last| page.after(last.position())))
+    }
+
+    /// Checks a page of whatever lies from the key `from` on, in which each of `expected` must be, unless the page ends before it.
+    /// Returns those that are left for later pages.
+    pub fn check_crawled<'a>(
+        &self,
+        from: &[u8],
+        mut expected: &'a [Record],
+        answer: &RangeResponse,
+        snapshot: Snapshot,
+    ) -> Result<&'a [Record], Anomaly> {
+        let mut least = from.to_vec();
+        for entry in &answer.kvs {
+            let listing =
+                self.site.listing_of(&entry.key, &entry.value).ok_or_else(|| Flaw::Corrupt.at(&entry.key))?;
+            self.check_entry(listing, entry, snapshot)?;
+            if entry.key < least {
+                return Err(Flaw::Misplaced.at(&entry.key));
+            }
+            least = [&entry.key[..], &[0]].concat();
+            match expected.first().map(|&record| self.site.key(record)) {
+                Some(key) if entry.key > key => return Err(Flaw::Missing.at(&key)),
+                Some(key) if entry.key == key => expected = &expected[1..],
+                _ => {}
+            }
+        }
+        match expected.first() {
+            _ if answer.more && answer.kvs.is_empty() => Err(Flaw::WrongMore.at(from)),
+            Some(&record) if !answer.more => Err(Flaw::Missing.at(&self.site.key(record))),
+            _ => Ok(expected),
+        }
     }
 
     /// Returns the records shown, and how many are known to follow them.

@@ -3,9 +3,10 @@
 use std::collections::btree_map::Entry;
 use std::time::Instant;
 
+use torc_workload::{Listing, Record, Stamp};
+
 use super::versions::Commit;
 use super::{Anomaly, Flaw, Oracle};
-use crate::site::{Listing, Record, Stamp};
 
 impl Oracle {
     /// Stamps an append. It names an `article` only to belong to this share.

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use itertools::{EitherOrBoth, Itertools};
 use torc_etcd_api::pb::KeyValue;
+use torc_workload::{Listing, Record};
 
 use super::{Anomaly, Flaw, Oracle};
-use crate::site::{Listing, Record};
 
 const STRETCH_ENTRIES: usize = 1_000;
 const STRETCH_BYTES: usize = 2 << 20;

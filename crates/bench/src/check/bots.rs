@@ -7,10 +7,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use parking_lot::{Mutex, RwLock};
+use torc_workload::{Listing, Record, Stamp};
 
 use super::versions::Commit;
 use super::{Anomaly, Flaw, Oracle};
-use crate::site::{Listing, Record, Stamp};
 
 const PURGE_ENTRIES: usize = 100;
 

@@ -6,11 +6,11 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use torc_etcd_api::pb::KeyValue;
+use torc_workload::{Listing, Record, Share, Site, Stamp};
 
 use super::bots::Bots;
 use super::versions::{Commit, Versions};
 use super::{Anomaly, Flaw};
-use crate::site::{Listing, Record, Share, Site, Stamp};
 
 pub struct Oracle {
     pub site: Site,

@@ -4,8 +4,9 @@
 
 use std::time::Instant;
 
+use torc_workload::Stamp;
+
 use super::{Flaw, Snapshot};
-use crate::site::Stamp;
 
 /// An edit that is known to have committed.
 #[derive(Clone, Copy)]

@@ -7,10 +7,11 @@ use rand::prelude::*;
 use super::in_bulk;
 use crate::Args;
 use crate::check::Oracle;
+use crate::requests::Requests;
 
 /// Within what etcd takes unless told otherwise: 128 operations and 1.5 MiB.
-const BATCH_ENTRIES: usize = 128;
-const BATCH_BYTES: usize = 1 << 20;
+pub const BATCH_ENTRIES: usize = 128;
+pub const BATCH_BYTES: usize = 1 << 20;
 
 pub fn load(args: &Args, oracle: &Oracle, rng: &mut impl Rng) -> Result<()> {
     let mut records = oracle.records();

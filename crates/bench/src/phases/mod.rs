@@ -2,6 +2,7 @@
 //! with connections of their own, which share nothing but the oracle and the tally.
 
 mod audit;
+mod jobs;
 mod load;
 mod observer;
 mod progress;
@@ -27,7 +28,7 @@ pub use audit::audit;
 pub use load::load;
 pub use progress::Progress;
 pub use recall::recall;
-pub use traffic::traffic;
+pub use traffic::{Offered, traffic};
 
 const BULK_THREADS: usize = 4;
 /// However large an empty ring is, its first writes all go to one group.

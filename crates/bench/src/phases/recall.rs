@@ -4,12 +4,13 @@
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use torc_etcd_api::pb::RangeRequest;
+use torc_workload::{Listing, Page, Stamp};
 
 use super::{block_on, connect, in_bulk, scan};
 use crate::Args;
 use crate::check::Oracle;
 use crate::client::Pool;
-use crate::site::{Listing, Page, Stamp};
+use crate::requests::Requests;
 
 /// Many, because edits are numbered by the clock and the pauses between runs hold none.
 const PIECES: u64 = 2_048;

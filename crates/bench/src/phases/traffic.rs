@@ -14,7 +14,9 @@ use rand_distr::Exp1;
 use tokio::sync::{Barrier, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
+use torc_workload::{Mix, Operation, Page};
 
+use super::jobs::Job;
 use super::observer::observe;
 use super::visitor::{Bookmark, Visitor};
 use super::watchers::watch_site;
@@ -22,23 +24,27 @@ use super::{block_on, connect, on_threads};
 use crate::Args;
 use crate::check::Oracle;
 use crate::client::{Node, Pool};
-use crate::report::{Answer, Attempt, Cpu, Miss, Tally, WatcherLog};
-use crate::site::{Mix, Operation, Page};
+use crate::report::{Answer, Attempt, Cpu, JobReport, Miss, Tally, WatcherLog};
 
 const BOOKMARKS_PER_THREAD: usize = 64;
 /// Well within the history that a store keeps.
 const BOOKMARK_LIFE: Duration = Duration::from_secs(30);
 const FOLLOW_UPS_PER_THREAD: usize = 32;
+/// Or refusals that come at once would be most of the day's operations.
+const LEAST_TIME_PER_NEWS_EDIT: Duration = Duration::from_millis(10);
 const FOLLOW_UP_EVERY: Duration = Duration::from_millis(50);
 
-pub fn traffic(
-    args: &Args,
-    oracle: &Arc<Oracle>,
-    mix: &Mix,
-    rng: &mut impl Rng,
-) -> Result<(Arc<Tally>, Cpu, Vec<WatcherLog>)> {
+pub struct Offered {
+    pub tally: Arc<Tally>,
+    pub cpu: Cpu,
+    pub watchers: Vec<WatcherLog>,
+    pub job: Option<JobReport>,
+}
+
+pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng) -> Result<Offered> {
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
+    let job = Job::prepare(args, oracle);
     let appointed = args.sharing.start_at.map(instant_of).transpose()?;
     let tally = OnceLock::new();
     let start_clock = || {
@@ -51,6 +57,7 @@ pub fn traffic(
     thread::scope(|scope| {
         let observer = scope.spawn(|| block_on(observe(args, tally.wait(), on_finished)));
         let watchers = scope.spawn(|| watch_site(args, oracle, &has_ended));
+        let job = job.map(|job| scope.spawn(|| job.run(tally.wait())));
         let offered = on_threads(seeds.len(), async |thread| {
             let pool = connect(args, thread, seeds.len()).await;
             connected.wait().await;
@@ -61,7 +68,13 @@ pub fn traffic(
                 bookmarks: RefCell::default(),
                 follow_ups: Cell::new(0),
             };
-            Rc::new(worker).offer(args, mix, seeds.len(), SmallRng::seed_from_u64(seeds[thread])).await;
+            let worker = Rc::new(worker);
+            let offer = worker.clone().offer(args, mix, seeds.len(), SmallRng::seed_from_u64(seeds[thread]));
+            if thread == 0 && args.habits.news {
+                tokio::join!(offer, worker.edit_the_news(args, mix));
+            } else {
+                offer.await;
+            }
             Ok(())
         });
         // Releases the observer even if no thread got as far as starting the clock.
@@ -70,7 +83,9 @@ pub fn traffic(
         end_watching.send_replace(true);
         let cpu = observer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         let logs = watchers.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        offered.map(|()| (tally, cpu, logs))
+        let job =
+            job.map(|job| job.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).transpose()?;
+        offered.map(|()| Offered { tally, cpu, watchers: logs, job })
     })
 }
 
@@ -110,7 +125,7 @@ impl Worker {
                 done.expect("an operation does not panic");
             }
             let (operation, node) =
-                (mix.draw(&self.oracle.site, args.is_hot(elapsed), &mut rng), self.pool.choose());
+                (mix.draw(&self.oracle.site, args.heat(self.tally.start, due), &mut rng), self.pool.choose());
             let attempt = Attempt { kind: operation.kind(), node: &node.address, due };
             self.tally.arrived(attempt);
             if in_flight.len() >= max_in_flight {
@@ -120,6 +135,21 @@ impl Worker {
             }
         }
         in_flight.join_all().await;
+    }
+
+    /// One editor, who begins each edit when the last has ended.
+    async fn edit_the_news(self: Rc<Self>, args: &Args, mix: &Mix) {
+        sleep_until((self.tally.start - args.warm_up).into()).await;
+        while let due = Instant::now()
+            && due < self.tally.end
+        {
+            if let Some(article) = args.heat(self.tally.start, due).and_then(|heat| mix.news_to_edit(heat)) {
+                let (operation, node) = (Operation::Edit { article }, self.pool.choose());
+                self.tally.arrived(Attempt { kind: operation.kind(), node: &node.address, due });
+                self.clone().attempt(operation, node, due).await;
+            }
+            sleep_until((due + LEAST_TIME_PER_NEWS_EDIT).into()).await;
+        }
     }
 
     async fn attempt(self: Rc<Self>, operation: Operation, node: Rc<Node>, due: Instant) {

@@ -5,11 +5,12 @@ use std::time::Instant;
 
 use torc_etcd_api::ServerTiming;
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
+use torc_workload::{Page, Stamp};
 
 use crate::check::{Oracle, Snapshot};
 use crate::client::{Call, Failure, Node};
 use crate::report::{Answer, Miss};
-use crate::site::{Page, Stamp};
+use crate::requests::Requests;
 
 /// Where a reader stopped in a listing, and the snapshot that they are reading.
 pub struct Bookmark {
@@ -85,7 +86,7 @@ impl<'a> Visitor<'a> {
         Ok(answer)
     }
 
-    async fn range(&self, request: RangeRequest) -> Result<(RangeResponse, Snapshot), Failure> {
+    pub async fn range(&self, request: RangeRequest) -> Result<(RangeResponse, Snapshot), Failure> {
         let sent = Instant::now();
         let answer = self.call(&request).await?;
         let snapshot = Snapshot { sent, answered: Instant::now(), revision: revision(answer.header) };

@@ -15,13 +15,13 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use torc_etcd_api::pb;
 use torc_tls::Connector;
+use torc_workload::{Listing, Stamp};
 
 use super::on_threads;
 use crate::Args;
 use crate::check::{Flaw, Oracle};
 use crate::client::{Address, Skimmed, WatchStream};
 use crate::report::{Watched, WatcherLog};
-use crate::site::{Listing, Stamp};
 
 const WATCHERS_PER_THREAD: usize = 100;
 /// While the traffic runs, a node that is silent for this long is left for another.

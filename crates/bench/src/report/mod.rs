@@ -14,10 +14,10 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Anomaly;
-pub use tally::{Answer, Attempt, Miss, Tally};
-pub use traffic::Cpu;
-use traffic::Traffic;
-pub use watchers::{Watched, WatcherLog};
+pub(crate) use tally::{Answer, Attempt, Miss, Tally};
+pub use traffic::{Cpu, JobReport, Second, Traffic};
+pub use watchers::Watched;
+pub(crate) use watchers::WatcherLog;
 
 const EXAMPLES: usize = 10;
 
@@ -107,7 +107,7 @@ pub struct Counts {
 }
 
 impl Counts {
-    fn judged(self) -> u64 {
+    pub fn judged(self) -> u64 {
         self.offered - self.conflicts
     }
 

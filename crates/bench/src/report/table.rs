@@ -109,6 +109,9 @@ impl Traffic {
         for (kind, errors) in &self.errors {
             writeln!(f, "errors         {} of kind {kind} ({})", errors.count, errors.example)?;
         }
+        if let Some(job) = &self.job {
+            writeln!(f, "bulk job       {} keys, {} MB", job.keys, job.bytes / 1_000_000)?;
+        }
         let cpu = &self.cpu;
         let [server, client] =
             [cpu.server_us_per_operation, cpu.client_us_per_operation].map(|us| figure(us, 0, " µs"));

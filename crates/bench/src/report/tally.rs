@@ -9,12 +9,12 @@ use hdrhistogram::Histogram;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use torc_etcd_api::ServerTiming;
+use torc_workload::Kind;
 
 use super::traffic::{Cpu, Errors, OperationReport, Second, Traffic};
 use super::{Absorb, Anomalies, Counts, causes};
 use crate::check::Anomaly;
 use crate::client::{Address, Failure};
-use crate::site::Kind;
 
 const MOST_LISTED: usize = 2_000_000;
 
@@ -234,8 +234,12 @@ impl Tally {
 
     fn note_if_wrong(&self, outcome: &Result<Answer, Miss>) {
         if let Err(Miss::Wrong(anomaly)) = outcome {
-            self.wrong_answers.lock().extend([anomaly.clone()]);
+            self.note_wrong(anomaly.clone());
         }
+    }
+
+    pub fn note_wrong(&self, anomaly: Anomaly) {
+        self.wrong_answers.lock().extend([anomaly]);
     }
 
     /// Gives `change` the attempt's series and its time since the warm-up, unless it is part of that.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use torc_workload::Kind;
 
 use super::watchers::{WatchReport, Watched};
 use super::{Absorb, Anomalies, Counts, percentile_ms, ratio};
-use crate::site::Kind;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
@@ -27,6 +27,15 @@ pub struct Traffic {
     pub send_lag_p99_ms: f64,
     pub cpu: Cpu,
     pub timeline: Vec<Second>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<JobReport>,
+}
+
+/// What a bulk job has read or written since the warm-up.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct JobReport {
+    pub keys: u64,
+    pub bytes: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -128,6 +137,10 @@ impl Absorb for Traffic {
     fn absorb(&mut self, other: Self) {
         self.operations.absorb(other.operations);
         self.errors.absorb(other.errors);
+        if let Some(JobReport { keys, bytes }) = other.job {
+            let job = self.job.get_or_insert_default();
+            (job.keys, job.bytes) = (job.keys + keys, job.bytes + bytes);
+        }
         self.watchers.absorb(other.watchers);
         self.wrong_answers.absorb(other.wrong_answers);
         self.send_lag_p99_ms = self.send_lag_p99_ms.max(other.send_lag_p99_ms);

@@ -134,7 +134,7 @@ impl Absorb for WatchReport {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::site::Stamp;
+    use torc_workload::Stamp;
 
     #[test]
     fn an_edit_is_seen_with_the_first_response_that_reaches_it_or_never() {

@@ -1,117 +1,16 @@
-//! The days, and the flags that scale them.
+//! The flags that scale the days.
 
 use std::time::Duration;
 
 use torc_protocol::config::{Bug, Tuning};
+use torc_workload::{Day, FLEET_NODES, Kind};
 
 use super::site::SHRINKAGE;
-use super::visits::Kind;
 use crate::world::Processor;
 
-/// Peak is 85,000 operations a second on 400 nodes that hold at least 200,000 articles.
-const FLEET_NODES: f64 = 400.0;
+/// The fleet holds at least 200,000 articles.
 const ARTICLES_PER_NODE: usize = 500;
 pub const OLD_SEGMENT_BYTES: usize = 128 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Day {
-    /// Peak traffic with no churn and no wrong suspicion
-    Calm,
-    /// Peak traffic under churn and wrong suspicion. Each of the days below adds one thing to this
-    Ordinary,
-    /// Recent changes lies in many segments, and history is expiring
-    OldRing,
-    /// One machine's disk has its operations capped
-    SlowDisk,
-    /// The same, for a replica of the end of recent changes
-    SlowDiskTail,
-    /// One machine loses 5% of the packets that it sends
-    PacketLoss,
-    /// The same, for a replica of the end of recent changes
-    PacketLossTail,
-    /// The same, for the sequencer
-    PacketLossSequencer,
-    /// One machine is paused for the first half of the day
-    Pause,
-    /// The same, for a replica of the end of recent changes
-    PauseTail,
-    /// The same, for the sequencer
-    PauseSequencer,
-    /// One machine has no power for the first half of the day
-    PowerLoss,
-    /// The same, for a replica of the end of recent changes
-    PowerLossTail,
-    /// The same, for the sequencer
-    PowerLossSequencer,
-    /// Every machine has lost power and started again. The day begins once every key can be read
-    PowerCut,
-    /// Ten times the churn
-    BadHour,
-    /// The site that is 20 and 40 ms from the others is cut off, and comes back
-    LostSiteA,
-    /// The same, for the site that is 20 and 60 ms from the others
-    LostSiteB,
-    /// The same, for the site that is 40 and 60 ms from the others
-    LostSiteC,
-    /// One article has a quarter of all reads and is edited without a pause
-    BreakingNews,
-    /// Large transactions keep changing a few much-read categories, while old changes are purged
-    Bots,
-    /// A sorted import runs beside the traffic
-    Import,
-    /// Everything is read again and again, each time as one snapshot
-    Backup,
-    /// Everything is read again and again by several readers, each page as it is now
-    Crawl,
-    /// A flood of reads is aimed at a hundred neighbouring keys that are not the site's. This and the next two days imply --cpu
-    ReadFlood,
-    /// A flood of small puts is aimed at the end of one range
-    WriteFlood,
-    /// The whole site gets more traffic than the ring can take
-    Rush,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sickness {
-    SlowDisk,
-    PacketLoss,
-    Pause,
-    PowerLoss,
-}
-
-impl Day {
-    pub(super) fn sickness(self) -> Option<Sickness> {
-        match self {
-            Self::SlowDisk | Self::SlowDiskTail => Some(Sickness::SlowDisk),
-            Self::PacketLoss | Self::PacketLossTail | Self::PacketLossSequencer => Some(Sickness::PacketLoss),
-            Self::Pause | Self::PauseTail | Self::PauseSequencer => Some(Sickness::Pause),
-            Self::PowerLoss | Self::PowerLossTail | Self::PowerLossSequencer => Some(Sickness::PowerLoss),
-            _ => None,
-        }
-    }
-
-    pub(super) fn has_flood(self) -> bool {
-        matches!(self, Self::ReadFlood | Self::WriteFlood)
-    }
-
-    pub(super) fn strikes_the_tail(self) -> bool {
-        matches!(self, Self::SlowDiskTail | Self::PacketLossTail | Self::PauseTail | Self::PowerLossTail)
-    }
-
-    pub(super) fn strikes_the_sequencer(self) -> bool {
-        matches!(self, Self::PacketLossSequencer | Self::PauseSequencer | Self::PowerLossSequencer)
-    }
-
-    pub(super) fn lost_site(self) -> Option<u8> {
-        match self {
-            Self::LostSiteA => Some(0),
-            Self::LostSiteB => Some(1),
-            Self::LostSiteC => Some(2),
-            _ => None,
-        }
-    }
-}
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Setup {
@@ -123,7 +22,7 @@ pub struct Setup {
     pub nodes_per_machine: u16,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// The length of a day. A bad hour and the cut of a site last twice as long, and an old ring's day a sixth
+    /// The length of a day. A bad hour and the cut of a site last twice as long, the cut at most 120 s, and an old ring's day a sixth
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(6..))]
     pub seconds: u32,
     /// Seconds of traffic before the day begins
@@ -147,7 +46,7 @@ pub struct Setup {
     pub watch_everything: usize,
     // Lets the simulator show overload. It is off because the other days measure the network and the disks.
     // Turn it on for floods and rushes. The gain was not measured. See journal/windows.md.
-    /// Gives each node a slow processor, on which its work takes time
+    /// Gives each node a slow processor, on which its work takes time. Floods and the rush imply it
     #[arg(long)]
     pub cpu: bool,
     /// How many times what the ring or the range can take is offered in a flood or a rush
@@ -180,50 +79,32 @@ impl Setup {
     }
 
     pub(super) fn length(&self, day: Day) -> Duration {
-        let seconds = match day {
-            Day::OldRing => self.seconds / 6,
-            Day::BadHour => self.seconds * 2,
-            _ if day.lost_site().is_some() => self.seconds * 5 / 2,
-            _ => self.seconds,
-        };
-        Duration::from_secs(seconds.into())
+        let seconds = if day == Day::OldRing { self.seconds / 6 } else { self.seconds };
+        day.length(Duration::from_secs(seconds.into()))
     }
 
-    /// How long a site is cut off, or a machine is paused or without power.
     pub(super) fn outage(&self, day: Day) -> Duration {
-        let seconds = if day.lost_site().is_some() { self.seconds * 2 } else { self.seconds / 2 };
-        Duration::from_secs(seconds.into())
-    }
-
-    /// The time from one node's departure to the next.
-    pub(super) fn churn_interval(&self, day: Day) -> Option<Duration> {
-        let percent = match day {
-            Day::Calm => 0.0,
-            Day::BadHour => 10.0 * f64::from(self.churn),
-            _ => f64::from(self.churn),
-        };
-        let departures_an_hour = f64::from(self.nodes) * percent / 100.0;
-        (percent > 0.0).then(|| Duration::from_secs((3600.0 / departures_an_hour).ceil() as u64))
+        day.outage(Duration::from_secs(self.seconds.into()))
     }
 }
 
 pub fn tuning(day: Day, setup: &Setup) -> Tuning {
     let usual = Tuning::default();
     let mut tuning = Tuning {
-        suspect_rate: if day == Day::Calm { 0.0 } else { 0.005 },
+        suspect_rate: day.suspect_rate(),
         copy_bandwidth: usual.copy_bandwidth / SHRINKAGE as u64,
         chunk_bytes: usual.chunk_bytes / SHRINKAGE,
         bulk_write_bytes: usual.bulk_write_bytes / SHRINKAGE,
         sample_bytes: usual.sample_bytes / SHRINKAGE as u64,
         min_segment_bytes: usual.min_segment_bytes / SHRINKAGE as u64,
         max_segment_bytes: usual.max_segment_bytes / SHRINKAGE as u64,
-        trace_after: Kind::Read.limit(),
+        trace_after: Kind::Read.on_time_within(),
         planted_bug: setup.bug,
         ..usual
     };
     if day == Day::OldRing {
         tuning.max_segment_bytes = OLD_SEGMENT_BYTES as u64;
-        tuning.history = Duration::from_secs(10);
+        tuning.history = Day::OLD_RING_HISTORY;
     }
     tuning
 }

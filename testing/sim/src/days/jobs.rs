@@ -1,9 +1,10 @@
 //! Bulk jobs. Each keeps a fixed number of requests in flight, and repeats those that fail.
 
 use torc_protocol::keys::Direction;
+use torc_workload::Day;
 
 use super::client::Reply;
-use super::day::{Day, OLD_SEGMENT_BYTES, Setup};
+use super::day::{OLD_SEGMENT_BYTES, Setup};
 use super::keys::SiteKey;
 use super::requests::{Query, Update};
 use super::site::{ARTICLE_BYTES, RECENT_BYTES, SHRINKAGE, Site};

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use torc_protocol::keys::{Key, KeyRange};
+use torc_workload::Listing;
 
 const FIELD_BITS: u32 = 20;
 const DIGITS: usize = 10;
@@ -20,6 +21,18 @@ impl SiteKey {
 
     const fn new(letter: u8, listing: usize, position: usize) -> Self {
         Self(((letter as u64) << (2 * FIELD_BITS)) + ((listing as u64) << FIELD_BITS) + position as u64)
+    }
+
+    pub fn of(listing: Listing, position: u64) -> Self {
+        let within = if position == Listing::END { 1 << FIELD_BITS } else { position as usize };
+        match listing {
+            Listing::Articles => Self::article(within),
+            Listing::Category(category) => Self::category_entry(category as usize, within),
+            Listing::History(article) => Self::revision(article as usize, within),
+            Listing::Links(slot) => Self::new(b'l', slot as usize, within),
+            Listing::Recent if position == Listing::END => Self::RECENT.end,
+            Listing::Recent => Self::recent(within),
+        }
     }
 
     pub fn article(article: usize) -> Self {

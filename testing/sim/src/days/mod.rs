@@ -19,15 +19,15 @@ mod watchers;
 
 use std::time::Duration;
 
-pub use day::{Day, Setup};
+pub use day::Setup;
 use jobs::Job;
 use keys::SiteKey;
 use site::Site;
 pub use summary::Summary;
 use torc_protocol::events::{Event, Events};
+pub use torc_workload::Day;
+use torc_workload::{Churn, Kind};
 use traffic::Traffic;
-use trouble::Churn;
-use visits::Kind;
 
 use crate::dice::Dice;
 use crate::panics;
@@ -70,7 +70,7 @@ impl<'a> Play<'a> {
         await_founding(&mut ring)?;
 
         let mut dice = Dice::new(setup.seed).fork();
-        let site = Site::new(setup.articles(), jobs::past_changes(day, setup), &mut dice);
+        let site = Site::new(day, setup.articles(), jobs::past_changes(day, setup), &mut dice);
         let traffic = Traffic::new(&ring, day, site, dice.fork());
         Ok(Self { day, setup, ring, traffic, dice, notes: Vec::new() })
     }
@@ -87,7 +87,7 @@ impl<'a> Play<'a> {
             trouble::cut_power(&mut self.ring)?;
         }
         self.ring.processor = self.setup.processor(self.day);
-        self.traffic.open(&self.ring, self.setup.scale());
+        self.traffic.open(&mut self.ring, self.setup.scale());
         self.traffic.add_watchers(&mut self.ring, [self.setup.watch_recent, self.setup.watch_everything]);
         if self.day != Day::PowerCut {
             self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
@@ -134,12 +134,15 @@ impl<'a> Play<'a> {
         self.traffic.start(&mut self.ring, Job::of(day, setup));
         self.traffic.add_overload(&self.ring, setup);
 
-        let mut churn = Churn::new(day, setup);
+        let mut churn = Churn::new(day, setup.length(day), setup.nodes, setup.churn);
         for elapsed in (0..setup.length(day).as_secs()).map(Duration::from_secs) {
             if elapsed == setup.outage(day) {
                 trouble::revive(&mut self.ring, &struck);
             }
-            if let Some(replacement) = churn.act(&mut self.ring, elapsed, &struck, &mut self.dice) {
+            if let Some(is_graceful) = churn.next_due(elapsed)
+                && let Some(replacement) =
+                    trouble::replace(&mut self.ring, day, is_graceful, &struck, &mut self.dice)
+            {
                 self.traffic.client.add_endpoint(replacement.newcomer);
                 if let Some(leaver) = replacement.leaver {
                     self.traffic.client.remove_endpoint(leaver);

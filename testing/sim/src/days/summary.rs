@@ -2,18 +2,12 @@
 
 use std::fmt;
 
-use strum::VariantArray;
+use torc_workload::{Day, Kind, Target};
 
 use super::causes;
-use super::day::Day;
-use super::visits::{Count, Kind, Percentile, Visit};
+use super::visits::{Count, Percentile, Visit};
 use crate::world::MachineId;
 
-const TARGET_PERCENT: f64 = 99.9;
-/// The other sites must keep this share in every window, from the fifth second of a cut on.
-const LOST_SITE_PERCENT: f64 = 99.0;
-const LOST_SITE_GRACE_SECONDS: usize = 4;
-const WINDOW_SECONDS: usize = 10;
 const SITES: [(u8, char); 3] = [(0, 'a'), (1, 'b'), (2, 'c')];
 
 /// The visits' times count from the beginning of the day, and they are in that order.
@@ -39,11 +33,7 @@ impl Summary {
     }
 
     pub fn meets_target(&self) -> bool {
-        if self.day.lost_site().is_some() {
-            self.worst_window(WINDOW_SECONDS) >= LOST_SITE_PERCENT
-        } else {
-            self.percent_on_time() >= TARGET_PERCENT
-        }
+        self.day.target().is_met(self.percent_on_time(), self.worst_window(Target::WINDOW_SECONDS))
     }
 
     fn by_second(&self) -> impl Iterator<Item = &[Visit]> {
@@ -52,14 +42,9 @@ impl Summary {
 
     /// The lowest share of any `length` seconds in a row. The first seconds of a lost site are left out.
     fn worst_window(&self, length: usize) -> f64 {
-        let grace = if self.day.lost_site().is_some() { LOST_SITE_GRACE_SECONDS } else { 0 };
-        let seconds: Vec<_> = self.by_second().skip(grace).map(Count::of).collect();
-        let share = |window: &[Count]| {
-            let offered = window.iter().map(|second| second.offered).sum();
-            let missed = window.iter().map(|second| second.missed).sum();
-            Count { offered, missed, conflicts: 0 }.percent_on_time()
-        };
-        seconds.windows(length.min(seconds.len())).map(share).fold(100.0, f64::min)
+        let counts = self.by_second().map(Count::of);
+        let seconds: Vec<_> = counts.map(|it| ((it.offered - it.missed) as u64, it.offered as u64)).collect();
+        self.day.target().worst_window(&seconds, length).1
     }
 
     /// The share and the latency of each operation at each site, and the misses by cause.
@@ -99,7 +84,7 @@ impl Summary {
             write!(f, "   on time at {name}   p50   p99")?;
         }
         writeln!(f)?;
-        for &kind in Kind::VARIANTS {
+        for kind in [Kind::Read, Kind::Page, Kind::Recent, Kind::Edit, Kind::Bot] {
             let visits = if kind == Kind::Bot { &self.bots } else { &self.counted };
             if visits.is_empty() {
                 continue;
@@ -148,14 +133,10 @@ impl Summary {
 /// A row under [`Summary::HEADING`].
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let target = if self.day.lost_site().is_some() {
-            format!("{LOST_SITE_PERCENT}% in {WINDOW_SECONDS} s")
-        } else {
-            format!("{TARGET_PERCENT}%")
-        };
+        let target = self.day.target();
         let met = if self.meets_target() { "yes" } else { "NO" };
         write!(f, "{:17} {:7.3}%  {target:15} {met:3}", self.day, self.percent_on_time())?;
-        write!(f, " {:7.2}% {:7.2}%", self.worst_window(1), self.worst_window(WINDOW_SECONDS))?;
+        write!(f, " {:7.2}% {:7.2}%", self.worst_window(1), self.worst_window(Target::WINDOW_SECONDS))?;
         let of_kind = |kind| self.counted.iter().filter(move |visit| visit.kind == kind);
         for kind in [Kind::Read, Kind::Page, Kind::Recent, Kind::Edit] {
             write!(f, " {:>6}", Percentile::of(99, of_kind(kind)))?;

@@ -4,25 +4,19 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand_distr::Exp1;
+use torc_workload::{Day, Kind, Operation};
 
 use super::client::{Client, Completion, Reply};
-use super::day::{Day, Setup};
+use super::day::Setup;
 use super::jobs::{FLOOD_MARGIN, Job, Step};
 use super::keys::SiteKey;
 use super::requests::{Query, Update};
 use super::site::{RECENT_BYTES, Site};
-use super::visits::{Kind, Outcome, Visit};
+use super::visits::{Outcome, Visit};
 use super::watchers::Watchers;
 use crate::dice::Dice;
 use crate::world::{MachineId, Schedule, World};
 
-/// The fleet's operations a second at peak.
-const PEAK: [(Kind, f64); 4] =
-    [(Kind::Read, 72e3), (Kind::Page, 6e3), (Kind::Recent, 2e3), (Kind::Edit, 5e3)];
-const BOT_UPDATES_PER_SECOND: f64 = 500.0;
-const BUSY_PAGE_SHARE: f64 = 0.2;
-const HOT_READ_SHARE: f64 = 0.25;
-const LATER_PAGE_SHARE: f64 = 0.3;
 const FLOODED_KEYS: usize = 100;
 /// What slow processors were measured to take in a second, the first two beside the site's peak.
 const READS_OF_A_SEGMENT: f64 = 5000.0;
@@ -30,7 +24,6 @@ const PUTS_OF_A_SEGMENT: f64 = 1200.0;
 const PEAKS_OF_A_RING: f64 = 2.0;
 const BOOKMARKS: usize = 256;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const NEWS_INTERVAL: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub enum Purpose {
@@ -39,15 +32,20 @@ pub enum Purpose {
     /// The read with which an edit begins.
     EditOf {
         visit: usize,
-        article: usize,
+        article: u32,
     },
     Job(Step),
 }
 
+#[derive(Clone, Copy)]
+enum Source {
+    Site,
+    Flood,
+}
+
 enum Due {
     /// The next of a Poisson process with this many arrivals a second.
-    Arrival(Kind, f64),
-    News,
+    Arrival(Source, f64),
     Probes,
     Retry(Step),
 }
@@ -61,11 +59,11 @@ pub struct Traffic {
     day: Day,
     dice: Dice,
     schedule: Schedule<Due>,
-    takes_visits: bool,
+    /// `None` while no visitors arrive.
+    open_since: Option<Duration>,
     /// Later pages that readers may turn to.
     bookmarks: VecDeque<Query>,
-    hot_article: Option<usize>,
-    /// The visit in which the hot article's tireless editor is at work.
+    /// The visit in which the tireless editor of the news is at work.
     hot_edit: Option<usize>,
 }
 
@@ -82,42 +80,31 @@ impl Traffic {
             day,
             dice,
             schedule,
-            takes_visits: false,
+            open_since: None,
             bookmarks: VecDeque::new(),
-            hot_article: None,
             hot_edit: None,
         }
     }
 
     /// Visitors begin to arrive, at `scale` times the fleet's peak.
-    pub fn open(&mut self, world: &World, scale: f64) {
-        self.takes_visits = true;
-        for (kind, rate) in PEAK {
-            self.schedule.plan(world.now(), Due::Arrival(kind, rate * scale));
-        }
-        if self.day == Day::BreakingNews {
-            self.site.rank_edits_as_reads();
-            self.schedule.plan(world.now(), Due::News);
-        }
-        if self.day == Day::Bots {
-            self.schedule.plan(world.now(), Due::Arrival(Kind::Bot, BOT_UPDATES_PER_SECOND * scale));
-        }
+    pub fn open(&mut self, world: &mut World, scale: f64) {
+        self.open_since = Some(world.now());
+        self.schedule.plan(world.now(), Due::Arrival(Source::Site, self.day.peak() * scale));
+        self.edit_hot_article(world);
     }
 
     /// The day's flood or rush begins, if it has one.
     pub fn add_overload(&mut self, world: &World, setup: &Setup) {
         let times = f64::from(setup.overload);
-        let arrivals = match self.day {
-            Day::ReadFlood => vec![(Kind::Bot, times * READS_OF_A_SEGMENT)],
-            Day::WriteFlood => vec![(Kind::Bot, times * PUTS_OF_A_SEGMENT)],
+        let arrival = match self.day {
+            Day::ReadFlood => Due::Arrival(Source::Flood, times * READS_OF_A_SEGMENT),
+            Day::WriteFlood => Due::Arrival(Source::Flood, times * PUTS_OF_A_SEGMENT),
             Day::Rush => {
-                PEAK.map(|(kind, rate)| (kind, rate * setup.scale() * (times * PEAKS_OF_A_RING - 1.0))).into()
+                Due::Arrival(Source::Site, self.day.peak() * setup.scale() * (times * PEAKS_OF_A_RING - 1.0))
             }
-            _ => Vec::new(),
+            _ => return,
         };
-        for (kind, rate) in arrivals {
-            self.schedule.plan(world.now(), Due::Arrival(kind, rate));
-        }
+        self.schedule.plan(world.now(), arrival);
     }
 
     /// Takes the numbers of watchers of recent changes and of everything.
@@ -138,7 +125,7 @@ impl Traffic {
 
     /// Nothing new is begun from now on. Returns the job as it stands.
     pub fn close(&mut self) -> Job {
-        self.takes_visits = false;
+        self.open_since = None;
         std::mem::replace(&mut self.job, Job::none())
     }
 
@@ -171,17 +158,13 @@ impl Traffic {
     fn on_due(&mut self, world: &mut World, due: Due) {
         let now = world.now();
         match due {
-            Due::Arrival(..) | Due::News if !self.takes_visits => {}
-            Due::Arrival(kind, rate) => {
+            Due::Arrival(..) if self.open_since.is_none() => {}
+            Due::Arrival(source, rate) => {
                 let gap: f64 = self.dice.sample(Exp1);
                 self.schedule.plan(now + Duration::from_micros((gap * 1e6 / rate).round() as u64), due);
-                self.arrive(world, kind);
-            }
-            Due::News => {
-                self.schedule.plan(now + NEWS_INTERVAL, due);
-                self.hot_article = Some(self.site.any_article(&mut self.dice));
-                if self.hot_edit.is_none() {
-                    self.edit_hot_article(world);
+                match source {
+                    Source::Site => self.arrive(world),
+                    Source::Flood => self.flood(world),
                 }
             }
             Due::Probes => {
@@ -198,45 +181,44 @@ impl Traffic {
         }
     }
 
-    fn arrive(&mut self, world: &mut World, kind: Kind) {
-        let dice = &mut self.dice;
-        match kind {
-            Kind::Read if self.day == Day::Bots && dice.chance(BUSY_PAGE_SHARE) => {
-                let query = self.site.busy_page(dice);
+    fn arrive(&mut self, world: &mut World) {
+        let elapsed = world.now() - self.open_since.expect("visitors arrive");
+        match self.site.draw(elapsed, &mut self.dice) {
+            Operation::Read { article } => {
+                self.begin_read(world, Kind::Read, Query::get(SiteKey::article(article as usize)));
+            }
+            Operation::FirstPage(page) | Operation::BusyPage(page) => {
+                self.begin_read(world, Kind::Page, Site::query(&page));
+            }
+            Operation::LaterPage { otherwise } => {
+                let query = self.bookmarks.pop_back().unwrap_or_else(|| Site::query(&otherwise));
                 self.begin_read(world, Kind::Page, query);
             }
-            Kind::Read => {
-                let article = match self.hot_article {
-                    Some(hot) if dice.chance(HOT_READ_SHARE) => hot,
-                    _ => self.site.article_to_read(dice),
-                };
-                self.begin_read(world, kind, Query::get(SiteKey::article(article)));
+            Operation::Recent => self.begin_read(world, Kind::Recent, Site::newest_changes()),
+            Operation::Edit { article } => _ = self.begin_edit(world, article),
+            Operation::BotUpdate => {
+                let update = self.site.bot_update(&mut self.dice);
+                self.begin_update(world, update);
             }
-            Kind::Page => {
-                let later = if dice.chance(LATER_PAGE_SHARE) { self.bookmarks.pop_back() } else { None };
-                let query = later.unwrap_or_else(|| self.site.first_page(dice));
-                self.begin_read(world, kind, query);
-            }
-            Kind::Recent => self.begin_read(world, kind, Site::newest_changes()),
-            Kind::Edit => {
-                let article = self.site.article_to_edit(dice);
-                self.begin_edit(world, article);
-            }
-            Kind::Bot if self.day == Day::ReadFlood => {
-                let key = SiteKey::imported(FLOOD_MARGIN - dice.among(1..=FLOODED_KEYS));
-                self.begin_read(world, kind, Query::get(key));
-            }
-            Kind::Bot => {
-                let update = match self.day {
-                    Day::WriteFlood => {
-                        Update::of(vec![(SiteKey::imported(FLOOD_MARGIN + self.visits.len()), RECENT_BYTES)])
-                    }
-                    _ => self.site.bot_update(dice),
-                };
-                let (visit, via) = self.begin_visit(world, kind);
-                self.client.update(world, via, update, Purpose::Visit(visit));
-            }
+            // A short day would see hardly any, so here a job purges without a pause.
+            Operation::Purge => {}
+            Operation::Append { .. } => unreachable!("no day has bare appends"),
         }
+    }
+
+    fn flood(&mut self, world: &mut World) {
+        if self.day == Day::ReadFlood {
+            let key = SiteKey::imported(FLOOD_MARGIN - self.dice.among(1..=FLOODED_KEYS));
+            self.begin_read(world, Kind::Bot, Query::get(key));
+        } else {
+            let key = SiteKey::imported(FLOOD_MARGIN + self.visits.len());
+            self.begin_update(world, Update::of(vec![(key, RECENT_BYTES)]));
+        }
+    }
+
+    fn begin_update(&mut self, world: &mut World, update: Update) {
+        let (visit, via) = self.begin_visit(world, Kind::Bot);
+        self.client.update(world, via, update, Purpose::Visit(visit));
     }
 
     fn begin_visit(&mut self, world: &World, kind: Kind) -> (usize, MachineId) {
@@ -250,21 +232,19 @@ impl Traffic {
         self.client.query(world, via, query, Purpose::Visit(visit));
     }
 
-    fn begin_edit(&mut self, world: &mut World, article: usize) -> usize {
+    fn begin_edit(&mut self, world: &mut World, article: u32) -> usize {
         let (visit, via) = self.begin_visit(world, Kind::Edit);
         self.client.query(
             world,
             via,
-            Query::get(SiteKey::article(article)),
+            Query::get(SiteKey::article(article as usize)),
             Purpose::EditOf { visit, article },
         );
         visit
     }
 
     fn edit_hot_article(&mut self, world: &mut World) {
-        if let Some(article) = self.hot_article
-            && self.takes_visits
-        {
+        if let Some(article) = self.open_since.and_then(|since| self.site.news(world.now() - since)) {
             self.hot_edit = Some(self.begin_edit(world, article));
         }
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::day::{Day, Setup, Sickness};
+use torc_workload::{Day, Sickness, Victim};
+
+use super::day::Setup;
 use super::keys::SiteKey;
 use crate::dice::Dice;
 use crate::topology::Topology;
 use crate::world::{MachineId, World};
-
-const PACKET_LOSS: f64 = 0.05;
 
 /// Starts the day's fault, and returns the nodes that it strikes.
 pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineId>, String> {
@@ -18,18 +18,19 @@ pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineI
         world.cut_off(&lost, setup.outage(day));
         return Ok(lost);
     }
+    world.running().into_iter().for_each(|id| equip(world, day, id));
     let Some(sickness) = day.sickness() else { return Ok(Vec::new()) };
-    let victim = if day.strikes_the_sequencer() {
+    let victim = if day.victim() == Victim::Sequencer {
         Topology::of(world).sequencer()
     } else {
-        sick_node(world, day.strikes_the_tail())
+        sick_node(world, day.victim() == Victim::TailReplica)
     };
     let host = world.location(victim.ok_or("the ring has no machine of the kind to strike")?);
     let sick: Vec<_> = world.running().into_iter().filter(|&id| world.location(id) == host).collect();
     for &id in &sick {
         match sickness {
             Sickness::SlowDisk => world.cap_disk(id, f64::from(setup.disk_operations) / sick.len() as f64),
-            Sickness::PacketLoss => world.make_lossy(id, PACKET_LOSS),
+            Sickness::PacketLoss => world.make_lossy(id, f64::from(Day::PACKET_LOSS_PERCENT) / 100.0),
             Sickness::Pause => world.pause(id),
             Sickness::PowerLoss => world.crash(id),
         }
@@ -38,6 +39,13 @@ pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineI
         world.cut_off(&sick, setup.outage(day));
     }
     Ok(sick)
+}
+
+/// Gives a machine what all have on this day.
+fn equip(world: &mut World, day: Day, id: MachineId) {
+    if day == Day::PoorDisks {
+        world.cap_disk(id, Day::POOR_DISK_OPERATIONS.into());
+    }
 }
 
 /// Restarts every machine at once, and waits until every segment has a majority of voters again.
@@ -74,50 +82,29 @@ fn sick_node(world: &World, holds_the_tail: bool) -> Option<MachineId> {
     Some(candidates[candidates.len() / 2])
 }
 
-/// Nodes depart at even intervals, by a crash for good and by a graceful leave in turn. A new one joins for each.
-pub struct Churn {
-    interval: Option<Duration>,
-    next_at: Duration,
-    pub departures: usize,
-}
-
 pub struct Replacement {
     /// A node that leaves gracefully, and whose clients are told so.
     pub leaver: Option<MachineId>,
     pub newcomer: MachineId,
 }
 
-impl Churn {
-    /// A short day would mostly see no departure at all, so the first always comes a quarter of the way through.
-    pub fn new(day: Day, setup: &Setup) -> Self {
-        let interval = setup.churn_interval(day);
-        let next_at = (setup.length(day) / 4).min(interval.unwrap_or(Duration::MAX));
-        Self { interval, next_at, departures: 0 }
+/// Replaces a node other than the `spared` ones.
+pub fn replace(
+    world: &mut World,
+    day: Day,
+    is_graceful: bool,
+    spared: &[MachineId],
+    dice: &mut Dice,
+) -> Option<Replacement> {
+    let mut candidates = world.running();
+    candidates.retain(|&id| !spared.contains(&id) && !world.is_leaving(id));
+    let departing = dice.pick(&candidates)?;
+    if is_graceful {
+        world.leave(departing);
+    } else {
+        world.destroy(departing);
     }
-
-    /// Replaces a node other than the `spared` ones, if that is due `elapsed` into the day.
-    pub fn act(
-        &mut self,
-        world: &mut World,
-        elapsed: Duration,
-        spared: &[MachineId],
-        dice: &mut Dice,
-    ) -> Option<Replacement> {
-        if elapsed < self.next_at {
-            return None;
-        }
-        self.next_at += self.interval?;
-        let mut candidates = world.running();
-        candidates.retain(|&id| !spared.contains(&id) && !world.is_leaving(id));
-        let departing = dice.pick(&candidates)?;
-        let is_graceful = self.departures % 2 == 1;
-        self.departures += 1;
-        if is_graceful {
-            world.leave(departing);
-        } else {
-            world.destroy(departing);
-        }
-        let newcomer = world.add_machine_at(world.site(departing));
-        Some(Replacement { leaver: is_graceful.then_some(departing), newcomer })
-    }
+    let newcomer = world.add_machine_at(world.site(departing));
+    equip(world, day, newcomer);
+    Some(Replacement { leaver: is_graceful.then_some(departing), newcomer })
 }

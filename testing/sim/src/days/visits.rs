@@ -4,29 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use torc_protocol::trace::Trace;
+use torc_workload::Kind;
 
 use crate::world::MachineId;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::VariantArray)]
-#[strum(serialize_all = "lowercase")]
-pub enum Kind {
-    Read,
-    Page,
-    Recent,
-    Edit,
-    /// A bot's transaction, or a request of a flood. It is held to an edit's limit, but is no part of the day's share.
-    Bot,
-}
-
-impl Kind {
-    pub fn limit(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::Read => 90,
-            Self::Page | Self::Recent => 200,
-            Self::Edit | Self::Bot => 350,
-        })
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -41,6 +21,7 @@ pub enum Outcome {
 /// One operation. An edit makes two requests, and the others one.
 #[derive(Clone, Debug)]
 pub struct Visit {
+    /// A request of a flood counts as a bot's. Those are no part of the day's share.
     pub kind: Kind,
     pub due: Duration,
     pub via: MachineId,
@@ -65,7 +46,7 @@ impl Visit {
 
     pub fn is_missed(&self) -> bool {
         match self.outcome {
-            Outcome::Served(latency) => latency > self.kind.limit(),
+            Outcome::Served(latency) => latency > self.kind.on_time_within(),
             Outcome::Conflict => false,
             Outcome::Refused | Outcome::Unanswered => true,
         }

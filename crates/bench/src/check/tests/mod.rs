@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use torc_etcd_api::pb::{KeyValue, RangeResponse};
+use torc_workload::{Listing, Page, Record, Shape, Site, Stamp};
 
 use super::audit::Stretch;
 use super::{Anomaly, Flaw, Oracle, Snapshot};
-use crate::site::{Listing, Page, Record, Shape, Site, Stamp};
+use crate::requests::Requests;
 
 /// It has a long history.
 const ARTICLE: u32 = 0;

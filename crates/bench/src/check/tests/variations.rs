@@ -1,7 +1,8 @@
 //! Other shapes of the site, bare appends, and data sets that several processes or runs share.
 
+use torc_workload::Layout;
+
 use super::*;
-use crate::site::Layout;
 
 impl World {
     /// The same store, as a process sees it that has not been there before.
@@ -84,4 +85,29 @@ fn recent_changes_tell_a_later_run_all_that_the_store_must_hold() {
         .for_each(|entry| later.oracle.recall(entry).unwrap());
     later.edit(ARTICLE);
     assert_eq!(later.audit(), []);
+}
+
+#[test]
+fn a_crawl_must_show_every_key_once_and_fresh() {
+    let mut world = World::shaped(Shape { past_bytes: Some(500), ..Shape::plain(200) });
+    let (expected, before) = (world.oracle.records(), world.store.clone());
+    world.edit(ARTICLE);
+    let crawl = |store: &Store, tamper: fn(&mut Vec<KeyValue>)| {
+        let mut answer =
+            RangeResponse { kvs: store.entries.values().cloned().collect(), ..Default::default() };
+        tamper(&mut answer.kvs);
+        flaw(world.oracle.check_crawled(b"t/", &expected, &answer, world.now()))
+    };
+    assert_eq!(crawl(&world.store, |_| {}), None);
+    assert_eq!(crawl(&before, |_| {}), Some(Flaw::Stale));
+    assert_eq!(crawl(&world.store, |entries| _ = entries.remove(300)), Some(Flaw::Missing));
+    assert_eq!(crawl(&world.store, |entries| entries.truncate(300)), Some(Flaw::Missing));
+    assert_eq!(
+        crawl(&world.store, |entries| entries.insert(300, entries[299].clone())),
+        Some(Flaw::Misplaced)
+    );
+    assert_eq!(
+        crawl(&world.store, |entries| entries[5].value = entries[6].value.clone()),
+        Some(Flaw::Corrupt)
+    );
 }

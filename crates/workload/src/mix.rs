@@ -7,9 +7,12 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Listing, Page, Popularity, Share, Site};
+use super::news::News;
+use super::{Day, Listing, Page, Popularity, Share, Site};
 
 const PEAK: &str = "read=72000,page=6000,recent=2000,edit=5000";
+/// A fifth of the reads have become pages.
+const PEAK_WITH_BOTS: &str = "read=57600,busy=14400,page=6000,recent=2000,edit=5000,bot=500,purge=10";
 const READ_SKEW: f64 = 0.9;
 const EDIT_SKEW: f64 = 0.4;
 pub const PAGE_ENTRIES: RangeInclusive<usize> = 50..=200;
@@ -30,6 +33,27 @@ pub struct Habits {
     /// The share of edits that fight over that article
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_share)]
     pub hot_edits: f64,
+    /// Breaking news: the most read articles are the most edited, and another one every 20 s has up to a quarter of all
+    /// reads and is edited without a pause
+    #[arg(long, conflicts_with_all = ["hot_reads", "hot_edits"])]
+    pub news: bool,
+}
+
+impl Day {
+    /// The fleet's operations a second, as `--mix` takes them.
+    pub fn mix(self) -> &'static str {
+        if self == Self::Bots { PEAK_WITH_BOTS } else { PEAK }
+    }
+
+    pub fn habits(self) -> Habits {
+        let mix = parse_weights(self.mix()).expect("it is well formed");
+        Habits { mix, hot_reads: 0.0, hot_edits: 0.0, news: self == Self::BreakingNews }
+    }
+
+    /// The fleet's operations a second, of all kinds.
+    pub fn peak(self) -> f64 {
+        self.habits().mix.into_iter().map(f64::from).sum()
+    }
 }
 
 impl Habits {
@@ -141,6 +165,7 @@ pub struct Mix {
     hot: u32,
     /// The same article, for the process that may edit it; the others each have one of their own.
     own_hot: u32,
+    news: Option<News>,
     reads: Popularity,
     edits: Popularity,
     histories: Popularity,
@@ -155,22 +180,35 @@ impl Mix {
         let least_read = |among: Range<u32>| {
             reads.least_first().find(|article| among.contains(article)).expect("an article")
         };
-        Self {
-            habits,
-            hot: least_read(site.articles()),
-            own_hot: least_read(own.clone()),
-            own,
-            reads,
-            edits: Popularity::new(site.articles().collect(), EDIT_SKEW, rng),
-            histories: Popularity::new(site.articles().filter(fills_a_page).collect(), READ_SKEW, rng),
+        let (hot, own_hot) = (least_read(site.articles()), least_read(own.clone()));
+        let mut edits = Popularity::new(site.articles().collect(), EDIT_SKEW, rng);
+        let histories = Popularity::new(site.articles().filter(fills_a_page).collect(), READ_SKEW, rng);
+        let news = habits.news.then(|| News::new(site, rng));
+        if habits.news {
+            edits.ranked.clone_from(&reads.ranked);
         }
+        Self { habits, own, hot, own_hot, news, reads, edits, histories }
     }
 
-    pub fn draw(&self, site: &Site, is_hot: bool, rng: &mut impl Rng) -> Operation {
+    /// The article in the news, if it is this process that must edit it without a pause.
+    pub fn news_to_edit(&self, elapsed: Duration) -> Option<u32> {
+        Some(self.news.as_ref()?.article(elapsed)).filter(|article| self.own.contains(article))
+    }
+
+    /// `heat` is the time since the traffic began, or `None` while no article is to be hot or in the news.
+    pub fn draw(&self, site: &Site, heat: Option<Duration>, rng: &mut impl Rng) -> Operation {
+        let is_hot = heat.is_some();
+        let news = self.news.as_ref().zip(heat).map(|(news, elapsed)| news.article(elapsed));
         match Kind::ALL
             .choose_weighted(rng, |&kind| u64::from(self.habits.mix[kind as usize]))
             .expect("a positive weight")
         {
+            Kind::Read
+                if let Some(article) = news
+                    && rng.random_bool(News::share_of_reads(site, article)) =>
+            {
+                Operation::Read { article }
+            }
             Kind::Read if is_hot && rng.random_bool(self.habits.hot_reads) => {
                 Operation::Read { article: self.hot }
             }
@@ -226,18 +264,37 @@ fn category_page(site: &Site, category: u32, article: u32, limit: usize) -> Page
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::site::Shape;
+    use crate::Shape;
 
     #[test]
     fn operations_come_in_the_shares_of_peak() {
         let site = Site::new("t/".into(), 1, Shape::plain(1_000));
         let rng = &mut SmallRng::seed_from_u64(1);
-        let habits = Habits { mix: parse_weights(PEAK).unwrap(), hot_reads: 0.0, hot_edits: 0.0 };
-        let mix = Mix::new(&site, habits, "1/1".parse().unwrap(), rng);
+        let mix = Mix::new(&site, Day::Ordinary.habits(), Share::WHOLE, rng);
         let mut drawn = [0u32; 4];
-        (0..85_000).for_each(|_| drawn[mix.draw(&site, true, rng).kind() as usize] += 1);
+        (0..85_000).for_each(|_| drawn[mix.draw(&site, None, rng).kind() as usize] += 1);
         for (drawn, expected) in drawn.into_iter().zip([72_000, 6_000, 2_000, 5_000]) {
             assert!(drawn.abs_diff(expected) < 400, "{drawn} for {expected}");
         }
+    }
+
+    #[test]
+    fn a_large_story_fills_half_a_link_and_a_small_one_has_a_quarter_of_the_reads() {
+        let site = Site::new("t/".into(), 1, Shape::plain(200_000));
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let mix = Mix::new(&site, Day::BreakingNews.habits(), Share::WHOLE, rng);
+        // One node's operations in 100 s.
+        let mut story = |second| {
+            let elapsed = Duration::from_secs(second);
+            let news = mix.news_to_edit(elapsed).unwrap();
+            let drawn = (0..21_250).map(|_| mix.draw(&site, Some(elapsed), rng));
+            let reads =
+                drawn.filter(|it| matches!(it, Operation::Read { article } if *article == news)).count();
+            (reads / 100, reads * site.article(news).bytes as usize * 8 / 100_000_000)
+        };
+        let ((_, large_mbit), (small_reads, _)) = (story(0), story(20));
+        assert!((46..54).contains(&large_mbit), "{large_mbit}");
+        assert!((42..48).contains(&small_reads), "{small_reads}");
+        assert_eq!(mix.edits.ranked, mix.reads.ranked);
     }
 }

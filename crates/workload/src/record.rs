@@ -117,12 +117,16 @@ impl Site {
         [&record.stamp.encode(), self.text(record)].concat()
     }
 
+    pub fn value_bytes(&self, record: Record) -> usize {
+        STAMP_BYTES + self.text(record).len()
+    }
+
     /// Splits `records` into runs of at most `entries` records and `bytes` of values.
     pub fn batches<'a>(&self, mut records: &'a [Record], entries: usize, bytes: usize) -> Vec<&'a [Record]> {
         let next = || {
             let mut filled = 0;
             let fitting = records.iter().take(entries).take_while(|&&record| {
-                filled += STAMP_BYTES + self.text(record).len();
+                filled += self.value_bytes(record);
                 filled <= bytes
             });
             records.split_off(..fitting.count().max(1))
@@ -151,6 +155,12 @@ impl Site {
         (belongs && key == self.key(record) && value[STAMP_BYTES..] == *self.text(record)).then_some(record)
     }
 
+    /// The listing in which this value would lie under this key.
+    pub fn listing_of(&self, key: &[u8], value: &[u8]) -> Option<Listing> {
+        let stamp = self.stamp_of(value)?;
+        self.edit(stamp).into_iter().find(|&record| self.key(record) == key).map(|record| record.listing)
+    }
+
     fn text(&self, Record { listing, stamp }: Record) -> &[u8] {
         let write = u64::from(stamp.article) << 32 | u64::from(stamp.version);
         let rng = &mut SmallRng::seed_from_u64(write ^ stamp.edit.reverse_bits());
@@ -158,7 +168,7 @@ impl Site {
             Listing::Articles => self.article(stamp.article).bytes as usize,
             Listing::Category(_) | Listing::Links(_) => 64,
             Listing::History(_) => rng.random_range(400..=600),
-            Listing::Recent => 128,
+            Listing::Recent => self.shape.past_bytes.filter(|_| stamp.is_past()).unwrap_or(128) as usize,
         };
         self.corpus.passage(rng.random(), bytes - STAMP_BYTES)
     }

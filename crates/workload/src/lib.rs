@@ -1,11 +1,15 @@
-//! The Tallgrass site: its data, its traffic and its requests, all a pure function of a seed and a shape.
+//! The Tallgrass site: its data and its traffic, which are a pure function of a seed and a shape, and its days.
+//!
+//! The benchmark and the simulator both draw from it, so it does no I/O and knows no API.
 
 mod bots;
+mod day;
 mod hex;
 mod layout;
 mod mix;
+mod news;
+mod page;
 mod record;
-mod request;
 mod share;
 mod text;
 
@@ -15,10 +19,11 @@ use clap::value_parser;
 use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
+pub use day::{Churn, Day, FLEET_NODES, Sickness, Target, Victim};
 pub use layout::Layout;
 pub use mix::{Habits, Kind, Mix, Operation, PAGE_ENTRIES};
+pub use page::Page;
 pub use record::{Listing, Record, Stamp};
-pub use request::Page;
 pub use share::Share;
 use text::Corpus;
 
@@ -53,6 +58,9 @@ pub struct Shape {
     /// Give recent changes a past of one entry for each article, and allow the bots' operations in --mix
     #[arg(long)]
     pub bots: bool,
+    /// Give recent changes such a past, with entries of this size, whether or not there are bots
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(32..=1 << 20))]
+    pub past_bytes: Option<u32>,
 }
 
 /// What no edit changes about an article.
@@ -64,7 +72,7 @@ pub struct Article {
 }
 
 pub struct Site {
-    prefix: String,
+    pub prefix: String,
     shape: Shape,
     corpus: Corpus,
     articles: Vec<Article>,
@@ -124,6 +132,24 @@ impl Site {
         0..self.shape.edit_keys - PLAIN_EDIT_KEYS
     }
 
+    /// What the site begins with, but for the past of recent changes.
+    pub fn first_records(&self) -> impl Iterator<Item = Record> {
+        self.articles().flat_map(|article| {
+            let Article { categories, loaded_version, .. } = *self.article(article);
+            let stamp = Stamp::loaded(article, loaded_version);
+            let latest =
+                [Listing::Articles, Listing::Category(categories[0]), Listing::Category(categories[1])];
+            let revision = move |version| Record {
+                listing: Listing::History(article),
+                stamp: Stamp::loaded(article, version),
+            };
+            latest
+                .map(|listing| Record { listing, stamp })
+                .into_iter()
+                .chain((1..=loaded_version).map(revision))
+        })
+    }
+
     /// The records that an edit writes.
     pub fn edit(&self, stamp: Stamp) -> Vec<Record> {
         let [first, second] = self.article(stamp.article).categories.map(Listing::Category);
@@ -136,27 +162,26 @@ impl Site {
 }
 
 /// Items in a random order of rank, drawn by Zipf's law.
-pub struct Popularity {
+struct Popularity {
     ranked: Vec<u32>,
     ranks: Zipf<f64>,
 }
 
 impl Popularity {
-    pub fn new(mut items: Vec<u32>, exponent: f64, rng: &mut impl Rng) -> Self {
+    fn new(mut items: Vec<u32>, exponent: f64, rng: &mut impl Rng) -> Self {
         items.shuffle(rng);
         Self { ranks: Zipf::new(items.len() as f64, exponent).expect("at least one item"), ranked: items }
     }
 
-    pub fn draw(&self, rng: &mut impl Rng) -> u32 {
+    fn draw(&self, rng: &mut impl Rng) -> u32 {
         self.ranked[(self.ranks.sample(rng) as usize).min(self.ranked.len()) - 1]
     }
 
-    pub fn least_first(&self) -> impl Iterator<Item = u32> {
+    fn least_first(&self) -> impl Iterator<Item = u32> {
         self.ranked.iter().rev().copied()
     }
 }
 
-#[cfg(test)]
 impl Shape {
     /// What the flags give by default.
     pub fn plain(articles: u32) -> Self {
@@ -166,6 +191,7 @@ impl Shape {
             edit_keys: PLAIN_EDIT_KEYS,
             layout: Layout::ByKind,
             bots: false,
+            past_bytes: None,
         }
     }
 }

@@ -1,43 +1,32 @@
 //! The site's requests, in etcd's KV API.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request;
 use torc_etcd_api::pb::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
-use super::{Listing, Record, Site};
+use torc_workload::{Listing, Page, Record, Site};
 
-/// The first `limit` entries among `positions` of a listing, in the listing's reading order.
-#[derive(Clone, Debug)]
-pub struct Page {
-    pub listing: Listing,
-    pub positions: Range<u64>,
-    pub limit: usize,
+pub trait Requests {
+    fn read_request(&self, article: u32) -> RangeRequest;
+    /// Without a `revision`, the page is read as it is now.
+    fn page_request(&self, page: &Page, revision: Option<i64>) -> RangeRequest;
+    fn put_request(&self, record: Record) -> PutRequest;
+    /// Writes `records` if the first one's key was last written at `mod_revision`, 0 meaning never.
+    fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest;
+    fn overwrite_request(&self, records: &[Record]) -> TxnRequest;
+    /// Deletes the entries that these articles have in the past of recent changes.
+    fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest;
 }
 
-impl Page {
-    pub const RECENT: Self = Self { listing: Listing::Recent, positions: 0..Listing::END, limit: 50 };
-
-    pub fn is_newest_first(&self) -> bool {
-        !self.listing.is_rewritten()
-    }
-
-    /// The page that follows this one's entry at `position`.
-    pub fn after(&self, position: u64) -> Self {
-        let Range { start, end } = self.positions;
-        Self { positions: if self.is_newest_first() { start..position } else { position + 1..end }, ..*self }
-    }
-}
-
-impl Site {
-    pub fn read_request(&self, article: u32) -> RangeRequest {
+impl Requests for Site {
+    fn read_request(&self, article: u32) -> RangeRequest {
         RangeRequest { key: self.key_at(Listing::Articles, article.into()).into(), ..Default::default() }
     }
 
-    /// Without a `revision`, the page is read as it is now.
-    pub fn page_request(&self, page: &Page, revision: Option<i64>) -> RangeRequest {
+    fn page_request(&self, page: &Page, revision: Option<i64>) -> RangeRequest {
         // Ascending is the default, and naming it makes etcd fetch the whole range to sort it.
         let order = if page.is_newest_first() { SortOrder::Descend } else { SortOrder::None };
         RangeRequest {
@@ -50,12 +39,11 @@ impl Site {
         }
     }
 
-    pub fn put_request(&self, record: Record) -> PutRequest {
+    fn put_request(&self, record: Record) -> PutRequest {
         PutRequest { key: self.key(record).into(), value: self.value(record).into(), ..Default::default() }
     }
 
-    /// Writes `records` if the first one's key was last written at `mod_revision`, 0 meaning never.
-    pub fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest {
+    fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest {
         let unchanged = Compare {
             key: self.key(records[0]).into(),
             result: CompareResult::Equal.into(),
@@ -66,14 +54,13 @@ impl Site {
         TxnRequest { compare: vec![unchanged], ..self.overwrite_request(records) }
     }
 
-    pub fn overwrite_request(&self, records: &[Record]) -> TxnRequest {
+    fn overwrite_request(&self, records: &[Record]) -> TxnRequest {
         let put =
             |&record: &Record| RequestOp { request: Some(Request::RequestPut(self.put_request(record))) };
         TxnRequest { success: records.iter().map(put).collect(), ..Default::default() }
     }
 
-    /// Deletes the entries that these articles have in the past of recent changes.
-    pub fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest {
+    fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest {
         DeleteRangeRequest {
             key: self.key_at(Listing::Recent, u64::from(*articles.start())).into(),
             range_end: self.key_at(Listing::Recent, u64::from(*articles.end()) + 1).into(),

@@ -34,6 +34,6 @@ impl Site {
 
     /// The articles that are loaded with an entry in the past of recent changes.
     pub fn articles_with_a_past(&self) -> Range<u32> {
-        if self.shape.bots { self.articles() } else { 0..0 }
+        if self.shape.bots || self.shape.past_bytes.is_some() { self.articles() } else { 0..0 }
     }
 }

@@ -1,5 +1,6 @@
 //! The `torc-lab` command: tools that test torc from outside, and that an operator does not need.
 
+mod day;
 mod stress;
 
 use std::process::ExitCode;
@@ -14,6 +15,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "torc-lab", version)]
 enum Command {
+    /// Measure one of Tallgrass's days on real processes, at three sites and with donors' links, disks and memory
+    Day(Box<day::Args>),
+    /// `torc bench`, so that every build is measured with the same generator
+    #[command(hide = true)]
+    Bench(Box<torc_bench::Args>),
     /// Run a ring under load and faults, and check every answer against the promises
     Drill(torc_drill::Args),
     /// Record what clients get while faults strike, and check the record against each promise of docs/promises.md
@@ -31,6 +37,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
+        Command::Day(args) => day::run(&args),
+        Command::Bench(args) => torc_bench::run(*args),
         Command::Drill(args) => torc_drill::run(args),
         Command::Audit(args) => torc_audit::run(&args),
         Command::Stress(args) => {

@@ -40,8 +40,16 @@ pub struct Report {
 impl Report {
     /// Whether nothing was found wrong, in an answer or by the audit.
     pub fn is_correct(&self) -> bool {
-        self.traffic.as_ref().is_none_or(|traffic| traffic.wrong_answers.count == 0)
-            && self.audit.as_ref().is_none_or(|audit| audit.clean)
+        self.flaws().is_empty()
+    }
+
+    /// What was found wrong, in words.
+    pub fn flaws(&self) -> Vec<String> {
+        let wrong = self.traffic.iter().map(|traffic| &traffic.wrong_answers).filter(|wrong| wrong.count > 0);
+        let wrong =
+            wrong.map(|wrong| format!("{} wrong answers: {}", wrong.count, wrong.examples.join("; ")));
+        let audit = self.audit.iter().filter(|audit| !audit.clean);
+        wrong.chain(audit.map(|audit| audit.to_string().trim_end().to_owned())).collect()
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -111,7 +119,19 @@ impl Counts {
         self.offered - self.conflicts
     }
 
-    fn on_time_share(self) -> Option<f64> {
+    fn without(self, part: Self) -> Self {
+        Self {
+            offered: self.offered - part.offered,
+            on_time: self.on_time - part.on_time,
+            late: self.late - part.late,
+            conflicts: self.conflicts - part.conflicts,
+            errors: self.errors - part.errors,
+            shed: self.shed - part.shed,
+            wrong: self.wrong - part.wrong,
+        }
+    }
+
+    pub fn on_time_share(self) -> Option<f64> {
         ratio(self.on_time as f64, self.judged())
     }
 }

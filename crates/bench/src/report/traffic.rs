@@ -125,10 +125,15 @@ impl OperationReport {
 }
 
 impl Second {
+    pub fn without_set_apart(&self) -> BTreeMap<Kind, Counts> {
+        let others = |(kind, all): (&Kind, &Counts)| {
+            (*kind, all.without(self.set_apart.get(kind).copied().unwrap_or_default()))
+        };
+        self.operations.iter().map(others).collect()
+    }
+
     fn among_the_others(&self) -> Option<WorstSecond> {
-        let [all, apart] =
-            [&self.operations, &self.set_apart].map(|kinds| kinds.values().copied().sum::<Counts>());
-        let on_time_share = ratio((all.on_time - apart.on_time) as f64, all.judged() - apart.judged())?;
+        let on_time_share = self.without_set_apart().into_values().sum::<Counts>().on_time_share()?;
         Some(WorstSecond { second: self.second, on_time_share })
     }
 }

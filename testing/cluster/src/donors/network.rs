@@ -162,7 +162,10 @@ fn add_host(host: &str, address: Ipv4Addr, tcp: Tcp) -> Result<()> {
     writeln!(links, "link add eth0 {end} netns {host} type veth peer lan {end} netns {router}")?;
     writeln!(links, "link add {host}-op {end} type veth peer operator {end} netns {host}")?;
     ip(None, &(links + &route(host, address, "") + &route(&format!("{host}-op"), address, "table 200")))?;
-    ip(Some(&router), &(route("lan", address, "") + &route("wan", "default", "")))?;
+    ip(
+        Some(&router),
+        &("link set lo up\n".to_owned() + &route("lan", address, "") + &route("wan", "default", "")),
+    )?;
     let settings = "net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0";
     run(&format!("nsenter --net={} sysctl -qw {settings}", namespace_file(&router)))?;
     let own = format!("link set lo up\naddress add {address} dev eth0\n");

@@ -1,0 +1,143 @@
+//! The command line of `torc-lab day`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use torc_cluster::donors::Limits;
+use torc_workload::{Day, FLEET_NODES, Layout};
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "It needs root. It exits with 1 on a wrong answer or another failure, and with 3 if the bench itself fell \
+    behind. A missed target is only reported."
+)]
+pub struct Args {
+    #[arg(value_name = "NAME")]
+    pub day: Day,
+    /// The binary that the nodes run. The traffic always comes from this program [default: torc beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub torc: Option<PathBuf>,
+    /// The length of an ordinary day. A bad hour lasts twice as long, and so does a site's cut, up to 120 s
+    #[arg(long, default_value_t = 180, value_parser = value_parser!(u32).range(4..=86_400))]
+    pub seconds: u32,
+    /// Seconds of traffic before the day begins
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(..=86_400))]
+    pub warm_up: u32,
+    /// Operations offered a second [default: the nodes' share of peak]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub rate: Option<u32>,
+    /// The percentage of the nodes that is replaced in an hour. The first goes after a quarter of the day at the latest
+    #[arg(long, value_name = "PERCENT", default_value_t = 10)]
+    pub churn: u32,
+    /// The operations a second of a sick machine's disk
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u32).range(1..))]
+    pub slow_disk_operations: u32,
+    /// A flood or a rush offers this many times the rate, in the second quarter of the day
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=100))]
+    pub overload: u32,
+    /// A further flag for every node, as in --node-flag=--copy-mib-per-second=1
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub node_flag: Vec<String>,
+    /// A further flag for the traffic of `torc bench`, as in --bench-flag=--watch-recent=100
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    pub bench_flag: Vec<String>,
+    /// The folder for the row, its plot and the logs. It must be new or empty [default: a new temporary one]
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "The ring")]
+    pub ring: RingArgs,
+    #[command(flatten, next_help_heading = "A donor's machine")]
+    pub limits: Limits,
+    // A stand-in for data that no cache can hold. It is off because with enough data --memory-mib does the real thing.
+    // Turn it on to see the disk's part in a small ring. See journal/test-bench.md.
+    /// Empty the kernel's cache of the nodes' files every second, as if they had far more data than memory
+    #[arg(long)]
+    pub cold: bool,
+    #[command(flatten, next_help_heading = "On top of the day")]
+    pub extras: Extras,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RingArgs {
+    #[arg(long, default_value_t = 15, value_parser = value_parser!(u16).range(6..=1000))]
+    pub nodes: u16,
+    /// Each takes about 25 KB of disk, with its five replicas
+    #[arg(long, default_value_t = 200_000, value_parser = value_parser!(u32).range(200..))]
+    pub articles: u32,
+    /// How the keys are arranged
+    #[arg(long, value_enum, default_value_t = Layout::ByKind, hide_possible_values = true, value_name = "by-kind|by-article|hashed")]
+    pub layout: Layout,
+    /// Segments are made so small that a node has about this many, as a full-size one does. 0 leaves their size to the ring
+    #[arg(long, value_name = "N", default_value_t = 55)]
+    pub segments_per_node: u32,
+    /// About how many segments recent changes has in an old ring, which takes up to three times the disk
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
+    pub old_segments: u32,
+    /// Decides the data, the traffic and who departs [default: that of --keep, or a random one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Speak plain text
+    #[arg(long)]
+    pub no_tls: bool,
+    /// Keep the loaded ring in this folder, or begin with a copy of the one that is there
+    #[arg(long, value_name = "DIR")]
+    pub keep: Option<PathBuf>,
+    /// Where the nodes' disks lie during the run [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub disks: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Extras {
+    /// So many members of the largest segment die for good, 10 s apart, and nobody joins for them
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u8).range(..=3))]
+    pub deaths: u8,
+    /// So many nodes join, in the first two thirds of the day. Each must come to hold data
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1000))]
+    pub grow: u16,
+    /// Every node in turn is stopped and started again, once `torc safe-to-stop` allows it
+    #[arg(long)]
+    pub restart_all: bool,
+    /// The binary that they start again with, to rehearse an upgrade
+    #[arg(long, value_name = "FILE", requires = "restart_all")]
+    pub next_torc: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn find_torc(&self) -> Result<PathBuf> {
+        let torc = self
+            .torc
+            .clone()
+            .map_or_else(|| std::env::current_exe().map(|lab| lab.with_file_name("torc")), Ok)?;
+        for binary in [&torc].into_iter().chain(&self.extras.next_torc) {
+            ensure!(binary.is_file(), "there is no torc binary at {}", binary.display());
+        }
+        Ok(std::path::absolute(torc)?)
+    }
+
+    pub fn length(&self) -> Duration {
+        self.day.length(Duration::from_secs(self.seconds.into()))
+    }
+
+    pub fn outage(&self) -> Duration {
+        self.day.outage(Duration::from_secs(self.seconds.into()))
+    }
+
+    pub fn warm_up(&self) -> u32 {
+        if self.day == Day::PowerCut { 0 } else { self.warm_up }
+    }
+
+    pub fn rate(&self) -> u32 {
+        self.rate.unwrap_or((self.day.peak() * f64::from(self.ring.nodes) / FLEET_NODES).round() as u32)
+    }
+
+    /// Those of every machine on this day.
+    pub fn limits(&self) -> Limits {
+        match self.day {
+            Day::PoorDisks => Limits { disk_operations: Day::POOR_DISK_OPERATIONS, ..self.limits },
+            _ => self.limits,
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The ring on its donors' machines, from its founding or its copy to the moment that the day can begin.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use nix::sys::signal::Signal;
+use tokio::time::sleep;
+use torc_cluster::donors::{Donors, Limits, drop_from_cache};
+use torc_cluster::{Id, Ring, SITES, Sandbox, Settings};
+use torc_workload::Day;
+
+use super::meter::Metrics;
+use super::recipe::{Recipe, copy_ring};
+use super::{Args, clients};
+
+pub const REPLICAS: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(600);
+/// A ring is at rest once it has changed fewer segments than this share of its nodes in this time.
+const REST: (f64, Duration) = (0.05, Duration::from_secs(5));
+const LONGEST_UNREST: Duration = Duration::from_secs(300);
+
+pub struct Fleet {
+    pub ring: Ring,
+    /// Dropped after the ring, whose nodes it waits for.
+    pub donors: Donors,
+    /// The nodes that clients have been told of. Nobody tells them of a crash.
+    pub listed: BTreeSet<Id>,
+    pub out: PathBuf,
+}
+
+impl Fleet {
+    pub fn new(sandbox: Sandbox, args: &Args, recipe: &Recipe, out: PathBuf) -> Result<Self> {
+        let donors =
+            Donors::new(sandbox, &args.ring.disks.clone().unwrap_or_else(std::env::temp_dir), &args.limits)?;
+        let mut options = Vec::from_iter(recipe.segment_kib.map(|kib| format!("--segment-kib={kib}")));
+        options.extend((!recipe.tls).then(|| "--insecure".to_owned()));
+        let settings = Settings {
+            torc: args.find_torc()?,
+            replicas: REPLICAS,
+            suspect_rate: 0.0,
+            clock_spread_ms: 0,
+            options,
+            patience: PATIENCE,
+        };
+        if let Some(kept) = &args.ring.keep
+            && Recipe::kept_in(kept)?.is_some()
+        {
+            eprintln!("Copying the ring in {}", kept.display());
+            copy_ring(kept, donors.folder())?;
+        }
+        let ring = Ring::new(settings, recipe.seed, donors.folder());
+        let ring = if recipe.tls { ring.with_tls()? } else { ring };
+        fs::create_dir(out.join("logs"))?;
+        let mut fleet = Self { ring, donors, listed: BTreeSet::new(), out };
+        for number in 0..usize::from(recipe.nodes) {
+            fleet.add_machine(number % SITES)?;
+        }
+        Ok(fleet)
+    }
+
+    pub fn add_machine(&mut self, site: usize) -> Result<Id> {
+        let id = self.ring.add_machine(site)?;
+        let node = &mut self.ring.nodes[id];
+        std::os::unix::fs::symlink(
+            self.out.join(format!("logs/{node}.log")),
+            node.disk.with_extension("log"),
+        )?;
+        self.donors.equip(node)?;
+        self.listed.insert(id);
+        self.publish()?;
+        Ok(id)
+    }
+
+    /// Loads the ring unless it is a copy, and starts it anew either way, so that every day begins alike. Returns whether it
+    /// has come to rest.
+    pub async fn prepare(&mut self, args: &Args, recipe: &Recipe) -> Result<bool> {
+        let everybody = Vec::from_iter(self.listed.iter().copied());
+        if args.ring.keep.as_deref().map(Recipe::kept_in).transpose()?.flatten().is_none() {
+            self.load(args, recipe, &everybody).await?;
+        }
+        eprintln!("Starting the loaded ring");
+        let settings = &mut self.ring.settings;
+        settings.suspect_rate = args.day.suspect_rate();
+        if args.day == Day::OldRing {
+            settings.options.push(format!("--history-secs={}", Day::OLD_RING_HISTORY.as_secs()));
+        }
+        settings.options.extend(args.node_flag.iter().cloned());
+        // A node sizes itself by its cores and its memory as it starts.
+        self.impose_on_all(&Limits { link_mbit: 0, disk_operations: 0, ..args.limits() })?;
+        self.ring.start(&everybody)?;
+        self.ring.await_whole().await?;
+        if args.day.has_flood() {
+            clients::load(self, &clients::flooded_data()).await?;
+        }
+        let is_at_rest = self.await_rest().await?;
+        self.impose_on_all(&args.limits())?;
+        if args.day == Day::PowerCut {
+            self.ring.cut_power(&everybody).await?;
+            self.ring.nodes.iter().for_each(|node| drop_from_cache(&node.disk));
+            self.ring.start(&everybody)?;
+            self.ring.await_whole().await?;
+        }
+        Ok(is_at_rest)
+    }
+
+    async fn load(&mut self, args: &Args, recipe: &Recipe, everybody: &[Id]) -> Result<()> {
+        eprintln!("Founding a ring of {} nodes, and loading {} articles", recipe.nodes, recipe.articles);
+        everybody.iter().try_for_each(|&id| self.ring.start(&[id]))?;
+        self.ring.await_whole().await?;
+        clients::load(self, &recipe.data_flags()).await?;
+        self.await_rest().await?;
+        self.ring.signal(everybody, Signal::SIGINT)?;
+        for &id in everybody {
+            self.ring.await_exit(id).await?;
+        }
+        if let Some(folder) = &args.ring.keep {
+            self.ring.nodes.iter().try_for_each(|node| self.donors.unmount(node))?;
+            recipe.keep(self.donors.folder(), folder)?;
+            self.ring.nodes.iter_mut().try_for_each(|node| self.donors.equip(node))?;
+        } else {
+            // A copy would have nothing cached either.
+            self.ring.nodes.iter().for_each(|node| drop_from_cache(&node.disk));
+        }
+        Ok(())
+    }
+
+    /// Waits until the segments have stopped splitting and moving. Returns whether they have.
+    async fn await_rest(&mut self) -> Result<bool> {
+        let began = Instant::now();
+        let mut before = self.changes().await;
+        while began.elapsed() < LONGEST_UNREST {
+            sleep(REST.1).await;
+            self.ring.ensure_none_crashed()?;
+            let now = self.changes().await;
+            if (now - std::mem::replace(&mut before, now)).abs() < REST.0 * self.listed.len() as f64 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn changes(&self) -> f64 {
+        let of_node = |metrics: &Metrics| {
+            ["seat_moved", "segment_split", "segments_joined"].map(|name| metrics.event(name))
+        };
+        self.metrics().await.iter().flat_map(|(_, metrics)| of_node(metrics)).flatten().sum()
+    }
+
+    /// Of the running nodes that answer.
+    pub async fn metrics(&self) -> Vec<(Id, Metrics)> {
+        let ask = async |id: Id| {
+            Some((id, Metrics::parse(&self.ring.browser.get(self.client(id), "metrics").await.ok()?)))
+        };
+        join_all(self.ring.running().into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub fn impose_on_all(&mut self, limits: &Limits) -> Result<()> {
+        self.ring.nodes.iter().try_for_each(|node| self.donors.impose(node, limits))
+    }
+
+    pub fn client(&self, id: Id) -> SocketAddr {
+        self.ring.nodes[id].client
+    }
+
+    /// The file that lists a site's nodes for its clients, or all nodes.
+    pub fn endpoints_file(&self, site: Option<usize>) -> PathBuf {
+        self.donors
+            .folder()
+            .join(format!("endpoints{}", site.map(|site| site.to_string()).unwrap_or_default()))
+    }
+
+    pub fn publish(&self) -> Result<()> {
+        for site in (0..SITES).map(Some).chain([None]) {
+            let ids =
+                self.listed.iter().filter(|&&id| site.is_none_or(|site| self.ring.nodes[id].site == site));
+            let (file, draft) = (self.endpoints_file(site), self.donors.folder().join("draft"));
+            fs::write(&draft, String::from_iter(ids.map(|&id| format!("{}\n", self.client(id)))))?;
+            fs::rename(draft, file).context("cannot list the endpoints")?;
+        }
+        Ok(())
+    }
+}

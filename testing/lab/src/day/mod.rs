@@ -1,0 +1,194 @@
+//! `torc-lab day`: one of Tallgrass's days on real processes, at three sites and with donors' limits.
+//!
+//! `fleet` loads or copies a ring. `clients` then offer the traffic without a break, since a node without clients copies at
+//! full speed. Meanwhile `trouble` strikes and `meter` samples the nodes. `row` adds it all up.
+
+mod args;
+mod clients;
+mod fleet;
+mod incidents;
+mod meter;
+mod plot;
+mod recipe;
+mod restarts;
+mod row;
+mod table;
+mod trouble;
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, sleep_until};
+use torc_bench::report::Report;
+use torc_cluster::donors::drop_from_cache;
+use torc_cluster::{SITES, Sandbox};
+use torc_workload::Day;
+
+pub use args::Args;
+use clients::Clients;
+use fleet::Fleet;
+use meter::{Meter, core_ticks};
+use recipe::Recipe;
+use row::{Answers, BenchCheck, Row};
+use trouble::Trouble;
+
+const SITE_NAMES: [&str; SITES] = ["a", "b", "c"];
+const TICK: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+const FELL_BEHIND: u8 = 3;
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    args.find_torc()?;
+    let sandbox = Sandbox::enter()?;
+    let (recipe, tail) = Recipe::of(args)?;
+    let usual = || std::env::temp_dir().join(format!("torc-day-{}-{:08x}", args.day, rand::random::<u32>()));
+    let out = std::path::absolute(args.out.clone().unwrap_or_else(usual))?;
+    create_empty(&out)?;
+
+    // Everything is started from this thread, and dies with it.
+    let row = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut fleet = Fleet::new(sandbox, args, &recipe, out.clone())?;
+        play(args, &mut fleet, recipe, &tail)
+            .await
+            .with_context(|| format!("the day failed; see {}/logs", out.display()))
+    })?;
+    fs::write(out.join("row.json"), serde_json::to_vec(&row)?)?;
+    fs::write(out.join("row.txt"), row.to_string())?;
+    plot::draw(&row, &out.join("plot.svg"))?;
+    eprintln!("row.json, plot.svg and the logs are in {}\n", out.display());
+    write!(std::io::stdout(), "{row}")?;
+    Ok(match () {
+        () if !row.failures.is_empty() => ExitCode::FAILURE,
+        () if !row.bench.kept_up => FELL_BEHIND.into(),
+        () => ExitCode::SUCCESS,
+    })
+}
+
+async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Result<Row> {
+    let mut notes = Vec::new();
+    if !fleet.prepare(args, &recipe).await? {
+        notes.push("The ring had not come to rest when the traffic began.".to_owned());
+    }
+    let mut clients = Clients::start(fleet, args, &recipe)?;
+    eprintln!(
+        "Warming up; the day begins at Unix time {}, and lasts {} s",
+        clients.unix_time,
+        args.length().as_secs()
+    );
+    // Seats move during the warm-up, so the victims are chosen late.
+    while Instant::now() + 3 * SECOND < clients.day_begins {
+        clients.ensure_running(fleet)?;
+        chill(args, fleet);
+        sleep(SECOND).await;
+    }
+    let status = fleet.ring.ask_status().await?;
+    let mut trouble = Trouble::plan(args, fleet, &status, tail, recipe.seed).await?;
+    Clients::set_apart(fleet, &trouble.struck)?;
+    let mut meter = Meter::new(fleet.ring.certificates().connector()?);
+    sleep_until(clients.day_begins.into()).await;
+
+    fleet.donors.network.check_delays()?;
+    let (ticks_before, mut chilled) = (core_ticks()?, 0);
+    trouble.strike(fleet).await?;
+    while let elapsed = clients.day_begins.elapsed()
+        && elapsed < args.length()
+    {
+        trouble.act(fleet, elapsed).await?;
+        if args.day == Day::Backup
+            && let Some(failure) = clients.keep_backing_up(fleet)?
+        {
+            trouble.incidents.note(elapsed, format!("a backup fails: {failure}"));
+        }
+        if std::mem::replace(&mut chilled, elapsed.as_secs()) < elapsed.as_secs() {
+            chill(args, fleet);
+        }
+        meter.sample_if_due(fleet, elapsed).await;
+        if clients.day_begins.elapsed() + SECOND < args.length() {
+            clients.ensure_running(fleet)?;
+        }
+        sleep(TICK).await;
+    }
+    meter.sample(fleet, args.length()).await;
+    let (delays, ticks) = (fleet.donors.network.check_delays()?, core_ticks()?);
+
+    // The last operations must meet the same limits as the others.
+    sleep(SECOND).await;
+    trouble.end(fleet)?;
+    eprintln!("Auditing");
+    let (reports, other) = clients.finish(fleet, args.day).await?;
+    trouble.notice_exits(fleet, args.length())?;
+    let mut failures = trouble.failures;
+    failures.extend(reports.iter().flat_map(Report::flaws));
+    if let Some((note, is_right)) = other {
+        if is_right { &mut notes } else { &mut failures }.push(note);
+    }
+    for &id in trouble.grown.iter().filter(|&&id| meter.last("data_mb", id).is_none_or(|data| data == 0.0)) {
+        failures.push(format!("{} joined, and holds no data", fleet.ring.nodes[id]));
+    }
+    let traffic = || reports.iter().flat_map(|report| &report.traffic);
+    for job in traffic().flat_map(|traffic| &traffic.job) {
+        let seconds = args.length().as_secs_f64();
+        notes.push(format!(
+            "The bulk job did {:.0} keys and {:.1} MB a second.",
+            job.keys as f64 / seconds,
+            job.bytes as f64 / 1e6 / seconds
+        ));
+    }
+    if args.day == Day::OldRing {
+        let listing = &tail[..tail.len() - 16];
+        let segments =
+            status.segments.iter().filter(|segment| segment.borders.start.starts_with(listing)).count();
+        notes.push(format!("Recent changes began in {} segments.", segments + 1));
+    }
+
+    let answered: u64 =
+        traffic().map(|traffic| traffic.total).map(|it| it.on_time + it.late + it.conflicts).sum();
+    let nodes = meter.figures(fleet);
+    let answers = Answers::new(args.day, reports)?;
+    Ok(Row {
+        day: args.day.to_string(),
+        torc: fleet.ring.settings.torc.display().to_string(),
+        seconds: args.length().as_secs(),
+        rate: args.rate(),
+        ring: recipe,
+        limits: args.limits(),
+        cold: args.cold,
+        not_imposed: fleet.donors.missing.clone(),
+        bench: BenchCheck::new(
+            delays,
+            answers.send_lag_p99_ms,
+            [0, 1, 2].map(|part| ticks[part] - ticks_before[part]),
+        ),
+        answers,
+        server_us_per_operation: nodes
+            .get("cpu_percent")
+            .filter(|_| answered > 0)
+            .map(|cpu| 1e4 * cpu.integral / answered as f64),
+        incidents: trouble.incidents.list,
+        nodes,
+        counters: meter.counters(),
+        nodes_timeline: meter.timeline,
+        notes,
+        failures,
+    })
+}
+
+fn chill(args: &Args, fleet: &Fleet) {
+    if args.cold {
+        fleet.ring.nodes.iter().for_each(|node| drop_from_cache(&node.disk));
+    }
+}
+
+fn create_empty(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
+    Ok(())
+}
+
+fn words(line: &str) -> Vec<String> {
+    line.split(' ').map(String::from).collect()
+}

@@ -13,7 +13,7 @@ pub struct Firewall(());
 
 impl Firewall {
     pub fn new(_: Sandbox) -> Result<Self> {
-        nft("add table ip drill; add chain ip drill cuts { type filter hook input priority 0; }")
+        nft("add table ip faults; add chain ip faults cuts { type filter hook input priority 0; }")
             .context(ADVICE)?;
         Ok(Self(()))
     }
@@ -52,7 +52,7 @@ impl Firewall {
     }
 
     pub fn heal(&self) -> Result<()> {
-        nft("flush chain ip drill cuts")
+        nft("flush chain ip faults cuts")
     }
 }
 
@@ -61,7 +61,7 @@ fn drop_packets(from: &[SocketAddr], to: &[SocketAddr], condition: &str) -> Resu
     let set =
         |side: &[SocketAddr]| side.iter().map(|peer| peer.ip().to_string()).collect::<Vec<_>>().join(", ");
     let port = to.first().context("a partition needs two sides")?.port();
-    let rule = format!("add rule ip drill cuts ip saddr {{ {} }} ip daddr {{ {} }}", set(from), set(to));
+    let rule = format!("add rule ip faults cuts ip saddr {{ {} }} ip daddr {{ {} }}", set(from), set(to));
     nft(&["dport", "sport"].map(|field| format!("{rule} tcp {field} {port} {condition} drop")).join("; "))
 }
 

@@ -20,10 +20,8 @@ enum Command {
     /// `torc bench`, so that every build is measured with the same generator
     #[command(hide = true)]
     Bench(Box<torc_bench::Args>),
-    /// Run a ring under load and faults, and check every answer against the promises
-    Drill(torc_drill::Args),
     /// Record what clients get while faults strike, and check the record against each promise of docs/promises.md
-    Audit(torc_audit::Args),
+    Audit(Box<torc_audit::Args>),
     /// Offer a load that piles up in one place: a sorted import, or a hot range, key or tail
     Stress(stress::Args),
 }
@@ -39,7 +37,6 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Day(args) => day::run(&args),
         Command::Bench(args) => torc_bench::run(*args),
-        Command::Drill(args) => torc_drill::run(args),
         Command::Audit(args) => torc_audit::run(&args),
         Command::Stress(args) => {
             stress::run(args)?;

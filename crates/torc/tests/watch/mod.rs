@@ -1,4 +1,4 @@
-//! etcd's Watch service on real nodes. The simulator and the drill judge it under faults.
+//! etcd's Watch service on real nodes. The simulator and the audit judge it under faults.
 
 mod cache;
 mod like_etcd;

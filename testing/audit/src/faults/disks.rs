@@ -13,9 +13,9 @@ use super::Stage;
 
 impl Stage<'_> {
     pub async fn wipe(&mut self) -> Result<()> {
-        let victims = &self.lineup()[..2];
+        let victims = &self.lineup()[..self.spare()];
         self.ring.kill(victims).await?;
-        victims.iter().try_for_each(|id| self.ring.nodes[*id].wipe())?;
+        self.wipe_disks(victims)?;
         self.wait(0..3000).await?;
         let _readers = self.pester(victims);
         self.ring.start(victims)?;
@@ -24,9 +24,23 @@ impl Stage<'_> {
 
     /// All the copies are of one moment.
     async fn copy_disks(&self, ids: &[Id]) -> Result<()> {
-        self.hold_still(ids).await?;
+        self.ring.pause(ids).await?;
         try_join_all(ids.iter().map(|id| self.ring.nodes[*id].back_up())).await?;
         self.ring.signal(ids, Signal::SIGCONT)
+    }
+
+    pub async fn old_disks(&mut self) -> Result<()> {
+        let victims = &self.lineup()[..self.spare()];
+        self.ring.kill(victims).await?;
+        try_join_all(victims.iter().map(|id| self.ring.nodes[*id].back_up())).await?;
+        self.ring.start(victims)?;
+        // They now vote on writes that the copies lack.
+        self.ring.await_whole().await?;
+        self.ring.kill(victims).await?;
+        victims.iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        let _readers = self.pester(victims);
+        self.ring.start(victims)?;
+        self.ring.await_whole().await
     }
 
     /// The three are a majority of a group, and none of them has its latest writes.
@@ -51,7 +65,7 @@ impl Stage<'_> {
     pub async fn memory_snapshots(&mut self, is_cut_off: bool) -> Result<()> {
         let ids = self.lineup();
         let (victims, laggard) = (&ids[..2], &ids[2..3]);
-        self.hold_still(&ids[..3]).await?;
+        self.ring.pause(&ids[..3]).await?;
         let tokens =
             victims.iter().map(|id| boot_token(&self.ring.nodes[*id].disk)).collect::<Result<Vec<_>>>()?;
         self.copy_disks(victims).await?;
@@ -74,7 +88,7 @@ impl Stage<'_> {
         self.ring.await_whole().await?;
         let former = &self.lineup()[..5];
         // The first two must hear of no later view than the one in the copies.
-        self.hold_still(former).await?;
+        self.ring.pause(former).await?;
         self.copy_disks(&former[2..]).await?;
         for step in [&former[..2], &former[2..3], &former[3..4], &former[4..]] {
             self.ring.kill(step).await?;
@@ -82,6 +96,38 @@ impl Stage<'_> {
             self.ring.await_whole().await?;
         }
         former[2..].iter().try_for_each(|id| self.ring.nodes[*id].restore())?;
+        self.bring_back(former, is_cut_off).await
+    }
+
+    /// Unlike in a former group, none of the members can know that it was only killed. A minority loses power, and the
+    /// others go back to copies from that moment, one at a time, so that no present group has more than one old disk.
+    pub async fn revival(&mut self, is_cut_off: bool) -> Result<()> {
+        self.ring.await_whole().await?;
+        let former = &self.lineup_at(&self.unused_key())[..self.args.replicas];
+        // A whole former ring could not be told from one that has lost power, so the copies must know of other nodes.
+        let is_whole_ring = self.ring.running().len() == former.len();
+        if is_whole_ring {
+            self.add_successors(former)?;
+            self.ring.await_whole().await?;
+        }
+        let (absent, restored) = former.split_at(self.spare());
+        self.ring.pause(former).await?;
+        self.ring.cut_power(absent).await?;
+        self.copy_disks(restored).await?;
+        if !is_whole_ring {
+            self.add_successors(former)?;
+        }
+        self.ring.await_whole().await?;
+        for &id in restored {
+            self.ring.cut_power(&[id]).await?;
+            self.ring.nodes[id].restore()?;
+            self.ring.await_whole().await?;
+        }
+        self.write_through(&self.ring.running(), self.args.patience).await?;
+        self.bring_back(former, is_cut_off).await
+    }
+
+    async fn bring_back(&mut self, former: &[Id], is_cut_off: bool) -> Result<()> {
         self.recorder.note("    the former group returns");
         if is_cut_off {
             self.separate(former, &self.ring.running())?;
@@ -92,6 +138,7 @@ impl Stage<'_> {
         self.firewall.heal()?;
         drop(readers);
         self.ring.await_whole().await?;
+        self.read_through(&self.ring.running()).await;
         for id in former {
             self.retire(*id).await?;
         }
@@ -124,7 +171,7 @@ impl Stage<'_> {
 
     /// The others forget meanwhile what has been deleted.
     pub async fn long_absence(&mut self) -> Result<()> {
-        let (victim, history) = (&self.lineup()[..1], self.args.history_secs * 1000);
+        let (victim, history) = (&self.lineup()[..1], self.args.history_secs() * 1000);
         self.ring.kill(victim).await?;
         self.wait(history + 10_000..history + 15_000).await?;
         let _readers = self.pester(victim);

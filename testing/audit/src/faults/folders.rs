@@ -1,17 +1,15 @@
-//! Faults of a single data folder: a second run of it, damage, and a lack of room.
+//! Faults of a single data folder: damage, a lack of room, and starts that must be refused.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use torc_cluster::{Id, Node, retry};
+use torc_cluster::{Id, Node};
 
 use super::Stage;
-use super::stage::POLL;
 use crate::load::SECOND_RING;
 
 /// Every file in the folder and below it, with its size.
@@ -29,26 +27,6 @@ pub fn files_in(folder: &Path) -> Result<Vec<(PathBuf, u64)>> {
 }
 
 impl Stage<'_> {
-    pub async fn twin(&mut self) -> Result<()> {
-        let original = self.lineup()[0];
-        let pair = [original, self.ring.pause_and_copy(original).await?];
-        self.ring.start(&pair[1..])?;
-        let _readers = self.pester(&pair);
-        self.wait(1000..6000).await?;
-        self.ring.signal(&[original], Signal::SIGCONT)?;
-        let ended =
-            async || pair.into_iter().find(|id| self.ring.nodes[*id].has_ended()).context("both still run");
-        let stopped = retry(self.args.patience, POLL, ended).await?;
-        let status = self.ring.await_exit(stopped).await?;
-        self.recorder.demand_that(
-            &[20],
-            "one of two runs stops with code 3",
-            status.code() == Some(3),
-            status,
-        );
-        Ok(())
-    }
-
     /// A node that comes upon the damage while it runs may stop, and is then started again as its service would be.
     pub async fn damage(&mut self) -> Result<()> {
         let victim = self.lineup()[0];
@@ -75,7 +53,7 @@ impl Stage<'_> {
     }
 
     pub async fn full_disk(&mut self) -> Result<()> {
-        let victims = &self.lineup()[..2];
+        let victims = &self.lineup()[..self.spare()];
         let result = self.ring.fill_disks(victims, Duration::from_secs(5)).await;
         self.recorder.demand(&[71], "a node on a full disk stops, and says why", result);
         self.ring.start(victims)

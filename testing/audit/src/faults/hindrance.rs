@@ -24,7 +24,7 @@ pub fn wrap(torc: &Path, folder: &Path, args: &Args) -> Result<PathBuf> {
     );
 
     std::os::unix::fs::symlink(torc, folder.join("binary"))?;
-    let Args { history_secs, drift_percent, .. } = args;
+    let (history_secs, drift_percent) = (args.history_secs(), args.drift_percent);
     let origin = Duration::from(ClockId::CLOCK_MONOTONIC.now()?).as_nanos();
     let text = format!(
         r#"#!/bin/sh

@@ -1,12 +1,18 @@
 //! The faults. Each begins on a whole ring, and takes no more disks than the promises allow.
 
+mod clocks;
+mod coordinator;
+mod crash_loop;
 mod disks;
 mod folders;
+mod garble;
 pub mod hindrance;
+mod members;
 mod network;
 mod pressure;
 mod processes;
 mod stage;
+mod twins;
 mod unsynced;
 
 use std::fmt::{self, Display, Formatter};
@@ -15,10 +21,18 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use crate::record::Promise;
+use clocks::When;
 pub use stage::Stage;
+use twins::Fate;
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Fault {
+    /// A minority of a group is killed, for a moment or for long enough to be replaced
+    Crash,
+    /// The same with SIGINT
+    Interrupt,
+    /// A node is killed with commits in flight on the contended keys, which must be free within 10 s
+    Coordinator,
     /// Two nodes are killed, and the others must serve
     Kill,
     /// Two nodes stay down while the others are killed again and again
@@ -35,16 +49,38 @@ pub enum Fault {
     Restart,
     /// A node leaves, and another joins
     Leave,
+    /// A node leaves, and another joins only later
+    Shrink,
+    /// A node joins, and another leaves only later
+    Join,
+    /// A minority of a group is lost for good, and new nodes join
+    Replace,
+    /// One node is lost, and another is killed every 3 s while copies are slow; both must be replaced
+    CrashLoop,
     /// All nodes lose power
     Blackout,
     /// All nodes lose power again and again, and what they have not synced is lost or garbled
     PowerCuts,
-    /// Nodes restart with wall clocks that are hours off
+    /// A minority of a group loses power, and the blocks of its next write to the WAL are garbled
+    Garble,
+    /// The same on all nodes
+    GarbleAll,
+    /// Nodes restart with wall clocks that are hours off, and that stay so
     Clocks,
+    /// The wall clocks of two running nodes jump by hours, one forwards and one backwards, which must be reported
+    ClockJump,
+    /// Two nodes restart with such clocks
+    ClockAtRestart,
+    /// Two new nodes join with such clocks, and later two old ones leave
+    ClockAtJoin,
     /// Kills, reboots, pauses, partitions and slow syncs overlap
     Storm,
     /// The ring is cut in two, in one direction or both
     Partition,
+    /// A random half of the nodes cannot reach the other
+    Halves,
+    /// Any number of nodes hear the others, but are not heard
+    Unheard,
     /// A site is cut off, and the others must serve
     LostSite,
     /// Single nodes keep losing their peers or their clients
@@ -53,8 +89,10 @@ pub enum Fault {
     RecoverInPartition,
     /// A node with an empty disk is refilled over links of 25 to 100 Mbit/s
     SlowLink,
-    /// Two nodes come back with empty disks
+    /// A minority of a group comes back with empty disks
     Wipe,
+    /// The same with old disks
+    OldDisks,
     /// Two nodes come back with old disks, cut off with a third that has missed the same writes
     RollBack,
     /// Two machines are restored with their memory, and return with a third that was killed when the snapshots were taken
@@ -65,10 +103,20 @@ pub enum Fault {
     FormerGroup,
     /// The same, but the former group is at first cut off from all other nodes
     FormerGroupCutOff,
+    /// A group loses power and is replaced, and then comes back, mostly on old disks
+    Revival,
+    /// The same, but it is at first cut off from all other nodes
+    RevivalCutOff,
     /// Three members of a group die for good, ten seconds apart, while copies are slow
     Deaths,
     /// A copy of a paused node's folder is started elsewhere, and the original wakes
     Twin,
+    /// A copy of a node's folder is started elsewhere while the original runs
+    TwinBeside,
+    /// A node is paused, a copy of its folder votes while a minority is cut off and is then killed, and the node wakes
+    TwinDies,
+    /// The same, but the copy is still running when the node wakes
+    TwinStays,
     /// Bits flip in a node's files
     Damage,
     /// Two disks run full
@@ -94,18 +142,57 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// What a ring meets every day: crashes, pauses, partitions, changes of members and lost disks.
+    pub const ORDINARY: [Self; 15] = [
+        Self::Crash,
+        Self::Interrupt,
+        Self::Coordinator,
+        Self::Pause,
+        Self::Leave,
+        Self::Shrink,
+        Self::Join,
+        Self::Replace,
+        Self::Blackout,
+        Self::Halves,
+        Self::Unheard,
+        Self::LostSite,
+        Self::Wipe,
+        Self::OldDisks,
+        Self::FullDisk,
+    ];
+
     /// A wrong answer that is sure to come would hide those of the faults after it.
-    pub fn usual() -> Vec<Self> {
-        Self::value_variants()
-            .iter()
-            .copied()
-            .filter(|it| !matches!(it, Self::MemorySnapshotsCutOff))
-            .collect()
+    pub fn usual() -> impl Iterator<Item = Self> {
+        Self::value_variants().iter().copied().filter(|it| *it != Self::MemorySnapshotsCutOff)
+    }
+
+    /// These have aimed writers too. The others are written for five replicas and two spare nodes, and many bring a
+    /// load of their own.
+    pub fn fits_any_ring(self) -> bool {
+        Self::ORDINARY.contains(&self)
+            || matches!(
+                self,
+                Self::CrashLoop
+                    | Self::Garble
+                    | Self::GarbleAll
+                    | Self::ClockJump
+                    | Self::ClockAtRestart
+                    | Self::ClockAtJoin
+                    | Self::Revival
+                    | Self::RevivalCutOff
+                    | Self::Twin
+                    | Self::TwinBeside
+                    | Self::TwinDies
+                    | Self::TwinStays
+            )
     }
 
     pub async fn strike(self, stage: &mut Stage<'_>) -> Result<()> {
         stage.set_syncs(&stage.ring.running(), stage.args.sync_ms)?;
         match self {
+            Self::Crash => stage.crash().await,
+            Self::Interrupt => stage.interrupt().await,
+            Self::Coordinator => stage.coordinator().await,
             Self::Kill => stage.kill().await,
             Self::KillRest => stage.kill_rest().await,
             Self::LostMajority => stage.lost_majority().await,
@@ -114,23 +201,40 @@ impl Fault {
             Self::Stalls => stage.stalls().await,
             Self::Restart => stage.restart().await,
             Self::Leave => stage.leave().await,
+            Self::Shrink => stage.shrink().await,
+            Self::Join => stage.join().await,
+            Self::Replace => stage.replace().await,
+            Self::CrashLoop => stage.crash_loop().await,
             Self::Blackout => stage.blackout().await,
             Self::PowerCuts => stage.power_cuts().await,
+            Self::Garble => stage.garble(false).await,
+            Self::GarbleAll => stage.garble(true).await,
             Self::Clocks => stage.clocks().await,
+            Self::ClockJump => stage.falsify_clocks(When::WhileRunning).await,
+            Self::ClockAtRestart => stage.falsify_clocks(When::AtRestart).await,
+            Self::ClockAtJoin => stage.falsify_clocks(When::BeforeJoining).await,
             Self::Storm => stage.storm().await,
             Self::Partition => stage.partition().await,
+            Self::Halves => stage.halves().await,
+            Self::Unheard => stage.unheard().await,
             Self::LostSite => stage.lost_site().await,
             Self::Flapping => stage.flapping().await,
             Self::RecoverInPartition => stage.recover_in_partition().await,
             Self::SlowLink => stage.slow_link().await,
             Self::Wipe => stage.wipe().await,
+            Self::OldDisks => stage.old_disks().await,
             Self::RollBack => stage.roll_back().await,
             Self::MemorySnapshots => stage.memory_snapshots(false).await,
             Self::MemorySnapshotsCutOff => stage.memory_snapshots(true).await,
             Self::FormerGroup => stage.former_group(false).await,
             Self::FormerGroupCutOff => stage.former_group(true).await,
+            Self::Revival => stage.revival(false).await,
+            Self::RevivalCutOff => stage.revival(true).await,
             Self::Deaths => stage.deaths().await,
             Self::Twin => stage.twin().await,
+            Self::TwinBeside => stage.twin_beside().await,
+            Self::TwinDies => stage.twin_instead(Fate::Dies).await,
+            Self::TwinStays => stage.twin_instead(Fate::Stays).await,
             Self::Damage => stage.damage().await,
             Self::FullDisk => stage.full_disk().await,
             Self::Misuse => stage.misuse().await,
@@ -149,16 +253,16 @@ impl Fault {
     pub fn promises(self) -> &'static [Promise] {
         match self {
             Self::Blackout | Self::OrphansInBlackout => &[8, 15],
-            Self::PowerCuts => &[8, 15, 68, 69],
-            Self::Clocks => &[8, 11],
-            Self::Leave => &[19],
+            Self::PowerCuts | Self::Garble | Self::GarbleAll => &[8, 15, 68, 69],
+            Self::Clocks | Self::ClockJump | Self::ClockAtRestart | Self::ClockAtJoin => &[8, 11],
+            Self::Leave | Self::Shrink | Self::Join => &[6, 19],
             Self::RecoverInPartition => &[10],
             Self::Wipe | Self::SlowLink => &[9],
-            Self::RollBack => &[9, 21],
-            Self::FormerGroup | Self::FormerGroupCutOff => &[9, 10],
+            Self::RollBack | Self::OldDisks => &[9, 21],
+            Self::FormerGroup | Self::FormerGroupCutOff | Self::Revival | Self::RevivalCutOff => &[9, 10],
             Self::MemorySnapshots | Self::MemorySnapshotsCutOff => &[9, 10],
             Self::Deaths => &[8, 17],
-            Self::Twin => &[20],
+            Self::Twin | Self::TwinBeside | Self::TwinDies | Self::TwinStays => &[20],
             Self::Damage => &[70],
             Self::FullDisk => &[71],
             Self::Recover => &[16],

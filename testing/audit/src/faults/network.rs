@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use torc_cluster::Id;
 
 use super::Stage;
@@ -24,6 +24,23 @@ impl Stage<'_> {
             _ => self.separate(one, other)?,
         }
         self.wait(3000..12_000).await?;
+        self.firewall.heal()
+    }
+
+    pub async fn halves(&mut self) -> Result<()> {
+        let mut ids = self.lineup();
+        ids.shuffle(&mut self.rng);
+        let (one, other) = ids.split_at(ids.len() / 2);
+        self.separate(one, other)?;
+        self.wait_out().await?;
+        self.firewall.heal()
+    }
+
+    pub async fn unheard(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        let (unheard, rest) = ids.split_at(self.rng.random_range(1..ids.len()));
+        self.firewall.silence(&self.peers(unheard), &self.peers(rest))?;
+        self.wait_out().await?;
         self.firewall.heal()
     }
 

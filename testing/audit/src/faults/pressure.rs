@@ -8,14 +8,13 @@ use rand::RngExt;
 use tokio::task::JoinSet;
 use torc_cluster::{Id, retry};
 
-use super::stage::{POLL, SERVICE_GAP};
+use super::stage::{POLL, RESOLUTION, SERVICE_GAP};
 use super::{Stage, hindrance};
 use crate::load::keys::MIB;
 use crate::load::watchers::watch_for;
 use crate::load::{Client, FLOOD, LARGE, Recorder};
 use crate::record::{Op, Reply, Request, Span, Txn, Watch};
 
-const RESOLUTION: Duration = Duration::from_secs(10);
 /// The keys of a flood lie in this many slices, of which each transaction takes three.
 const SLICES: usize = 12;
 

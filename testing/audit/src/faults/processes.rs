@@ -2,22 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::Instant;
-use torc_cluster::{Id, Overrides, retry};
+use torc_cluster::{Id, Overrides};
 
-use super::folders::files_in;
-use super::stage::{POLL, SERVICE_GAP};
+use super::stage::SERVICE_GAP;
 use super::{Stage, hindrance};
 use crate::load::LARGE;
 use crate::load::keys::{CELL_COUNT, MIB, cell};
 use crate::record::{Op, Period, SECOND, Span};
-
-const HOUR_MS: i64 = 3_600_000;
 
 impl Stage<'_> {
     pub async fn kill(&mut self) -> Result<()> {
@@ -104,27 +101,17 @@ impl Stage<'_> {
 
     pub async fn pause(&mut self) -> Result<()> {
         let ids = self.lineup();
-        let victims = &ids[..self.rng.random_range(1..=4)];
+        let victims = &ids[..self.rng.random_range(1..self.args.replicas)];
         self.ring.signal(victims, Signal::SIGSTOP)?;
-        self.wait(500..10_000).await?;
+        self.wait(100..15_000).await?;
         self.ring.signal(victims, Signal::SIGCONT)
     }
 
     pub async fn freeze(&mut self) -> Result<()> {
         let ids = self.ring.running();
-        self.hold_still(&ids).await?;
+        self.ring.pause(&ids).await?;
         self.endure_outage(8000..12_000).await?;
         self.ring.signal(&ids, Signal::SIGCONT)
-    }
-
-    /// Returns once every thread of these nodes has stopped.
-    pub async fn hold_still(&self, ids: &[Id]) -> Result<()> {
-        self.ring.signal(ids, Signal::SIGSTOP)?;
-        retry(self.args.patience, POLL / 20, async || {
-            ensure!(ids.iter().all(|id| self.ring.nodes[*id].is_paused()), "a node does not pause");
-            Ok(())
-        })
-        .await
     }
 
     async fn endure_outage(&mut self, millis: std::ops::Range<u64>) -> Result<()> {
@@ -163,25 +150,24 @@ impl Stage<'_> {
         Ok(())
     }
 
-    pub async fn leave(&mut self) -> Result<()> {
-        let leaver = self.lineup()[0];
-        self.add_successors(&[leaver])?;
-        self.retire(leaver).await
+    pub async fn interrupt(&mut self) -> Result<()> {
+        let victims = &self.lineup()[..self.spare()];
+        for &id in victims {
+            self.ring.stop(id, Signal::SIGINT).await?;
+        }
+        self.wait_out().await?;
+        self.ring.start(victims)
     }
 
-    pub async fn retire(&mut self, id: Id) -> Result<()> {
-        self.ring.stop(id, Signal::SIGTERM).await?;
-        let left = files_in(&self.ring.nodes[id].disk)?;
-        let is_wiped = left.iter().all(|(path, size)| {
-            let is_note = *size < 4096 && !path.parent().is_some_and(|folder| folder.ends_with("store"));
-            is_note || path.to_string_lossy().contains("damaged-")
-        });
-        self.recorder.demand_that(&[19], "a node that leaves wipes its data", is_wiped, left);
-        Ok(())
+    pub async fn crash(&mut self) -> Result<()> {
+        let victims = &self.lineup()[..self.rng.random_range(1..=self.args.replicas / 2)];
+        self.ring.kill(victims).await?;
+        self.wait_out().await?;
+        self.ring.start(victims)
     }
 
     pub async fn blackout(&mut self) -> Result<()> {
-        let mut ids = self.ring.running();
+        let mut ids = self.lineup();
         self.ring.cut_power(&ids).await?;
         self.endure_outage(1000..9000).await?;
         ids.shuffle(&mut self.rng);
@@ -190,17 +176,6 @@ impl Stage<'_> {
             self.wait(0..1000).await?;
         }
         Ok(())
-    }
-
-    /// The clocks stay wrong until those nodes next start.
-    pub async fn clocks(&mut self) -> Result<()> {
-        let ids = self.lineup();
-        self.ring.kill(&ids[..2]).await?;
-        for (id, sign) in [(ids[0], 1), (ids[1], -1)] {
-            let offset = self.rng.random_range(5000..12 * HOUR_MS);
-            self.ring.start_with_clock(id, sign * offset)?;
-        }
-        self.wait(4000..6000).await
     }
 
     pub async fn storm(&mut self) -> Result<()> {

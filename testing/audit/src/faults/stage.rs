@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -17,12 +17,14 @@ use torc_cluster::{Firewall, Id, Ring, retry};
 
 use crate::args::Args;
 use crate::load::keys::{CELL_COUNT, cell};
-use crate::load::{CELLS, Client, LARGE, RECORDED, Recorder, Torc};
-use crate::record::{Op, Span, Txn};
+use crate::load::{CELLS, Checked, Client, LARGE, LISTING, RECORDED, Recorder, Torc, aim};
+use crate::record::{Op, Revision, Span, Txn};
 
 pub const POLL: Duration = Duration::from_millis(200);
 /// The promises name no time for which a fault may stop the service. This is many times what it should take.
 pub const SERVICE_GAP: Duration = Duration::from_secs(15);
+/// For a transaction whose coordinator has crashed.
+pub const RESOLUTION: Duration = Duration::from_secs(10);
 /// What docs/use/operating.md tells donors to give.
 const MEMORY_KIB: u64 = 2 << 20;
 
@@ -32,9 +34,12 @@ pub struct Stage<'a> {
     pub firewall: Firewall,
     pub torc: Torc,
     pub recorder: Arc<Recorder>,
+    pub checked: Arc<Checked>,
     pub rng: SmallRng,
     /// The key whose group the present fault aims at.
     pub target: String,
+    /// Only some faults have them. They start when the fault lines its victims up.
+    pub aimed_writers: Option<JoinSet<()>>,
 }
 
 impl Stage<'_> {
@@ -53,7 +58,41 @@ impl Stage<'_> {
             "    in line for {key}: {:?}",
             Vec::from_iter(ids.iter().take(9).map(|id| id + 1))
         ));
+        if let Some(writers) = &mut self.aimed_writers {
+            *writers = aim::at(&self.ring.segments_on(&ids[..self.args.replicas / 2]), &self.recorder);
+        }
         ids
+    }
+
+    /// How many of its members a group can lose and keep a majority.
+    pub fn spare(&self) -> usize {
+        self.args.replicas / 2
+    }
+
+    /// A key that nobody has written, and that no other client deletes.
+    pub fn unused_key(&self) -> String {
+        format!("{LISTING}!{}", self.recorder.serial())
+    }
+
+    /// Asks each of these nodes once for the target. A refusal is as good as the right answer.
+    pub async fn read_through(&self, ids: &[Id]) {
+        let read = async |id: &Id| self.client_at(&[*id]).call(Op::read(Span::key(&self.target))).await;
+        join_all(ids.iter().map(read)).await;
+    }
+
+    pub async fn write_through(&self, ids: &[Id], patience: Duration) -> Result<Revision> {
+        let put = |recorder: &Recorder| Op::put(&self.target, recorder.value(20));
+        Ok(self.client_at(ids).insist(patience, put).await?.revision)
+    }
+
+    pub fn wipe_disks(&mut self, ids: &[Id]) -> Result<()> {
+        ids.iter().try_for_each(|id| self.ring.nodes[*id].wipe())
+    }
+
+    /// Half of these outages are over before the failure detector can act, and the others give it time to.
+    pub async fn wait_out(&mut self) -> Result<()> {
+        let millis = if self.rng.random() { 100..2000 } else { 2000..15_000 };
+        self.wait(millis).await
     }
 
     pub fn peers(&self, ids: &[Id]) -> Vec<SocketAddr> {
@@ -173,7 +212,8 @@ impl Stage<'_> {
         );
         let status = retry(SERVICE_GAP, POLL, async || self.status_at(&ids).await).await;
         recorder.demand(&[75], "a whole ring needs no person", status.map(drop));
-        is_serving
+        self.ring.count_events(&ids).await;
+        is_serving && self.checked.demand_every_kind(patience).await
     }
 
     /// Reads every key through several nodes, and waits for the watches to get as far.

@@ -74,7 +74,7 @@ impl Stage<'_> {
         self.ring.start(ids)
     }
 
-    fn stores_set_aside(&self, ids: &[Id]) -> Result<usize> {
+    pub fn stores_set_aside(&self, ids: &[Id]) -> Result<usize> {
         let count = |node: &Node| {
             let names = fs::read_dir(&node.disk)?.flatten().map(|entry| entry.file_name());
             Ok(names.filter(|name| name.to_string_lossy().starts_with("damaged-")).count())

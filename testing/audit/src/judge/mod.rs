@@ -1,9 +1,10 @@
-//! Checks a record against the promises. It shares no code with the store or with the simulator's checker.
+//! Checks a record against the promises. It shares no code with the store, and leaves only [`checked`] to the simulator's checker.
 //!
 //! Every write has a revision, and every value names its writer. So the clients' answers and watches together give a
 //! [`Timeline`] of each key, and every single answer must then be exactly what that timeline has at its revision.
 
 mod answers;
+mod checked;
 mod guarded;
 mod history;
 mod leases;
@@ -31,6 +32,7 @@ pub fn judge(record: &Record) -> Verdict {
     origins::trace(&mut runs, &mut timeline, &mut verdict);
     answers::check(&runs, &timeline, &mut verdict);
     order::check(&runs, &timeline, &mut verdict);
+    checked::check_keys(record, &mut verdict);
     blame_faults(record, &mut verdict);
 
     guarded::check(&runs, &mut verdict);
@@ -39,6 +41,7 @@ pub fn judge(record: &Record) -> Verdict {
     let lives = leases::check(record, &timeline, &mut verdict);
     locks::check(record, &lives, &timeline, &mut verdict);
     named::check(record, &mut verdict);
+    checked::check_leases(record, &mut verdict);
     restores::check(record, &runs, &timeline, &mut verdict);
     for demand in &record.demands {
         verdict.check(&demand.promises, demand.at, demand.failure.is_none(), || {

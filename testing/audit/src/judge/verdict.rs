@@ -41,6 +41,11 @@ impl Verdict {
         self.cases.get(&promise).copied().unwrap_or_default()
     }
 
+    /// Some demands, such as for a number of events, are on the run and belong to no promise.
+    pub fn has_passed(&self) -> bool {
+        self.breaches.is_empty()
+    }
+
     pub fn broken(&self) -> BTreeSet<Promise> {
         self.breaches.keys().flatten().copied().collect()
     }

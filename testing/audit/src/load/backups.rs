@@ -57,7 +57,7 @@ impl Vault {
 
     /// A client whose calls stay out of the record.
     pub fn private_client(&self) -> Client {
-        Arc::new(Recorder::new(self.recorder.endpoints.clone(), self.recorder.serial(), 0)).client()
+        self.recorder.private().client()
     }
 
     async fn scan(&self, span: Span) -> Result<Vec<Row>> {

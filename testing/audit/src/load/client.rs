@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::{Channel, Endpoint};
+use torc_tls::Connector;
 
 use super::{Recorder, wire};
 use crate::record::{Call, Op, Outcome, Read, Reply, Request, Row, Span};
@@ -57,7 +58,7 @@ impl Client {
             let nodes =
                 if self.only.is_empty() { self.recorder.endpoints.lock().clone() } else { self.only.clone() };
             self.connection = match nodes.choose(&mut self.rng) {
-                Some(node) => dial(*node).await.map(|channel| (*node, channel)),
+                Some(node) => dial(&self.recorder.connector, *node).await.map(|channel| (*node, channel)),
                 None => None,
             };
         }
@@ -140,7 +141,7 @@ impl Client {
     }
 }
 
-async fn dial(node: SocketAddr) -> Option<Channel> {
+async fn dial(connector: &Connector, node: SocketAddr) -> Option<Channel> {
     let endpoint = Endpoint::new(format!("http://{node}")).ok()?;
-    timeout(CONNECT_TIMEOUT, torc_tls::Connector::default().connect(&endpoint)).await.ok()?.ok()
+    timeout(CONNECT_TIMEOUT, connector.connect(&endpoint)).await.ok()?.ok()
 }

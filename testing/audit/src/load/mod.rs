@@ -1,7 +1,9 @@
 //! The clients. Each kind has a prefix of its own, and all write to one record.
 
+pub mod aim;
 mod backups;
 mod certificates;
+mod checked;
 mod client;
 mod command;
 mod gateway;
@@ -19,11 +21,14 @@ mod wire;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 pub use backups::SECOND_RING;
+pub use checked::Checked;
 pub use client::Client;
 pub use command::Torc;
 pub use recorder::Recorder;
@@ -36,6 +41,8 @@ pub const CELLS: &str = "c/";
 pub const LEASED: &str = "e/";
 /// Keys that are appended in order, and written only once.
 pub const LISTING: &str = "h/";
+/// For the checker's workload.
+pub const CHECKED: &str = "k/";
 /// What the faults write.
 pub const FLOOD: &str = "o/";
 /// The prefixes whose whole history is in the record.
@@ -92,4 +99,11 @@ pub async fn start_copying(
     tasks.spawn(series::follow(vault.clone()));
     tasks.spawn(restores::restore_and_delete(vault));
     Ok(())
+}
+
+/// Never makes up for the ticks that a slow call has missed.
+fn metronome(pace: Duration) -> Interval {
+    let mut ticks = interval(pace);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }

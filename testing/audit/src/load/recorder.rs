@@ -8,12 +8,14 @@ use anyhow::{Result, anyhow};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use torc_cluster::Endpoints;
+use torc_tls::Connector;
 
 use super::Client;
 use crate::record::{Demand, Micros, Promise, Record};
 
 pub struct Recorder {
     pub endpoints: Endpoints,
+    pub connector: Connector,
     pub seed: u64,
     began: Instant,
     serial: AtomicU64,
@@ -23,11 +25,23 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(endpoints: Endpoints, seed: u64, history_secs: u64) -> Self {
         let record = Mutex::new(Record { history_secs, ..Record::default() });
-        Self { endpoints, seed, began: Instant::now(), serial: AtomicU64::new(1), record }
+        Self {
+            endpoints,
+            connector: Connector::default(),
+            seed,
+            began: Instant::now(),
+            serial: AtomicU64::new(1),
+            record,
+        }
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
         Client::new(self.clone())
+    }
+
+    /// For calls that stay out of the record.
+    pub fn private(&self) -> Arc<Self> {
+        Arc::new(Self::new(self.endpoints.clone(), self.serial(), 0))
     }
 
     pub fn now(&self) -> Micros {

@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
-use torc_drill::is_refusal;
 use torc_etcd_api::pb::compare::{CompareTarget, TargetUnion};
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request as Asked;
@@ -42,6 +41,18 @@ pub async fn call(
             if is_final || is_refusal(&status) { Outcome::Refused(error) } else { Outcome::Unknown(error) }
         }
         Err(_) => Outcome::Unknown("the client's deadline has passed".into()),
+    }
+}
+
+/// Whether an error says that the request had no effect. Any other leaves its outcome unknown.
+pub fn is_refusal(status: &Status) -> bool {
+    let is_from = |server| status.message().starts_with(server);
+    match status.code() {
+        Code::InvalidArgument | Code::OutOfRange | Code::ResourceExhausted => {
+            is_from("torc: ") || is_from("etcdserver: ")
+        }
+        Code::Unavailable => is_from("torc: "),
+        _ => false,
     }
 }
 

@@ -3,6 +3,8 @@
 mod call;
 mod watch;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub use call::{Call, Field, Guard, Name, Op, Outcome, Page, Read, Reply, Request, Row, Span, Txn, Way};
@@ -35,6 +37,19 @@ pub struct Record {
     /// While no node was running.
     pub outages: Vec<Period>,
     pub demands: Vec<Demand>,
+    #[serde(default)]
+    pub checked: CheckedHistory,
+    /// The sums of the nodes' counters.
+    #[serde(default)]
+    pub events: BTreeMap<String, u64>,
+}
+
+/// What became of the checker's workload, which has keys of its own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CheckedHistory {
+    pub history: Vec<torc_checker::Operation>,
+    pub watches: Vec<torc_checker::Watch>,
+    pub lease_rounds: Vec<Vec<torc_checker::leases::Call>>,
 }
 
 impl Record {

@@ -1,42 +1,40 @@
 //! A power cut on drives that garble the blocks which they are writing.
 //!
-//! This is the one fault that has to know what lies in a data folder. A node records where its next write to the WAL
+//! A node records where its next write to the WAL
 //! will begin before it acknowledges anything, so after `kill -9` that record says which blocks were at risk.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tokio::time::sleep;
 use torc_wal::{BLOCK_BYTES, SyncPointFile, files};
 
-use crate::drill::Drill;
-use torc_cluster::Id;
+use super::Stage;
 
 const MOST_BLOCKS: usize = 16;
 
-impl Drill<'_> {
-    pub async fn garble_last_writes(&mut self, victims: &[Id], outage: Duration) -> Result<()> {
+impl Stage<'_> {
+    pub async fn garble(&mut self, is_everywhere: bool) -> Result<()> {
+        let ids = self.lineup();
+        let victims = if is_everywhere { &ids } else { &ids[..self.spare()] };
+        let set_aside = self.stores_set_aside(victims)?;
         self.ring.cut_power(victims).await?;
         for &id in victims {
             let node = &self.ring.nodes[id];
             garble_last_write(&node.disk.join("store"), &mut self.rng)
                 .with_context(|| format!("cannot garble the last write of {node}"))?;
         }
-        sleep(outage).await;
+        self.wait_out().await?;
         self.ring.start(victims)?;
 
         // The ring would bear a few lost stores, and so hide them.
-        let recovered = self.recover().await;
-        for &id in victims {
-            let node = &self.ring.nodes[id];
-            ensure!(!node.disk.join("damaged-1").exists(), "{node} took a garbled last write for damage");
-        }
-        recovered
+        let mended = self.ring.await_whole().await;
+        let more = self.stores_set_aside(victims)? - set_aside;
+        self.recorder.demand_that(&[69], "a garbled last write is not taken for damage", more == 0, more);
+        mended
     }
 }
 

@@ -1,18 +1,14 @@
 //! Two runs of one disk: a node's folder is copied, and the copy, its twin, starts while the original still exists.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
-use torc_checker::{Key, Read, Request, Span, Step};
+use torc_cluster::{Id, POLL, Seat, retry};
 
-use crate::drill::Drill;
-use torc_cluster::retry;
-use torc_cluster::{Id, POLL, Seat};
+use super::Stage;
 
 /// The exit code of a node that finds its folder running elsewhere.
 const ANOTHER_RUN: i32 = 3;
@@ -33,8 +29,19 @@ pub enum Fate {
     Stays,
 }
 
-impl Drill<'_> {
-    pub async fn run_twin_beside(&mut self, original: Id) -> Result<()> {
+impl Stage<'_> {
+    pub async fn twin(&mut self) -> Result<()> {
+        let original = self.lineup()[0];
+        let pair = [original, self.ring.pause_and_copy(original).await?];
+        self.ring.start(&pair[1..])?;
+        let _readers = self.pester(&pair);
+        self.wait(1000..6000).await?;
+        self.ring.signal(&[original], Signal::SIGCONT)?;
+        self.await_one_exit(pair).await
+    }
+
+    pub async fn twin_beside(&mut self) -> Result<()> {
+        let original = self.lineup()[0];
         let twin = self.ring.pause_and_copy(original).await?;
         self.ring.signal(&[original], Signal::SIGCONT)?;
         self.ring.start(&[twin])?;
@@ -43,92 +50,84 @@ impl Drill<'_> {
 
     /// Tries to lose an acknowledged write: the twin votes for it while the original is paused, and then the original
     /// is left with the members that missed it. Together they are a majority, so the original must not vote until it
-    /// has caught up. The checker judges what they answer.
-    pub async fn run_twin_instead_of(&mut self, original: Id, fate: Fate) -> Result<()> {
-        let key = self.load.unused_key_in(&self.ring.segments_on(&[original]));
-        let key = key.context("the victim holds none of the drill's keys")?;
+    /// has caught up. The judge sees what they answer.
+    pub async fn twin_instead(&mut self, fate: Fate) -> Result<()> {
+        self.ring.await_whole().await?;
+        let original = self.lineup_at(&self.unused_key())[0];
         let twin = self.ring.pause_and_copy(original).await?;
         self.ring.start(&[twin])?;
 
         // A ring may have good reasons not to play along, such as having replaced the victim meanwhile.
-        let staged = self.write_past_a_minority([original, twin], &key).await;
+        let staged = self.write_past_a_minority([original, twin]).await;
         if fate == Fate::Dies {
             self.ring.kill(&[twin]).await?;
             self.ring.nodes[twin].wipe()?;
         }
         self.ring.signal(&[original], Signal::SIGCONT)?;
         match staged {
-            Ok(missed) => self.question_the_forgetful(original, &missed, &key).await?,
-            Err(reason) => self.note(format!("  no write was hidden from a minority: {reason:#}")),
+            Ok(missed) => self.question_the_forgetful(original, &missed).await?,
+            Err(reason) => {
+                self.recorder.note(format_args!("    no write was hidden from a minority: {reason:#}"))
+            }
         }
-        self.firewall()?.heal()?;
+        self.firewall.heal()?;
 
         if fate == Fate::Stays {
             self.await_one_exit([original, twin]).await?;
         }
-        self.recover().await?;
-        self.read_through(&self.ring.running(), &key).await;
+        self.ring.await_whole().await?;
+        self.read_through(&self.ring.running()).await;
         Ok(())
     }
 
     /// Leaves the minority cut off from all but the paused original.
-    async fn write_past_a_minority(&mut self, [original, twin]: [Id; 2], key: &Key) -> Result<MissedWrite> {
-        let seat = self.await_seat(twin, key, |seat| seat.voting).await?;
+    async fn write_past_a_minority(&mut self, [original, twin]: [Id; 2]) -> Result<MissedWrite> {
+        let seat = self.await_seat(twin, |seat| seat.voting).await?;
         let mut others = self.ring.running();
         others.retain(|&id| id != twin && seat.has_member(self.ring.nodes[id].peer));
         ensure!(others.len() + 1 == self.args.replicas, "the twin's group has changed");
         others.shuffle(&mut self.rng);
-        let (minority, voters) = others.split_at(self.args.spare());
+        let (minority, voters) = others.split_at(self.spare());
 
         let mut rest = self.ring.running();
         rest.retain(|id| *id != original && !minority.contains(id));
-        self.firewall()?.separate(&self.peers(minority), &self.peers(&rest))?;
-        let coordinator = self.ring.nodes[voters[0]].client;
-        let write = || Request::of([self.load.put(key)]);
-        self.load.client().insist_at(coordinator, STEP_TIMEOUT, write).await?;
-        let epoch = self.await_seat(twin, key, |_| true).await?.epoch;
+        self.separate(minority, &rest)?;
+        self.write_through(&voters[..1], STEP_TIMEOUT).await?;
+        let epoch = self.await_seat(twin, |_| true).await?.epoch;
         Ok(MissedWrite { minority: minority.to_vec(), rest, epoch })
     }
 
-    async fn question_the_forgetful(&mut self, original: Id, missed: &MissedWrite, key: &Key) -> Result<()> {
+    async fn question_the_forgetful(&mut self, original: Id, missed: &MissedWrite) -> Result<()> {
         // It needs one of the others to take its seat back, or to learn that it may not.
         let me = self.ring.nodes[original].peer;
         let is_back = |seat: &Seat| seat.epoch > missed.epoch && seat.has_member(me);
-        let has_seat = self.await_seat(original, key, is_back).await.is_ok();
-        self.firewall()?.separate(&[me], &self.peers(&missed.rest))?;
+        let has_seat = self.await_seat(original, is_back).await.is_ok();
+        self.separate(&[original], &missed.rest)?;
 
         let forgetful = [&missed.minority[..], &[original]].concat();
         let began = Instant::now();
         while began.elapsed() < QUESTIONING {
-            self.read_through(&forgetful, key).await;
+            self.read_through(&forgetful).await;
             sleep(POLL).await;
         }
         let state = if has_seat { "back in its seat" } else { "without its seat" };
-        self.note(format!("  those that missed {key} were asked for it, with the original {state}"));
+        self.recorder.note(format_args!(
+            "    those that missed the write were asked for it, with the original {state}"
+        ));
         Ok(())
     }
 
-    async fn await_seat(&self, id: Id, key: &Key, is_awaited: impl Fn(&Seat) -> bool) -> Result<Seat> {
+    async fn await_seat(&self, id: Id, is_awaited: impl Fn(&Seat) -> bool) -> Result<Seat> {
         let node = &self.ring.nodes[id];
         let deadline = Instant::now() + STEP_TIMEOUT;
         while Instant::now() < deadline && !node.has_ended() {
-            let seat = self.ring.browser.seat(node.client, &self.load.on_the_wire(key)).await;
+            let seat = self.ring.browser.seat(node.client, self.target.as_bytes()).await;
             if let Some(seat) = seat.ok().filter(&is_awaited) {
                 return Ok(seat);
             }
             sleep(KEEN_POLL).await;
         }
         bail!("{node} did not take the seat")
-    }
-
-    /// A refusal is as good as the right answer.
-    pub async fn read_through(&self, ids: &[Id], key: &Key) {
-        let read = async |id: &Id| {
-            let mut client = self.load.client();
-            client.connect_to(self.ring.nodes[*id].client).await;
-            client.call(Request::of([Step::Read(Read::of(Span::key(key)))])).await;
-        };
-        join_all(ids.iter().map(read)).await;
     }
 
     /// The other must go on running, like any node. The folder of the one that exits is deleted.
@@ -141,20 +140,14 @@ impl Drill<'_> {
         let survivor = if ended == runs[0] { runs[1] } else { runs[0] };
         let status = self.ring.await_exit(ended).await?;
 
-        let node = &self.ring.nodes[ended];
-        ensure!(status.code() == Some(ANOTHER_RUN), "{node} ended with {status}");
-        let log = node.read_log()?;
+        let what = "one of two runs stops with code 3";
+        self.recorder.demand_that(&[20], what, status.code() == Some(ANOTHER_RUN), status);
+        let log = self.ring.nodes[ended].read_log()?;
         let last_line = log.lines().last().unwrap_or_default();
         let other_address = self.ring.nodes[survivor].peer.to_string();
-        for words in LAST_WORDS.into_iter().chain([other_address.as_str()]) {
-            ensure!(last_line.contains(words), "the last words of {node} lack \"{words}\": {last_line}");
-        }
-        self.note(format!("  {node} stopped, and said why"));
+        let explains = LAST_WORDS.into_iter().chain([&*other_address]).all(|words| last_line.contains(words));
+        self.recorder.demand_that(&[20], "the run that stops says why, and what to do", explains, last_line);
         self.ring.nodes[ended].wipe()
-    }
-
-    pub fn peers(&self, ids: &[Id]) -> Vec<SocketAddr> {
-        ids.iter().map(|id| self.ring.nodes[*id].peer).collect()
     }
 }
 

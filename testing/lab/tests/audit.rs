@@ -1,4 +1,4 @@
-//! Short drills on real processes.
+//! Short audits. They need root or user namespaces, and fail without.
 //!
 //! They use the `torc` binary that lies beside `torc-lab`. `cargo test --workspace` builds it, but Cargo cannot be told
 //! that one package needs another's binary, so run `cargo build` before `cargo test -p torc-lab`.
@@ -14,46 +14,41 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 const LAB: &str = env!("CARGO_BIN_EXE_torc-lab");
-const WITHOUT_PARTITIONS: &str =
-    "--faults=coordinator,kill,restart,pause,leave,join,replace,wipe,rollback,full-disk,blackout";
-const PARTITIONS: &str = "--faults=partition-site,partition-halves,partition-one-way";
 
-/// Only a few faults fit into a minute, so those that have tests of their own below are left out.
+// Only a few faults fit into a minute, so the ordinary ones are dealt out to two tests.
 #[test]
-fn a_minute_of_faults_breaks_no_promise() {
-    let mut options = vec!["--duration=1m", "--rate=200", "--require=segment_split=1", WITHOUT_PARTITIONS];
-    if can_partition() {
-        options.push(PARTITIONS);
-    }
-    assert_passes(&options);
+fn a_minute_of_crashes_and_partitions_breaks_no_promise() {
+    assert_a_minute_passes("--faults=coordinator,crash,interrupt,pause,blackout,lost-site,halves,unheard");
+}
+
+#[test]
+fn a_minute_of_changing_members_and_lost_disks_breaks_no_promise() {
+    assert_a_minute_passes("--faults=leave,shrink,join,replace,wipe,old-disks,full-disk");
 }
 
 #[test]
 fn two_runs_of_one_disk_lose_no_write_and_one_of_them_stops() {
-    let faults = if can_partition() { "--faults=twin,twin-dies,twin-stays" } else { "--faults=twin" };
-    assert_passes(&["--once", "--rate=200", faults]);
+    assert_each_passes("--faults=twin-beside,twin-dies,twin-stays");
 }
 
 #[test]
 fn a_former_group_that_comes_back_on_old_disks_gives_no_wrong_answer() {
-    // In a ring's first seconds the seats move so fast that the victims may be no group by the time they are copied.
-    let faults = if can_partition() { "--faults=kill,revival-cut-off" } else { "--faults=kill,revival" };
-    assert_passes(&["--once", "--rate=200", faults]);
+    assert_each_passes("--faults=crash,revival-cut-off");
 }
 
 #[test]
 fn a_crash_loop_does_not_stop_repair() {
-    assert_passes(&["--once", "--rate=200", "--faults=crash-loop"]);
+    assert_each_passes("--faults=crash-loop");
 }
 
 #[test]
 fn wrong_clocks_move_no_revision_and_are_reported() {
-    assert_passes(&["--once", "--rate=200", "--faults=clock-jump,clock-at-restart,clock-at-join"]);
+    assert_each_passes("--faults=clock-jump,clock-at-restart,clock-at-join");
 }
 
 #[test]
 fn a_garbled_last_write_loses_nothing_even_on_every_node() {
-    assert_passes(&["--once", "--rate=200", "--faults=garble,garble-all"]);
+    assert_each_passes("--faults=garble,garble-all");
 }
 
 #[test]
@@ -69,23 +64,26 @@ fn a_ring_that_already_runs_can_be_judged_again_and_again() {
 #[test]
 fn a_missing_torc_binary_is_reported_before_anything_starts() {
     let folder = tempfile::tempdir().unwrap();
-    let mut drill = Command::new(LAB);
-    let output = drill.args(["drill", "--torc=absent", "--data=runs"]).current_dir(&folder).output().unwrap();
+    let mut audit = Command::new(LAB);
+    let output = audit.args(["audit", "--torc=absent", "--data=runs"]).current_dir(&folder).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(1) && said.contains("no torc binary at absent"), "{said}");
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }
 
-fn assert_passes(options: &[&str]) {
-    let output = Command::new(LAB).arg("drill").args(options).output().unwrap();
-    let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.success(), "{report}");
+fn assert_a_minute_passes(faults: &str) {
+    assert_passes(&["--duration=1m", "--require=segment_split=1", faults]);
 }
 
-fn can_partition() -> bool {
-    let script = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && nft add table ip trial";
-    let trial = Command::new("unshare").args(["--net", "--map-root-user", "sh", "-c", script]).output();
-    trial.is_ok_and(|trial| trial.status.success())
+/// With the nodes' usual history, which outlasts the run.
+fn assert_each_passes(faults: &str) {
+    assert_passes(&["--once", "--history-secs=300", faults]);
+}
+
+fn assert_passes(options: &[&str]) {
+    let output = Command::new(LAB).arg("audit").args(options).output().unwrap();
+    let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{report}");
 }
 
 /// A run of `torc up`, which ends when this is dropped.

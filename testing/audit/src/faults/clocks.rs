@@ -1,18 +1,17 @@
-//! Wall clocks that are wrong by hours. Each fault sets one ahead and another back, and in the end puts both right.
+//! Wall clocks that are wrong by hours. Each fault sets one ahead and another back.
 //!
 //! Revisions must keep pace with real time, history must not expire, and operators must be told.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::Signal;
 use rand::RngExt;
 use tokio::time::Instant;
-use torc_checker::{Key, Read, Request, Revision, Span, Step};
+use torc_cluster::{Id, Node, Overrides, POLL, retry};
 
-use crate::drill::Drill;
-use torc_cluster::retry;
-use torc_cluster::{Id, Node, Overrides, POLL};
+use super::Stage;
+use super::stage::SERVICE_GAP;
+use crate::record::{Op, Read, Revision, Span};
 
 const HOUR_MS: i64 = 3_600_000;
 /// How far a reported offset may be from the true one, beyond the spread of the other clocks.
@@ -29,45 +28,62 @@ pub enum When {
     BeforeJoining,
 }
 
-/// A write from before the fault.
+/// A write of the target from before the fault.
 struct Landmark {
-    key: Key,
     revision: Revision,
     written: Instant,
 }
 
-impl Drill<'_> {
-    pub async fn falsify_clocks(&mut self, victims: &[Id], when: When) -> Result<()> {
-        let key = self.load.unused_key();
-        let write = || Request::of([self.load.put(&key)]);
-        let revision = self.load.client().insist(Instant::now() + self.args.patience, write).await?.revision;
-        let landmark = Landmark { key, revision, written: Instant::now() };
+impl Stage<'_> {
+    /// The clocks stay wrong until those nodes next start.
+    pub async fn clocks(&mut self) -> Result<()> {
+        let ids = self.lineup();
+        self.ring.kill(&ids[..2]).await?;
+        for (id, sign) in [(ids[0], 1), (ids[1], -1)] {
+            let offset = self.rng.random_range(5000..12 * HOUR_MS);
+            self.ring.start_with_clock(id, sign * offset)?;
+        }
+        self.wait(4000..6000).await
+    }
+
+    /// In the end both clocks are put right.
+    pub async fn falsify_clocks(&mut self, when: When) -> Result<()> {
+        let ids = self.lineup_at(&self.unused_key());
+        let (victims, written) = (&ids[..2], Instant::now());
+        let landmark = Landmark { revision: self.write_through(&ids, self.args.patience).await?, written };
 
         let mut wrong = Vec::new();
         for (&victim, sign) in victims.iter().zip([1, -1]) {
             let offset_ms = sign * self.rng.random_range(HOUR_MS..=12 * HOUR_MS);
             let id = self.falsify_clock(victim, offset_ms, when).await?;
-            self.note(format!("  the clock of {} is off by {:+} s", self.ring.nodes[id], offset_ms / 1000));
+            self.recorder.note(format_args!(
+                "    the clock of {} is off by {:+} s",
+                self.ring.nodes[id],
+                offset_ms / 1000
+            ));
             wrong.push((id, offset_ms));
         }
-        self.recover().await?;
+        self.ring.await_whole().await?;
         let ids: Vec<Id> = wrong.iter().map(|(id, _)| *id).collect();
-        self.ensure_time_held(&landmark, &ids).await?;
+        self.demand_steady_time(&landmark, &ids).await;
         for &(id, offset_ms) in &wrong {
-            self.await_offset_shown(id, offset_ms).await?;
-            self.await_offset_logged(id, offset_ms).await?;
+            self.recorder.demand(&[], "a wrong clock is shown", self.await_offset_shown(id, offset_ms).await);
+            self.recorder.demand(
+                &[],
+                "a wrong clock is logged",
+                self.await_offset_logged(id, offset_ms).await,
+            );
         }
 
         // Putting a clock right is as large a jump, in the other direction.
         self.ring.set_overrides(&ids, Overrides { clock_offset_ms: Some(0), ..Overrides::default() })?;
         for &id in &ids {
-            self.await_offset_shown(id, 0).await?;
+            self.recorder.demand(&[], "a corrected clock is shown", self.await_offset_shown(id, 0).await);
         }
-        self.ensure_time_held(&landmark, &ids).await?;
+        self.demand_steady_time(&landmark, &ids).await;
 
-        if when == When::BeforeJoining {
-            self.stop(victims, Signal::SIGTERM).await?;
-            self.wipe(victims)?;
+        for &id in victims.iter().filter(|_| when == When::BeforeJoining) {
+            self.retire(id).await?;
         }
         Ok(())
     }
@@ -90,24 +106,34 @@ impl Drill<'_> {
         Ok(id)
     }
 
-    /// Writes the landmark's key again through each of the nodes, and reads it there as it was before.
-    async fn ensure_time_held(&self, landmark: &Landmark, ids: &[Id]) -> Result<()> {
-        let (mut client, timeout) = (self.load.client(), self.args.patience);
-        for node in ids.iter().map(|id| &self.ring.nodes[*id]) {
-            let write = || Request::of([self.load.put(&landmark.key)]);
-            let revision = client.insist_at(node.client, timeout, write).await?.revision;
-            let elapsed = landmark.written.elapsed();
-            let moved = Duration::from_micros(revision.abs_diff(landmark.revision));
-            ensure!(
-                moved.abs_diff(elapsed) <= REVISION_TOLERANCE,
-                "revisions at {node} moved by {moved:.0?} in {elapsed:.1?}"
-            );
-
-            let read = Read { revision: Some(landmark.revision), ..Read::of(Span::key(&landmark.key)) };
-            let answer = client.insist_at(node.client, timeout, || Request::of([Step::Read(read.clone())]));
-            answer.await.with_context(|| format!("a revision from {elapsed:.1?} ago cannot be read"))?;
+    async fn demand_steady_time(&self, landmark: &Landmark, ids: &[Id]) {
+        for &id in ids {
+            let result = self.ensure_time_held(landmark, id).await;
+            self.recorder.demand(&[11, 32], "a wrong clock moves neither revisions nor history", result);
         }
-        Ok(())
+    }
+
+    /// Writes the landmark's key again through the node, and reads it there as it was before.
+    async fn ensure_time_held(&self, landmark: &Landmark, id: Id) -> Result<()> {
+        let (node, patience) = (&self.ring.nodes[id], self.args.patience);
+        let revision = self.write_through(&[id], patience).await?;
+        let elapsed = landmark.written.elapsed();
+        let moved = Duration::from_micros(revision.abs_diff(landmark.revision));
+        let tolerance = REVISION_TOLERANCE + elapsed.mul_f64(self.args.drift_percent as f64 / 100.0);
+        ensure!(
+            moved.abs_diff(elapsed) <= tolerance,
+            "revisions at {node} moved by {moved:.0?} in {elapsed:.1?}"
+        );
+
+        let read = Read { span: Span::key(&self.target), revision: landmark.revision, ..Read::default() };
+        // Whether history may have ended by then is for the judge to say.
+        retry(patience, POLL, async || {
+            let outcome = self.client_at(&[id]).call_within(SERVICE_GAP, Op::Read(read.clone())).await;
+            let is_answered = outcome.reply().is_some() || outcome.says("has been compacted");
+            ensure!(is_answered, "a revision from {elapsed:.1?} ago cannot be read: {outcome:?}");
+            Ok(())
+        })
+        .await
     }
 
     async fn await_offset_shown(&self, id: Id, offset_ms: i64) -> Result<()> {

@@ -1,11 +1,10 @@
 //! Sends the checker's requests through etcd's gRPC API, and reports exactly what came back.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use bytes::Bytes;
+use tonic::Status;
 use tonic::transport::Channel;
-use tonic::{Code, Status};
 use torc_checker::{
     Answer, Compare, Entry, Event, Key, Operand, Page, Read, Relation, Request, Response, Span, Step,
 };
@@ -16,21 +15,9 @@ use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request as Asked;
 use torc_etcd_api::pb::response_op::Response as Told;
 
-/// How long a client waits for an answer.
-pub const DEADLINE: Duration = Duration::from_secs(3);
-const CELL_BYTES: usize = 2048;
+use crate::load::client::DEADLINE;
 
-/// Whether an error says that the request had no effect. Any other leaves its outcome unknown.
-pub fn is_refusal(status: &Status) -> bool {
-    let is_from = |server| status.message().starts_with(server);
-    match status.code() {
-        Code::InvalidArgument | Code::OutOfRange | Code::ResourceExhausted => {
-            is_from("torc: ") || is_from("etcdserver: ")
-        }
-        Code::Unavailable => is_from("torc: "),
-        _ => false,
-    }
-}
+const CELL_BYTES: usize = 2048;
 
 /// Spreads the keys over all the key space under `prefix`, in their order, so that they span many segments wherever the ring
 /// draws its borders. Each gets a byte after the prefix that rises with the number of fences at or below it.
@@ -142,7 +129,7 @@ impl Wire {
         (self.key(&span.start), if span.single_key().is_some() { Bytes::new() } else { self.key(&span.end) })
     }
 
-    pub fn key(&self, key: &str) -> Bytes {
+    fn key(&self, key: &str) -> Bytes {
         let rank = self.fences.partition_point(|fence| fence.as_str() <= key);
         [self.prefix.as_bytes(), &[(rank * 255 / (self.fences.len() + 1)) as u8], key.as_bytes()]
             .concat()
@@ -150,7 +137,7 @@ impl Wire {
     }
 
     /// The checker's name for a key that came from [`key`](Self::key).
-    pub fn name<'a>(&self, key: &'a [u8]) -> Cow<'a, str> {
+    fn name<'a>(&self, key: &'a [u8]) -> Cow<'a, str> {
         String::from_utf8_lossy(key.get(self.prefix.len() + 1..).unwrap_or_default())
     }
 

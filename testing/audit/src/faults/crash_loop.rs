@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nix::sys::signal::Signal;
 use tokio::time::{Instant, sleep};
+use torc_cluster::{Id, Overrides, POLL, Status, retry};
 
-use crate::drill::Drill;
-use torc_cluster::retry;
-use torc_cluster::{Id, Overrides, POLL, Status};
+use super::Stage;
+use crate::load::Recorder;
+use crate::load::keys::MIB;
+use crate::record::Op;
 
 /// Long enough to take its seats back, each of which is a change of view.
 const UPTIME: Duration = Duration::from_secs(2);
@@ -17,26 +18,34 @@ const DOWNTIME: Duration = Duration::from_secs(1);
 const SLOW_COPIES: Overrides = Overrides { copy_mib_per_second: Some(4), clock_offset_ms: None };
 /// Takes twice as long to copy as the loop takes to come round.
 const BALLAST_MIB: usize = 24;
+const BALLAST_VERSIONS_PER_MIB: usize = 16;
+/// The ballast is the versions of this one key, so that no split can divide it. It is not recorded.
+const BALLAST: &str = "z/ballast";
 /// A node counts as steady again once it has run for this long.
 const STEADY_AFTER: Duration = Duration::from_secs(120);
 
-impl Drill<'_> {
-    /// The first victim loops and any other is lost. All have a seat in the segment that gets the ballast.
-    pub async fn crash_loop(&mut self, victims: &[Id]) -> Result<()> {
+impl Stage<'_> {
+    /// The first victim loops and any other is lost. Both have a seat in the segment that gets the ballast.
+    pub async fn crash_loop(&mut self) -> Result<()> {
+        let mut client = self.recorder.private().client();
+        for _ in 0..BALLAST_MIB * BALLAST_VERSIONS_PER_MIB {
+            let put = |recorder: &Recorder| Op::put(BALLAST, recorder.value(MIB / BALLAST_VERSIONS_PER_MIB));
+            client.insist(self.args.patience, put).await?;
+        }
+        self.ring.await_whole().await?;
+        let victims = &self.lineup_at(BALLAST)[..self.spare().min(2)];
         let (looper, lost) = (victims[0], &victims[1..]);
-        self.load.write_ballast(BALLAST_MIB, self.args.patience).await?;
         self.add_successors(victims)?;
         let everyone = self.ring.running();
         self.ring.set_overrides(&everyone, SLOW_COPIES)?;
         self.ring.kill(lost).await?;
-        self.wipe(lost)?;
+        self.wipe_disks(lost)?;
 
         let outcome = self.loop_until_replaced(looper).await;
         self.ring.set_overrides(&everyone, Overrides::default())?;
-        outcome?;
-        self.recover().await?;
-        self.ring.stop(looper, Signal::SIGTERM).await?;
-        self.wipe(&[looper])
+        self.recorder.demand(&[18], "a member that keeps restarting is replaced, and named", outcome);
+        self.ring.await_whole().await?;
+        self.retire(looper).await
     }
 
     async fn loop_until_replaced(&mut self, looper: Id) -> Result<()> {
@@ -68,7 +77,10 @@ impl Drill<'_> {
                 Err(_) => {}
             }
         }
-        self.note(format!("  replaced and named after {restarts} restarts, in {:.1?}", began.elapsed()));
+        self.recorder.note(format_args!(
+            "    replaced and named after {restarts} restarts, in {:.1?}",
+            began.elapsed()
+        ));
         Ok(())
     }
 

@@ -5,16 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use torc_checker::leases::{Call, Reply, Request, Workload};
-
-use super::{Load, lease_wire};
 use torc_cluster::retry;
 
+use super::{Checked, RETRY_PAUSE, lease_wire};
+
 const LONGEST_GAP: Duration = Duration::from_millis(100);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The cost of judging a history grows with the square of its length, so a new one is begun after this many steps.
 const STEPS_PER_ROUND: usize = 1000;
 
@@ -26,30 +24,27 @@ pub struct LeaseRound {
 
 pub type SharedRound = Arc<Mutex<LeaseRound>>;
 
-impl Load {
-    /// Makes calls until the result is dropped. They never wait for one another.
-    pub fn start_lease_clients(self: &Arc<Self>) -> JoinSet<()> {
-        let load = self.clone();
-        JoinSet::from_iter([async move {
-            let mut calls = JoinSet::new();
-            loop {
-                let round = load.begin_round();
-                for _ in 0..STEPS_PER_ROUND {
-                    let mut requests = round.lock().workload.take_follow_ups();
-                    requests.extend(round.lock().workload.next_requests());
-                    for request in requests {
-                        calls.spawn(load.clone().call_on_leases(round.clone(), request));
-                    }
-                    sleep(LONGEST_GAP.mul_f64(rand::random())).await;
-                    while calls.try_join_next().is_some() {}
+impl Checked {
+    /// The calls never wait for one another.
+    pub(super) async fn use_leases(self: Arc<Self>) {
+        let mut calls = JoinSet::new();
+        loop {
+            let round = self.begin_round();
+            for _ in 0..STEPS_PER_ROUND {
+                let mut requests = round.lock().workload.take_follow_ups();
+                requests.extend(round.lock().workload.next_requests());
+                for request in requests {
+                    calls.spawn(self.clone().call_on_leases(round.clone(), request));
                 }
+                sleep(LONGEST_GAP.mul_f64(rand::random())).await;
+                while calls.try_join_next().is_some() {}
             }
-        }])
+        }
     }
 
     /// Once nobody renews them, every lease must end and take its keys with it.
     pub async fn await_end_of_leases(self: &Arc<Self>, patience: Duration) -> Result<()> {
-        let rounds = self.record.lock().lease_rounds.clone();
+        let rounds = self.lease_rounds.lock().clone();
         for round in rounds {
             retry(patience, RETRY_PAUSE, async || {
                 let scan = round.lock().workload.scan();
@@ -72,7 +67,7 @@ impl Load {
     }
 
     fn begin_round(&self) -> SharedRound {
-        let rounds = &mut self.record.lock().lease_rounds;
+        let rounds = &mut self.lease_rounds.lock();
         // This lies below all the keys of the other clients.
         let prefix = format!("{}\0LEASES{}/", self.wire.prefix, rounds.len());
         // A compaction would cancel their watches and their reads of the past.
@@ -84,17 +79,16 @@ impl Load {
 
     /// Sends nothing if the node that it has drawn cannot be reached.
     async fn call_on_leases(self: Arc<Self>, round: SharedRound, request: Request) -> Option<Reply> {
-        let node = *self.endpoints.lock().choose(&mut rand::rng())?;
-        let channel = self.connect(node).await.ok()?;
+        let (_, channel) = self.recorder.client().connect().await?;
         // This stands if the call is abandoned.
-        let mut call = Call { began: self.now(), ended: u64::MAX, request, reply: Reply::Unknown };
+        let mut call = Call { began: self.recorder.now(), ended: u64::MAX, request, reply: Reply::Unknown };
         let place = {
             let calls = &mut round.lock().calls;
             calls.push(call.clone());
             calls.len() - 1
         };
         call.reply = lease_wire::call(channel, &call.request).await;
-        call.ended = self.now();
+        call.ended = self.recorder.now();
         let mut round = round.lock();
         round.workload.learn(&call);
         round.calls[place] = call.clone();

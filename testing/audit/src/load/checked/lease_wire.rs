@@ -11,7 +11,9 @@ use torc_etcd_api::pb::request_op::Request as Asked;
 use torc_etcd_api::pb::response_op::Response as Told;
 use torc_etcd_api::{REQUEST_ID, pb};
 
-use super::wire::{DEADLINE, is_refusal, with_deadline};
+use super::wire::with_deadline;
+use crate::load::client::DEADLINE;
+use crate::load::wire::is_refusal;
 
 pub async fn call(channel: Channel, request: &Request) -> Reply {
     // A stream's own deadline covers only the wait for its headers.

@@ -5,27 +5,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::stream;
-use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use torc_checker::{Creation, Notice, Span, Watch};
+use torc_checker::{Creation, Notice, Operation, Span, Watch};
+use torc_cluster::retry;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::watch_client::WatchClient;
 use torc_etcd_api::pb::watch_request::RequestUnion;
 
-use super::Load;
-use torc_cluster::retry;
+use super::{Checked, RETRY_PAUSE};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A node that serves tells of progress sooner than this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// A watcher moves to another node after a random time of up to this.
 const LONGEST_STAY: Duration = Duration::from_secs(30);
-/// The drill's rings keep history for far longer, so a watch that was served this lately must not be cancelled.
-const SURELY_KEPT: Duration = Duration::from_secs(120);
 
 struct Watcher {
-    load: Arc<Load>,
+    load: Arc<Checked>,
     span: Span,
     with_previous: bool,
     /// Whether it begins a new watch from now at each node, instead of resuming.
@@ -35,11 +31,11 @@ struct Watcher {
     last_served: Instant,
 }
 
-impl Load {
+impl Checked {
     /// Watches until the result is dropped. Two watchers want the same, so that their nodes can share a feed.
     pub fn start_watchers(self: &Arc<Self>) -> JoinSet<()> {
         let everything = self.workload.lock().span();
-        let cells = self.cells();
+        let cells = &self.wire.fences;
         let all_cells = Span::new(&cells[0], format!("{}\0", cells[cells.len() - 1]));
         let kinds = [
             (everything.clone(), true, false),
@@ -54,17 +50,15 @@ impl Load {
         kinds.into_iter().map(start).collect()
     }
 
-    /// Waits until every watch that is still wanted has passed all the revisions that any client was given. Returns how
-    /// many events all the watches have had.
-    pub async fn await_watchers(&self, patience: Duration) -> Result<usize> {
-        let revisions = |record: &super::Record| {
-            record.history.iter().filter_map(|operation| operation.response()).map(|it| it.revision).max()
-        };
-        let last = revisions(&self.record.lock()).unwrap_or(0);
+    /// Waits until every watch that is still wanted has passed all the revisions that any client was given.
+    pub(super) async fn await_watchers(&self, patience: Duration) -> Result<()> {
+        let revision = |operation: &Operation| Some(operation.response()?.revision);
+        let last = self.recorder.record().checked.history.iter().filter_map(revision).max().unwrap_or(0);
         retry(patience, RETRY_PAUSE, async || {
-            let record = self.record.lock();
-            for &index in &record.live_watches {
-                let watch = &record.watches[index];
+            let live = self.live_watches.lock().clone();
+            ensure!(!live.is_empty(), "no watch was created");
+            for index in live {
+                let watch = &self.recorder.record().checked.watches[index];
                 ensure!(
                     watch.through() >= last,
                     "the watch of {} is stuck at {}",
@@ -72,8 +66,7 @@ impl Load {
                     watch.through()
                 );
             }
-            ensure!(!record.live_watches.is_empty(), "no watch was created");
-            Ok(record.watches.iter().map(|watch| watch.events().count()).sum())
+            Ok(())
         })
         .await
     }
@@ -95,18 +88,20 @@ impl Watcher {
     /// Ends only with an error.
     async fn watch_at_any_node(&mut self) -> Result<()> {
         let load = self.load.clone();
-        let node = load.endpoints.lock().choose(&mut rand::rng()).copied().context("no node is running")?;
-        let mut client = WatchClient::new(load.connect(node).await?).max_decoding_message_size(usize::MAX);
+        let (_, channel) = load.recorder.client().connect().await.context("no node can be reached")?;
+        let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
         let (key, range_end) = load.wire.span(&self.span);
         let create = pb::WatchCreateRequest {
             key,
             range_end,
-            start_revision: self.watch.map_or(0, |watch| load.record.lock().watches[watch].through() + 1),
+            start_revision: self
+                .watch
+                .map_or(0, |watch| load.recorder.record().checked.watches[watch].through() + 1),
             prev_kv: self.with_previous,
             progress_notify: true,
             ..Default::default()
         };
-        let began = load.now();
+        let began = load.recorder.now();
         let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
         let mut responses =
             timeout(LONGEST_SILENCE, client.watch(stream::iter([request]))).await??.into_inner();
@@ -115,31 +110,33 @@ impl Watcher {
                 timeout(LONGEST_SILENCE, responses.message()).await??.context("the call has ended")?;
             let revision = response.header.map_or(0, |header| header.revision);
             if response.canceled {
-                if self.last_served.elapsed() < SURELY_KEPT {
-                    load.record.lock().early_cancellations.push(response.cancel_reason.clone());
-                }
+                // This leaves most of the history for the watch to have been behind.
+                let surely_kept = Duration::from_secs(load.recorder.record().history_secs) * 2 / 5;
+                let (what, is_stale) =
+                    ("a watch that keeps up goes on", self.last_served.elapsed() >= surely_kept);
+                load.recorder.demand_that(&[42], what, is_stale, &response.cancel_reason);
                 self.give_up_watch();
             }
             ensure!(!response.canceled, "the watch was cancelled");
-            let mut record = load.record.lock();
+            let record = &mut load.recorder.record().checked;
             match self.watch {
                 None => {
                     let index = record.watches.len();
                     record.watches.push(Watch {
                         span: self.span.clone(),
                         after: revision,
-                        creation: Some(Creation { began, ended: load.now() }),
+                        creation: Some(Creation { began, ended: load.recorder.now() }),
                         with_previous: self.with_previous,
                         notices: Vec::new(),
                     });
-                    record.live_watches.insert(index);
+                    load.live_watches.lock().insert(index);
                     self.watch = Some(index);
                 }
                 Some(_) if response.created => continue,
                 Some(watch) => {
                     let events = response.events.into_iter().map(|event| load.wire.event(event)).collect();
                     record.watches[watch].notices.push(Notice {
-                        received: load.now(),
+                        received: load.recorder.now(),
                         through: revision,
                         events,
                     });
@@ -151,7 +148,7 @@ impl Watcher {
 
     fn give_up_watch(&mut self) {
         if let Some(watch) = self.watch.take() {
-            self.load.record.lock().live_watches.remove(&watch);
+            self.load.live_watches.lock().remove(&watch);
         }
     }
 }

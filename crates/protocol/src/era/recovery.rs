@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::findings::{Forecast, Loss, Obstacle};
+#[cfg(feature = "invariants")]
+use super::inspection::IssuedPlan;
 use super::plan::Plan;
 use super::signer::signers;
 use crate::types::{End, Era, Instant, Key, KeyRange, NodeId, Peer, RingConfig};
@@ -218,7 +220,7 @@ impl Recovery {
 
     /// The plan that it is installing.
     #[cfg(feature = "invariants")]
-    pub fn issued_plan(&self) -> Option<super::IssuedPlan> {
+    pub fn issued_plan(&self) -> Option<IssuedPlan> {
         let State::Installing(Installation { plan, .. }) = &self.state else { return None };
         Some(plan.into())
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::ceiling::log_first_time;
+use super::outliving::Suspicion;
 use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
 use super::state::{Contents, Replica};
@@ -32,7 +33,10 @@ impl Server {
             cursor: replica.cursor(),
             halted_by: replica.halted_by.clone(),
             outranked_by: replica.outranked_by.clone(),
-            is_outlived: replica.outlived.is_some(),
+            is_outlived: replica.outlived.is_some()
+                || replica.outranked_by.as_ref().is_some_and(|later| {
+                    matches!(replica.suspicion_before(io, later), Some((_, Suspicion::OldMemory)))
+                }),
         };
         self.replicas.iter().filter(|it| it.is_holding(io)).map(holding).collect()
     }

@@ -145,6 +145,7 @@ pub(crate) struct Holding {
     pub cursor: Timestamp,
     pub halted_by: Option<Arc<View>>,
     pub outranked_by: Option<Arc<View>>,
+    /// Whether it has voted after its view's end, or has run on without remembering that end and has not been cleared of it.
     pub is_outlived: bool,
 }
 

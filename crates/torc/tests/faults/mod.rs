@@ -5,6 +5,7 @@ mod covers;
 mod crash;
 mod disk;
 mod interrupted_recovery;
+mod full_disks;
 mod peer_port;
 mod recover;
 mod sick;

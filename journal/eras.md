@@ -61,4 +61,4 @@ Two more were found by reading. A copy without a seat waited for any member to m
 - Two lines within one era are refused only if their views, a halt or a comparison show it. Lines that have never met and are more than six views apart pass for one, and the lower one's copies are wiped or merged.
 - Nodes that a recovery of disk format 10 gave up as a majority no longer give way by themselves. If they return, their range halts until they are stopped and the ring is recovered.
 
-Eras did not make the protocol shorter. The estimate was 700 new lines against 1,500 deleted. The planner, the procedure and the nodes' side came to about 1,900, since the procedure moved here from the command, and repeats, thin seats and followers were not in the estimate.
+Eras did not make the protocol shorter. The estimate was 700 new lines against 1,500 deleted. The planner, the procedure and the nodes' side came to about 1,900, against 1,800 fewer elsewhere in the crate. That is because the procedure moved here from the command, and repeats, thin seats and followers were not in the estimate.

@@ -10,7 +10,7 @@ use super::seating::Seating;
 use super::signer::{Held, Signers};
 use crate::replica::whole_buckets;
 use crate::types::{End, Era, Key, KeyRange, LEAP, Location, NodeId, Peer, Timestamp};
-use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, View};
+use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, Signature, View};
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -79,7 +79,14 @@ impl Plan {
         let summary = Arc::new(PlanSummary {
             era,
             former: last.former.iter().copied().chain([last.era]).collect(),
-            signers: counts.into_iter().collect(),
+            signatures: counts
+                .into_iter()
+                .map(|(node, assignments)| Signature {
+                    node,
+                    sealed_in: signers[&node].sealed_in,
+                    assignments,
+                })
+                .collect(),
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
             leapt_to,
         });
@@ -89,7 +96,7 @@ impl Plan {
 
     pub fn shares(&self) -> BTreeMap<NodeId, Share> {
         let empty = || Share { summary: self.summary.clone(), assignments: Vec::new() };
-        let mut shares = BTreeMap::from_iter(self.summary.signers.iter().map(|&(node, _)| (node, empty())));
+        let mut shares = BTreeMap::from_iter(self.summary.signatures.iter().map(|it| (it.node, empty())));
         for assignment in &self.assignments {
             for node in assignment.view.mentioned() {
                 shares.entry(node).and_modify(|share| share.assignments.push(assignment.clone()));

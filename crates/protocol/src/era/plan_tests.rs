@@ -90,6 +90,7 @@ impl Disks {
             ring: None,
             era: Era::FIRST,
             seals: vec![seal],
+            sealed_in: Some(RUN),
             promised: seal,
             serving: Vec::new(),
             inventory: Some(inventory),

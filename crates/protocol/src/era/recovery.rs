@@ -185,21 +185,24 @@ impl Recovery {
                     self.last = inventory.summary.clone();
                     return self.survey(now);
                 }
-                response.seals.last() == Some(&seal) || !self.is_admitted(&response)
+                // A signer of the last plan that seems to be out may have answered long ago.
+                let is_out = !self.is_admitted(&response) && !self.last.has_signer(response.peer.id);
+                response.seals.last() == Some(&seal) || is_out
             }
             State::Installing(Installation { plan, shares, .. }) => {
                 if shares.contains_key(&response.peer.id) && response.promised > plan.summary.era {
                     return self.finish(now, Outcome::Overtaken);
                 }
-                let has_installed = |(known, _): &(Response, _)| known.era == plan.summary.era;
                 response.era == plan.summary.era
                     || response.seals.last() == Some(&plan.summary.era)
-                        && !self.responses.get(&response.peer.id).is_some_and(has_installed)
+                        && plan.summary.share_of(response.peer.id, response.sealed_in).is_some()
             }
             State::Releasing(seal, _) => response.promised >= *seal && !response.seals.contains(seal),
             State::Confirming { .. } | State::Done => false,
         };
-        if counts {
+        let known = self.responses.get(&response.peer.id);
+        let is_late = known.is_some_and(|(it, _)| (it.era, it.promised) > (response.era, response.promised));
+        if counts && !is_late {
             self.note(now, response);
         }
     }
@@ -251,7 +254,8 @@ impl Recovery {
     /// Whether the node is in the last era, or has signed for that and done nothing since.
     fn is_admitted(&self, response: &Response) -> bool {
         response.era == self.last.era
-            || response.seals.contains(&self.last.era) && self.last.share_of(response.peer.id).is_some()
+            || response.seals.contains(&self.last.era)
+                && self.last.share_of(response.peer.id, response.sealed_in).is_some()
     }
 
     fn has_heard_enough(&self, now: Instant) -> bool {
@@ -285,9 +289,7 @@ impl Recovery {
 
     fn install(&mut self, now: Instant, plan: Plan) {
         // The last round was given up although nobody had died, so these nodes need more time to restart.
-        if !self.issued.is_empty()
-            && self.last.signers.iter().all(|&(node, _)| plan.summary.share_of(node).is_some())
-        {
+        if !self.issued.is_empty() && self.last.signatures.iter().all(|it| plan.summary.has_signer(it.node)) {
             self.options.patience *= 2;
         }
         self.issued.extend(self.open_seal.take());
@@ -355,7 +357,7 @@ impl Recovery {
         if let Some(&newest) = later.iter().max_by_key(|it| it.era) {
             // A rival's plan that had the same signers has come to nothing.
             let is_apart =
-                |other: &PlanSummary| other.signers.iter().all(|&(node, _)| newest.share_of(node).is_none());
+                |other: &PlanSummary| other.signatures.iter().all(|it| !newest.has_signer(it.node));
             if later.iter().any(|it| !newest.former.contains(&it.era) && is_apart(it)) {
                 return Err(Obstacle::TwoEras);
             }

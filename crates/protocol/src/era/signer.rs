@@ -10,6 +10,7 @@ pub(super) struct Signer<'a> {
     pub peer: Peer,
     /// That of its views. It is behind the others' if it has not installed the last plan.
     pub era: Era,
+    pub sealed_in: Incarnation,
     pub inventory: &'a Inventory,
     /// Whether another signer has witnessed a milestone that this disk never passed.
     pub is_refuted: bool,
@@ -42,7 +43,16 @@ pub(super) fn signers<'a>(responses: &[&'a Response]) -> Signers<'a> {
     }
     let signer = |(node, (response, inventory)): (NodeId, (&Response, &'a Inventory))| {
         let is_refuted = refuted.contains(&node);
-        (node, Signer { peer: response.peer, era: response.era, inventory, is_refuted })
+        (
+            node,
+            Signer {
+                peer: response.peer,
+                era: response.era,
+                sealed_in: response.sealed_in.unwrap_or_default(),
+                inventory,
+                is_refuted,
+            },
+        )
     };
     by_id.into_iter().map(signer).collect()
 }

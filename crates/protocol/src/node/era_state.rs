@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::io::{Disk, Output, SyncTicket};
-use crate::types::{Change, Era, Key, NodeId, Peer, Table};
+use crate::types::{Change, Era, Incarnation, Key, NodeId, Peer, Table};
 use crate::wire::{Assignment, Message, PlanSummary};
 
 const KEY: &[u8] = b"era";
@@ -18,6 +18,8 @@ pub(crate) struct EraRow {
     pub(super) summary: Arc<PlanSummary>,
     /// Those that it has signed since it last worked, and that have not been released. The highest is last.
     pub(super) seals: Vec<Era>,
+    /// The run that signed the first of those.
+    pub(super) sealed_in: Option<Incarnation>,
     /// It signs only higher seals, and installs only the plan of the last that it has signed.
     pub(super) promised: Era,
 }
@@ -45,6 +47,15 @@ pub(super) struct Eras {
 }
 
 impl EraRow {
+    pub(super) fn of(summary: Arc<PlanSummary>, promised: Era) -> Self {
+        Self { summary, promised, ..Self::default() }
+    }
+
+    /// How many assignments this disk has in a plan that it has signed for.
+    pub(super) fn share_in(&self, plan: &PlanSummary, node: NodeId) -> Option<usize> {
+        plan.share_of(node, self.sealed_in).filter(|_| self.seals.contains(&plan.era))
+    }
+
     pub(super) fn save(&self, disk: &mut Disk) {
         disk.write(vec![Change::put(Table::Meta, KEY, self)]);
     }

@@ -108,7 +108,7 @@ impl Node {
         let [Message::Era(Share { summary, .. })] = &packet.messages[..] else { return false };
         self.cx.io.disk.begin_batch();
         if self.is_welcome(packet) {
-            self.eras.row = EraRow { summary: summary.clone(), seals: Vec::new(), promised: summary.era };
+            self.eras.row = EraRow::of(summary.clone(), summary.era);
             self.eras.row.save(&mut self.cx.io.disk);
         }
         self.cx.io.disk.end_batch();
@@ -129,6 +129,7 @@ impl Node {
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
                 row.seals.push(seal);
+                row.sealed_in.get_or_insert(io.me.incarnation);
                 row.promised = seal;
                 self.eras.row.save(&mut io.disk);
                 self.eras.collected.clear();
@@ -137,6 +138,7 @@ impl Node {
             }
             Action::Release(seal) if row.seals.contains(&seal) => {
                 row.seals.retain(|&signed| signed != seal);
+                row.sealed_in.take_if(|_| row.seals.is_empty());
                 self.eras.row.save(&mut io.disk);
                 self.eras.collected.clear();
                 io.log(Transition::SealReleased { era: seal });
@@ -149,7 +151,10 @@ impl Node {
                 row.promised = seal;
                 self.eras.row.save(&mut io.disk);
             }
-            Action::Install(share) if row.seals.last() == Some(&share.summary.era) => {
+            Action::Install(share)
+                if row.seals.last() == Some(&share.summary.era)
+                    && row.share_in(&share.summary, self.identity.id).is_some() =>
+            {
                 self.install(share);
                 return None;
             }
@@ -163,6 +168,7 @@ impl Node {
             ring: self.identity.public_ring_config(&io.disk),
             era: self.eras.present(),
             seals: self.eras.row.seals.clone(),
+            sealed_in: self.eras.row.sealed_in,
             promised: self.eras.row.promised,
             serving: serving.map(|replica| replica.range.clone()).collect(),
             inventory: wants_inventory.then(|| self.inventory()),
@@ -199,7 +205,7 @@ impl Node {
         if self.eras.has_ended || summary.era <= row.summary.era {
             return;
         }
-        let share = summary.share_of(self.identity.id).filter(|_| row.seals.contains(&summary.era));
+        let share = row.share_in(&summary, self.identity.id);
         let holds_nothing = !self.server.replicas.iter().any(|replica| replica.is_holding(io));
         if !summary.former.contains(&row.summary.era) {
             if self.is_stranded_by(&summary) {
@@ -226,7 +232,7 @@ impl Node {
     /// Whether this node has installed a plan that came to nothing, since its other signers have gone on without it.
     fn is_stranded_by(&self, sibling: &PlanSummary) -> bool {
         let io = &self.cx.io;
-        let has_left = |peer: Peer| sibling.share_of(peer.id).is_some();
+        let has_left = |peer: Peer| sibling.has_signer(peer.id);
         let seats = || self.server.replicas.seats(io).map(|(seat, _)| seat);
         seats().all(|seat| seat.owes_merge(io.me)) && seats().any(|seat| seat.view.peers().any(has_left))
     }
@@ -237,7 +243,7 @@ impl Node {
         io.jump_with_history(summary.began_at);
         self.server.begin_era(io, &assignments);
         // The plan has judged the disks as they are now, so only their future needs witnesses.
-        io.testimony.lineage.keep_witnesses(|node| summary.share_of(node).is_some());
+        io.testimony.lineage.keep_witnesses(|node| summary.has_signer(node));
         io.testimony.lineage.save(&mut io.disk);
         let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
         io.disk.write(vec![
@@ -250,7 +256,7 @@ impl Node {
         self.identity.save(&mut io.disk);
         io.log(Transition::EraBegun { era: summary.era });
         let promised = self.eras.row.promised.max(summary.era);
-        EraRow { summary, seals: Vec::new(), promised }.save(&mut io.disk);
+        EraRow::of(summary, promised).save(&mut io.disk);
         io.disk.end_batch();
         self.end_run(Stop::Restart);
     }
@@ -267,7 +273,7 @@ impl Node {
         }
         let summary = self.eras.row.summary.clone();
         let mut assignments = Vec::<Assignment>::new();
-        if summary.share_of(to.id).is_some() {
+        if summary.has_signer(to.id) {
             assignments = self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
             assignments.retain(|it| it.view.mentions(to.id));
         }

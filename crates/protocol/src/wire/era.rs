@@ -20,19 +20,35 @@ pub(crate) struct PlanSummary {
     pub era: Era,
     /// The eras from which it descends.
     pub former: Vec<Era>,
-    /// In the order of their ids, each with the number of assignments in its share.
-    pub signers: Vec<(NodeId, u32)>,
+    /// In the order of their nodes.
+    pub signatures: Vec<Signature>,
     /// At or above every timestamp that a signer has served.
     pub began_at: Timestamp,
     /// Zero unless this plan has made the ring's time leap.
     pub leapt_to: Timestamp,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Signature {
+    pub node: NodeId,
+    /// Another copy of its disk may sign the same seal, with other contents.
+    pub sealed_in: Incarnation,
+    /// How many its share has.
+    pub assignments: u32,
+}
+
 impl PlanSummary {
-    /// How many assignments the node has, if it is a signer.
-    pub fn share_of(&self, node: NodeId) -> Option<usize> {
-        let index = self.signers.binary_search_by_key(&node, |&(signer, _)| signer).ok()?;
-        Some(self.signers[index].1 as usize)
+    pub fn signature_of(&self, node: NodeId) -> Option<&Signature> {
+        Some(&self.signatures[self.signatures.binary_search_by_key(&node, |it| it.node).ok()?])
+    }
+
+    pub fn has_signer(&self, node: NodeId) -> bool {
+        self.signature_of(node).is_some()
+    }
+
+    /// How many assignments the node has, if the plan was made from the disk that this run has sealed.
+    pub fn share_of(&self, node: NodeId, sealed_in: Option<Incarnation>) -> Option<usize> {
+        self.signature_of(node).filter(|it| Some(it.sealed_in) == sealed_in).map(|it| it.assignments as usize)
     }
 }
 
@@ -89,6 +105,8 @@ pub struct Response {
     pub(crate) era: Era,
     /// Those that it has signed since it last worked, the latest last.
     pub(crate) seals: Vec<Era>,
+    /// The run in which it stopped working, if it is sealed.
+    pub(crate) sealed_in: Option<Incarnation>,
     /// It signs only higher seals.
     pub(crate) promised: Era,
     /// The segments in which it votes, or did when it signed.

@@ -1,6 +1,7 @@
 //! A proposal is chosen long after it was made, and seats a run whose disk has gone meanwhile (`journal/late-views.md`).
 
 use torc_protocol::config::Tuning;
+use torc_protocol::era::Stage;
 use torc_protocol::report::WitnessVerdict;
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
@@ -28,12 +29,11 @@ pub fn changes_a_view(envelope: &Envelope) -> bool {
     carries_any(envelope, &[RequestKind::PromiseView, RequestKind::AcceptView])
 }
 
-/// The ring must refuse and say why, and lose nothing when its operator does what it is told.
+/// The ring must refuse, the command must say that old disks are why, and lose nothing when its operator does what it is told.
 fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
     ring.watch_ring_time();
     assert_eq!(keys(&mut ring, via), None);
-    let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
-    assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
+    ring.assert_declined(LOSING_RECENT_WRITES);
     ring.recover(TRUSTING_OLD_DISKS);
     assert_eq!(keys(&mut ring, via).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
@@ -76,7 +76,10 @@ fn seat_a_twin_that_is_gone(reboots: bool) -> (Scenario, MachineId) {
 #[test]
 fn a_late_view_seats_a_twin_that_is_gone() {
     for reboots in [true, false] {
-        let (ring, honest) = seat_a_twin_that_is_gone(reboots);
+        let (mut ring, honest) = seat_a_twin_that_is_gone(reboots);
+        ring.run_for(PROMISE);
+        let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
+        assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
         demand_refusal_and_recovery(ring, honest);
     }
 }
@@ -199,11 +202,10 @@ fn lose_most_of_a_late_view() -> (Scenario, MachineId) {
 }
 
 #[test]
-#[should_panic(expected = "the recovery has ended the history")]
 fn a_late_view_does_not_make_a_recovery_end_the_history() {
     let (mut ring, honest) = lose_most_of_a_late_view();
     ring.run_for(PROMISE);
-    ring.recover(LOSING_RECENT_WRITES);
+    ring.recover(LOSING_NOTHING);
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
     let seats = ring.report(honest).expect("it runs").seats;
     assert!(seats.iter().all(|seat| seat.given_up_at.0 == 0), "the recovery has ended the history");
@@ -247,14 +249,13 @@ fn a_recovery_ends_the_history_if_the_newcomer_has_served_unseen() {
     demand_an_end_of_history(ring, evicted, [spare, first, second], honest);
 }
 
-/// Here the survivors have finished the view themselves. But the others were only cut off.
+/// As in the story of seed 2433, but the others are only cut off. The seal keeps them from finishing the view.
 #[test]
-fn a_recovery_ends_the_history_if_a_late_view_has_served_behind_a_cut() {
+fn a_late_view_does_not_serve_after_a_recovery_that_has_kept_the_history() {
     let (mut ring, members) = ring_of(6, 5);
     let [evicted, first, second, rebooted, honest] = members[..] else { panic!("there are five") };
     let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
     let doomed = [spare, first, second];
-    let before = epoch(&ring);
     lose(&mut ring, is_acceptance);
     ring.pause(evicted);
     ring.run_for(PROMISE);
@@ -265,11 +266,14 @@ fn a_recovery_ends_the_history_if_a_late_view_has_served_behind_a_cut() {
     ring.start(rebooted);
     ring.run_for(SECOND);
 
+    let command = ring.begin_recovery(honest, LOSING_NOTHING);
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&Stage::Installing)));
     lose(&mut ring, is_cut);
-    assert!(ring.step_until(2 * PROMISE, |ring| epoch(ring) > before));
-    lose(&mut ring, move |it| changes_a_view(it) || is_cut(it));
-    ring.run_for(SECOND);
-    demand_an_end_of_history(ring, evicted, doomed, honest);
+    assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
+    lose(&mut ring, move |it| is_cut(it) && it.to != evicted);
+    ring.run_for(3 * PROMISE);
+    assert!(doomed.iter().all(|&via| keys(&mut ring, via).is_none()), "the old era serves");
+    ring.judge().unwrap();
 }
 
 /// The later disks still exist here, on machines that cannot be reached.

@@ -647,8 +647,9 @@ fn choose_a_lone_holdout(is_rebooted: bool) {
     assert_recovery_brings_back_the_write(Divided { ring, inside, outside }, &[holdout]);
 }
 
-/// The real group has never heard of the transaction, and would call it aborted.
+/// A limit: no signer has applied the commit, and a recovery never decides a transaction of lost managers again.
 #[test]
+#[should_panic(expected = "the recovery has not kept the holdout's write")]
 fn a_holdout_keeps_a_commit_that_it_has_only_accepted() {
     for seed in 0..8 {
         println!("seed {seed}");

@@ -120,7 +120,7 @@ fn lines_that_have_been_split_and_merged_again_meanwhile() {
             let mut divided = Divided::recovered(seed, 15, [2, 4], small_and_forgetful());
             let Divided { ring, inside, outside } = &mut divided;
             for (via, _) in [inside[0], outside[0]].into_iter().zip(sides).filter(|(_, splits)| *splits) {
-                write(ring, via, filler);
+                write(ring, via, |attempt| filler(100 * via.0 + attempt));
             }
             ring.run_for(2 * PROMISE);
             let is_whole = |ring: &Scenario| {

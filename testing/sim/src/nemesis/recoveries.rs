@@ -31,7 +31,7 @@ pub(super) struct Trap {
 impl Nemesis {
     pub(super) fn call_for_recovery(&mut self, world: &mut World, fault: Fault, victim: MachineId) -> bool {
         let so_far: u64 = Fault::RECOVERIES.iter().filter_map(|it| self.struck.get(it)).sum();
-        if so_far >= MAX_RECOVERIES || !world.is_in_ring(victim) || !self.budget.has_no_old_disk(world) {
+        if so_far >= MAX_RECOVERIES || world.era_of(victim).is_none() || !self.budget.has_no_old_disk(world) {
             return false;
         }
         let mut accepts = Some(LossKind::Everything);
@@ -126,7 +126,7 @@ impl Nemesis {
     /// Some node of the ring must be left, for the operator to begin with.
     fn destroy_beyond_budget(&mut self, world: &mut World, victims: &[MachineId]) -> bool {
         let is_left = |id: MachineId| !victims.contains(&id) && world.era_of(id) == world.latest_era();
-        if victims.is_empty() || !world.machines().into_iter().any(is_left) {
+        if victims.is_empty() || world.latest_era().is_none() || !world.machines().into_iter().any(is_left) {
             return false;
         }
         world.exceed_budget();

@@ -38,9 +38,10 @@ impl<'a> Histories<'a> {
 
     pub fn add_call(&mut self, era: Era, call: &Operation) -> Result<(), String> {
         let mut line = self.eras.line_of(era);
-        if let (Some(Step::Read(Read { span, revision: Some(revision), .. })), Some(_)) =
+        if let (Some(Step::Read(read @ Read { revision: Some(revision), .. })), Some(response)) =
             (call.request.lone_step(), call.response())
         {
+            let span = &span_shown(read, &response.answers[0]);
             line = self.line_with(line, span, *revision).map_err(|flaw| format!("{flaw}: {call}"))?;
         }
         self.lines.entry(line).or_default().calls.push(call.clone());
@@ -170,6 +171,17 @@ impl History {
         };
         let keys = BTreeSet::from_iter(puts.iter().filter_map(key_of));
         keys.into_iter().filter(was_absent).map(|key| (key, None)).collect()
+    }
+}
+
+/// A page that is cut short tells nothing of the keys beyond it.
+fn span_shown(Read { span, descending, .. }: &Read, answer: &Answer) -> Span {
+    match (answer, answer.entries().last()) {
+        (Answer::Read(Page { more: true, .. }), Some(last)) if *descending => Span::new(&last.key, &span.end),
+        (Answer::Read(Page { more: true, .. }), Some(last)) => {
+            Span::new(&span.start, Span::key(&last.key).end)
+        }
+        _ => span.clone(),
     }
 }
 

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::routing::post;
 use bytes::Bytes;
 use torc_etcd_api::{Backend, COMPACTED};
-use torc_protocol::api::{MAX_KEY_BYTES, Refusal};
+use torc_protocol::api::{Detail, MAX_KEY_BYTES, Operation, Read, Refusal};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
 use torc_protocol::time::Timestamp;
@@ -26,8 +26,8 @@ pub fn routes(node: Handle) -> Router {
     Router::new().route("/hold/{revision}", hold).with_state(node)
 }
 
-/// The node reads a key, to hear of every compaction so far. A backup sends one of its own as the body, so that it
-/// depends on no other segments.
+/// The node reads a key, to hear of every compaction so far, and reads it at the revision, to see that its replicas still
+/// have that. A backup sends one of its own as the body, so that it depends on no other segments.
 async fn hold(
     State(node): State<Handle>,
     Path(revision): Path<u64>,
@@ -41,7 +41,16 @@ async fn hold(
     let at = Timestamp(revision);
     // The read may be slow or fail, and old versions are to be kept all the same.
     _ = node.hold(at, false).await;
-    let has_read = try_read(&node, if key.is_empty() { ANY_KEY } else { &key }, READ_TIMEOUT).await.is_ok();
+    let key = if key.is_empty() { ANY_KEY } else { &key };
+    let past = Read { at: Some(at), detail: Detail::Keys, ..Read::of(KeyRange::single(&escape(key))) };
+    let (present, past) = tokio::join!(
+        try_read(&node, key, READ_TIMEOUT),
+        node.execute(Operation::Read(past).into(), READ_TIMEOUT)
+    );
+    if matches!(past.result, Err(Refusal::Collected)) {
+        return Err((StatusCode::GONE, COMPACTED));
+    }
+    let has_read = present.is_ok();
     node.hold(at, has_read).await.ok_or(STOPPING)?.map_err(|refusal| match refusal {
         Refusal::Collected => (StatusCode::GONE, COMPACTED),
         _ if has_read => (StatusCode::BAD_REQUEST, HOLD_OF_FUTURE),

@@ -35,6 +35,9 @@ impl Io {
     /// none if this node may have missed one. It then only keeps old versions, and the client is told to ask again.
     ///
     /// A jump of the ring's time may end a hold early. Only a node that has granted it knows that, and takes it anew.
+    ///
+    /// A revision that has left the history window may be gone from any segment, so it cannot be held. The window's margin
+    /// is left for a new hold to spread in.
     pub fn hold_for_client(&mut self, at: Timestamp, knows_compactions: bool) -> Result<(), Refusal> {
         let now = self.timestamp();
         // Crowded holds pass their ends on to older ones, so none may end far in the future.
@@ -46,6 +49,10 @@ impl Io {
             || self.granted_holds.in_force(uptime).oldest() <= at;
         if !is_renewal && at < self.compacted_ts {
             return Err(Refusal::Collected);
+        }
+        if !is_renewal && at < (now - self.tuning.history).min(self.holds_in_force(now).oldest()) {
+            // A node that cannot read the ring may have missed an older hold as well.
+            return Err(if knows_compactions { Refusal::Collected } else { Refusal::Unavailable });
         }
         let is_requested = knows_compactions || is_renewal;
         self.add_hold(Hold { at, until: now.max(at) + HOLD_LASTS, is_requested });

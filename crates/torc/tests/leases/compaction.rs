@@ -41,10 +41,7 @@ async fn every_node_refuses_what_is_compacted_even_after_a_power_cut() -> Result
 async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), Error> {
     let fleet = Fleet::found(6).await;
     let mut client = connect(fleet.endpoint()).await;
-    let hold = async |node: usize, revision: i64| {
-        let url = format!("http://{}/hold/{revision}", fleet[node].client);
-        reqwest::Client::new().post(url).send().await.unwrap().status().as_u16()
-    };
+    let hold = async |node, revision| hold(&fleet, node, revision).await;
     let mut revisions = [0; 3];
     for revision in &mut revisions {
         *revision = client.put("key", "", None).await?.header().unwrap().revision();
@@ -73,4 +70,30 @@ async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), E
     client.get("key", at(held)).await?;
     assert!(is_compacted(client.get("key", at(compacted)).await));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_revision_that_has_expired_cannot_be_held_and_keeps_no_history() -> Result<(), Error> {
+    let fleet = Fleet::found_with(3, &["--history-secs", "2"]).await;
+    let mut client = connect(fleet.endpoint()).await;
+    let mut put_until_expired = async || {
+        let revision = client.put("key", "", None).await.unwrap().header().unwrap().revision();
+        eventually(async || {
+            client.put("key", "", None).await.unwrap();
+            let read = client.get("key", Some(GetOptions::new().with_revision(revision))).await;
+            is_compacted(read).then_some(revision).ok_or("the revision is still readable".into())
+        })
+        .await
+    };
+    let expired = put_until_expired().await;
+    for (node, revision) in [expired, 1, 0].into_iter().enumerate() {
+        assert_eq!(hold(&fleet, node, revision).await, 410);
+    }
+    put_until_expired().await;
+    Ok(())
+}
+
+async fn hold(fleet: &Fleet, node: usize, revision: i64) -> u16 {
+    let url = format!("http://{}/hold/{revision}", fleet[node].client);
+    reqwest::Client::new().post(url).send().await.unwrap().status().as_u16()
 }

@@ -12,6 +12,7 @@ use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::handover::Handover;
 use torc_models::read_locks::ReadLocks;
+use torc_models::residues::Residues;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
@@ -33,6 +34,7 @@ enum Command {
     Audit(Audit),
     Vacancy(Vacancy),
     ReadLocks(ReadLocks),
+    Residues(Residues),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -65,6 +67,7 @@ fn main() -> ExitCode {
         Command::Audit(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
+        Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),

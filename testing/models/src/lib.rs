@@ -11,6 +11,7 @@
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
 //! - [`canvass`]: after a ruling, a segment whose members have heard of its abort stores it on all of them or on none;
 //! - [`audit`]: a key whose replicas a recovery has left different is written anew, and no other is;
+//! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
@@ -34,6 +35,7 @@ pub mod cover;
 pub mod descent;
 pub mod handover;
 pub mod read_locks;
+pub mod residues;
 pub mod roll_call;
 pub mod sequencer;
 pub mod thin;

@@ -10,6 +10,7 @@ use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::handover::{self, Handover};
 use torc_models::read_locks::{self, ReadLocks};
+use torc_models::residues::{self, Residues};
 use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::thin::{self, Thin};
@@ -382,6 +383,21 @@ fn a_root_stands_for_its_range_from_the_opening_of_its_cover_to_the_closing() {
         UnlistWithoutRoot,
     ];
     check(&flaws, |flaw| exhaust(Cover { flaw }));
+}
+
+#[test]
+fn writers_of_one_segment_get_different_timestamps() {
+    use residues::Flaw::*;
+    let flaws = [
+        ResidueForEachSeat,
+        NotRaised,
+        OnlyEqualResiduesClash,
+        AnySequencerShares,
+        MarkBeforeRaising,
+        LockNotInherited,
+        ClockNotInherited,
+    ];
+    check(&flaws, |flaw| exhaust(Residues { flaw }));
 }
 
 #[test]

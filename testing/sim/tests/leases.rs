@@ -140,16 +140,21 @@ fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
 }
 
 /// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.
+/// The replicas do not lock residues, so that only the leases' own rows keep the keys apart, as they must across segments.
 fn ties(key_of: fn(usize, i64) -> String) -> usize {
-    ties_of(|round, lease| attach(key_of(round, lease), lease))
+    ties_of(Some(Bug::ShareResidues), |round, lease| attach(key_of(round, lease), lease))
 }
 
-fn ties_without_leases() -> usize {
-    ties_of(|round, client| attach(format!("election{round}/{client:x}/other"), 0))
+fn ties_without_leases(planted_bug: Option<Bug>) -> usize {
+    ties_of(planted_bug, |round, client| attach(format!("election{round}/{client:x}/other"), 0))
 }
 
-fn ties_of(creation: impl Fn(usize, i64) -> Request) -> usize {
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, Tuning::default());
+fn ties_of(planted_bug: Option<Bug>, creation: impl Fn(usize, i64) -> Request) -> usize {
+    let tuning = Tuning { planted_bug, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, tuning);
+    if planted_bug.is_some() {
+        ring.ignore_invariants();
+    }
     ring.settle();
     (1..=30).for_each(|lease| done(&mut ring, Request::Grant { lease, seconds: 3600 }));
     for round in 0..30 {
@@ -165,9 +170,9 @@ fn ties_of(creation: impl Fn(usize, i64) -> Request) -> usize {
 }
 
 #[test]
-fn candidates_of_an_election_never_share_a_revision_although_other_keys_do() {
+fn candidates_of_an_election_never_share_a_revision() {
     assert_eq!(ties(|round, lease| format!("election{round}/{lease:x}")), 0);
-    let ties = ties_without_leases();
+    let ties = ties_without_leases(Some(Bug::NoResidues));
     assert!(ties > 0, "this schedule proves nothing");
     println!("{ties} of 900 keys shared a revision");
 }
@@ -225,9 +230,8 @@ fn keys_that_are_created_with_leases_never_share_a_revision_whatever_their_names
 }
 
 #[test]
-#[should_panic(expected = "keys without leases share a revision")]
 fn keys_that_are_created_without_leases_never_share_a_revision() {
-    assert_eq!(ties_without_leases(), 0, "keys without leases share a revision");
+    assert_eq!(ties_without_leases(None), 0, "keys without leases share a revision");
 }
 
 /// A waiter at the `Barrier` of etcd 3.4 watches from the revision of its read, and expects to be shown the put as well.

@@ -21,6 +21,7 @@ mod overload;
 mod read_memory;
 mod refusals;
 mod repair;
+mod revisions;
 mod seeds;
 mod shortcuts;
 mod sick;

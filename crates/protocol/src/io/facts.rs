@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::types::{Incarnation, Key, KeyRange, NodeId, Timestamp};
 use crate::wire;
-use crate::wire::{Decision, Epoch, Row, TxnId, View, Votes};
+use crate::wire::{Decision, Epoch, Prepare, Row, TxnId, View, Votes};
 
 /// Stands for a value whose type is private to the protocol. Equal values have equal digests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +52,12 @@ pub enum Fact {
         transaction: Transaction,
         ballot: Ballot,
         votes: Digest,
+    },
+    /// If the transaction commits, it writes these keys under locks that were granted in a segment with this range.
+    Locked {
+        transaction: Transaction,
+        segment: KeyRange,
+        keys: Vec<Key>,
     },
     /// It has acted on the outcome of a transaction. One that aborted has no timestamp.
     Decided {
@@ -119,6 +125,14 @@ impl Facts {
             transaction: Transaction(id),
             ballot: Ballot(ballot),
             votes: Digest::of(votes),
+        });
+    }
+
+    pub fn locked(&mut self, prepare: &Prepare, view: &View) {
+        self.note(|| Fact::Locked {
+            transaction: Transaction(prepare.id),
+            segment: view.range.clone(),
+            keys: prepare.part.writes.iter().map(|write| write.key.clone()).collect(),
         });
     }
 

@@ -10,8 +10,8 @@ use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
-use crate::types::{Direction, Key, KeyRange, NodeId, Transaction};
-use crate::wire::{Health, Member, View};
+use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Transaction};
+use crate::wire::{Health, Member, Residue, View};
 
 pub(crate) struct Context {
     pub io: Io,
@@ -33,6 +33,13 @@ impl Context {
             has_slow_disk: self.io.disk.is_slow(self.io.now),
             is_slow: self.flow.checkup.ailment().is_some(),
         }
+    }
+
+    pub fn choose_residue(&mut self, random: u64, clashes: u32) -> Residue {
+        if self.io.planted(Bug::NoResidues) {
+            return Residue::ANY;
+        }
+        self.flow.residues.choose(random, self.flow.open_requests.len(), clashes)
     }
 
     /// Whether this node or a member of `view` has more work than it can do. Extra messages would then do more harm than good.

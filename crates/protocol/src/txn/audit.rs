@@ -90,8 +90,14 @@ impl Audit {
                     }
                 }
                 Stage::Planning(row) => {
-                    let attempt =
-                        ready!(Attempt::plan(cx, &rewrite(key, row.as_ref()), false, None, &mut None));
+                    let attempt = ready!(Attempt::plan(
+                        cx,
+                        &rewrite(key, row.as_ref()),
+                        false,
+                        None,
+                        |cx, random| cx.choose_residue(random, 0),
+                        &mut None
+                    ));
                     let key_meta = row.as_ref().map(|Row { version, .. }| KeyMeta {
                         key: key.clone(),
                         created: version.created,
@@ -104,7 +110,7 @@ impl Audit {
                         locking.abort(cx);
                         return Poll::Ready(());
                     };
-                    Stage::Committing(Box::new(Commit::begin(cx, locked, key_meta.as_slice(), None)))
+                    Stage::Committing(Box::new(Commit::begin(cx, locked, key_meta.as_slice())))
                 }
                 Stage::Committing(commit) => {
                     finishers.extend(ready!(commit.advance(cx)).1);

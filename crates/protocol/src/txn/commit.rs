@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
@@ -14,11 +13,10 @@ use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
 use super::read_locks::ReadLocks;
 use super::recovery::Recovery;
-use super::residue::Residue;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
-use crate::types::{Bug, Event, Instant, Key, Timestamp};
+use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
 
 #[derive(Debug)]
@@ -32,8 +30,6 @@ pub(crate) enum Failure {
 #[derive(Debug)]
 enum Stage {
     Stamping(SequencerCall),
-    /// Lets the time pass by which the timestamp was raised, so that no client can push the ring's time ahead.
-    AwaitingTimestamp(Instant),
     Proposing(Box<Proposing>),
     Recovering(Box<Recovery>),
 }
@@ -49,8 +45,8 @@ pub(crate) struct Commit {
 }
 
 impl Commit {
-    /// `key_metas` are in key order. An attempt that has a `residue` must name no sequencer.
-    pub fn begin(cx: &mut Context, locked: Locked, key_metas: &[KeyMeta], residue: Option<Residue>) -> Self {
+    /// `key_metas` are in key order.
+    pub fn begin(cx: &mut Context, locked: Locked, key_metas: &[KeyMeta]) -> Self {
         let parts = &locked.parts;
         let Prepare { id, anchor, stamper, .. } = &*parts[0].prepare;
         let id = *id;
@@ -61,18 +57,10 @@ impl Commit {
                 key_metas.iter().filter(|key_meta| scope.contains(&key_meta.key)).cloned().collect();
             Vote { scope, at: part.proposal(), key_metas }
         };
-        let mut votes = Votes(parts.iter().map(vote).collect());
-        let raised = residue.zip(votes.timestamp()).map(|(residue, highest)| {
-            // A segment consents to any timestamp from its proposal on.
-            let distance = residue.distance_from(highest);
-            votes.0[0].at = highest + distance;
-            let to_come = Duration::from_micros(votes.0[0].at.0.saturating_sub(cx.io.timestamp().0));
-            cx.io.now + to_come.min(distance)
-        });
-        let votes = Arc::new(votes);
+        let votes = Votes(parts.iter().map(vote).collect());
+        let votes = Arc::new(if stamper.is_some() { votes } else { votes.raised_to(id.residue()) });
         let stage = match *stamper {
             Some(sequencer) => {
-                assert!(residue.is_none(), "a stamp would not have the residue");
                 let witnesses = locked.part_with(&anchor).view.clone();
                 let request = StampRequest {
                     sequencer: sequencer.incarnation,
@@ -83,7 +71,7 @@ impl Commit {
                 let message = |call| Message::Stamp { call, request };
                 Stage::Stamping(SequencerCall::send(cx, sequencer, witnesses, message))
             }
-            None => raised.map_or_else(|| proposing(id, &anchor, &locked, &votes), Stage::AwaitingTimestamp),
+            None => proposing(id, &anchor, &locked, &votes),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
         Self { id, anchor, locked, votes, read_locks, stage }
@@ -100,10 +88,7 @@ impl Commit {
             None => return Poll::Ready((Err(Failure::Forgotten), None)),
         };
         let outcome = match decision {
-            Decision::Commit { at, .. } => {
-                cx.io.clock.hear(cx.io.now, at);
-                Ok(at)
-            }
+            Decision::Commit { at, .. } => Ok(at),
             Decision::Abort => {
                 self.locked.abort(&mut cx.io);
                 Err(Failure::Aborted)
@@ -135,7 +120,7 @@ impl Commit {
         match &self.stage {
             Stage::Stamping(_) => trace::Stage::Stamp,
             Stage::Proposing(proposing) if proposing.lacks_view() => trace::Stage::ViewLookup,
-            Stage::AwaitingTimestamp(_) | Stage::Proposing(_) => trace::Stage::Accept,
+            Stage::Proposing(_) => trace::Stage::Accept,
             Stage::Recovering(_) => trace::Stage::Recovery,
         }
     }
@@ -154,12 +139,6 @@ impl Commit {
                     if cx.io.planted(Bug::SilenceMeansAborted) {
                         return Poll::Ready(Some(Decision::Abort));
                     }
-                }
-                Stage::AwaitingTimestamp(until) => {
-                    ready!(cx.io.sleep_until(*until));
-                    cx.io.clock.hear(cx.io.now, self.votes.timestamp().unwrap_or_default());
-                    self.stage = proposing(self.id, &self.anchor, &self.locked, &self.votes);
-                    continue;
                 }
                 Stage::Proposing(proposing) => {
                     if ready!(proposing.advance(cx)).is_ok() {

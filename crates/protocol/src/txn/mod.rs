@@ -31,7 +31,7 @@ pub(crate) use commit::{Commit, Failure};
 pub(crate) use direct::{DirectCommit, DirectEnd};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Attempt, LockFailure, Locked, Locking};
-pub(crate) use residue::Residue;
+pub(crate) use residue::ResidueRow;
 pub(crate) use sequencing::Sequencing;
 pub(crate) use succession::Succession;
 pub(crate) use upload::Uploads;

@@ -26,7 +26,7 @@ impl ReadLocks {
         let parts = locked.parts.iter().map(|locked| &locked.prepare.part);
         let only_read = parts.filter(|part| part.written_keys().next().is_none());
         let scopes = Vec::from_iter(only_read.map(|part| part.scope.clone()));
-        // A residue may have raised it above every replica's proposal.
+        // Its residue may have raised it above every replica's proposal.
         let at = votes.timestamp()?;
         let due = io.now + io.tuning.commit_timeout;
         (locked.stamper().is_none() && !scopes.is_empty()).then_some(Self { id, at, scopes, due })

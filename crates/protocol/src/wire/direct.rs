@@ -23,7 +23,8 @@ impl Votes {
     /// Combines the votes of all the voters. The result does not depend on the order in which they have come.
     pub fn bundle(mut votes: Vec<DirectVote>) -> Votes {
         votes.sort_by(|a, b| (&a.scope.start, a.voter).cmp(&(&b.scope.start, b.voter)));
-        Votes(votes.chunk_by(|a, b| a.scope == b.scope).map(vote_of_part).collect())
+        let bundle = Votes(votes.chunk_by(|a, b| a.scope == b.scope).map(vote_of_part).collect());
+        bundle.raised_to(votes[0].id.residue())
     }
 }
 

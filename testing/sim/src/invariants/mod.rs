@@ -3,6 +3,7 @@
 
 mod covers;
 mod resolved;
+mod revisions;
 mod views;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use torc_protocol::time::Timestamp;
 
 use covers::{NewestViews, ViewCovers};
 use resolved::ResolvedTimestamps;
+use revisions::Revisions;
 use views::{Views, Vouched};
 
 /// What is remembered of one run of one node.
@@ -42,6 +44,7 @@ struct RingRecord {
     views: Views,
     newest_views: NewestViews,
     resolved: ResolvedTimestamps,
+    revisions: Revisions,
     proposed_views: BTreeMap<Ballot, Digest>,
     proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
     decisions: BTreeMap<Transaction, Option<Timestamp>>,
@@ -66,7 +69,12 @@ impl RingRecord {
                 votes,
                 "a ballot has two sets of votes",
             ),
+            Fact::Locked { transaction, segment, keys } => {
+                self.revisions.note_locks(transaction, segment, keys);
+                Ok(())
+            }
             Fact::Decided { transaction, at } => {
+                at.map_or(Ok(()), |at| self.revisions.check_commit(transaction, at))?;
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => self.resolved.check_write(key, at, is_deletion),

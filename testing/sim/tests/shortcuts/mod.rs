@@ -89,6 +89,9 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::RecoverFromThinAlone
         | Bug::TokenWithoutPosition
         | Bug::RestartCopies
+        | Bug::NoResidues
+        | Bug::ShareResidues
+        | Bug::ShareResiduesOfSequencers
         | Bug::CompactLocally
         | Bug::ExpireDespiteRenewal
         | Bug::CountUnwitnessedSilence

@@ -1,5 +1,6 @@
 //! Prepared transactions and the locks that they hold. An intent is on disk before its vote leaves.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -7,9 +8,10 @@ use std::sync::Arc;
 use super::table::{Lock, Locks};
 use crate::io::Io;
 use crate::types::{
-    Bug, Change, Direction, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode, encoded_size,
+    Bug, Change, Direction, Incarnation, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode,
+    encoded_size,
 };
-use crate::wire::{Intent, IntentKey, Observation, Stamper, TxnId, TxnPart, Write};
+use crate::wire::{Intent, IntentKey, Observation, Prepare, Residue, Stamper, TxnId, TxnPart, View, Write};
 
 /// The keys of all of one transaction's intents.
 fn of(id: TxnId) -> Range<IntentKey> {
@@ -27,7 +29,21 @@ pub(crate) struct Intents {
     intention_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
+    /// The intents that write, each with the group in which this run has granted it. Residues that differ in their low bits
+    /// cannot overlap, so each prepare looks at few.
+    residue_locks: BTreeMap<ResidueBucket, BTreeMap<IntentKey, Option<GroupDigest>>>,
     last_stamper: Option<Arc<Sender>>,
+}
+
+type ResidueBucket = (u16, Option<Incarnation>);
+type GroupDigest = u64;
+
+fn group_digest(view: &View) -> GroupDigest {
+    view.peers().fold(0, |digest, peer| digest ^ peer.id.0)
+}
+
+fn residue_bucket(id: TxnId, stamper: &Stamper) -> ResidueBucket {
+    (id.residue().remainder() % Residue::MIN_MODULUS, stamper.map(|stamper| stamper.incarnation))
 }
 
 impl Intents {
@@ -139,6 +155,37 @@ impl Intents {
             .min()
     }
 
+    /// Whether the prepare writes, and could get the same timestamp as another writer of the segment. Other segments with
+    /// the same members count too, since they fail together anyway. In a small ring, that is all of them.
+    pub fn is_residue_taken(&self, io: &Io, prepare: &Prepare, view: &View) -> bool {
+        let Prepare { id, part, stamper, .. } = prepare;
+        if part.writes.is_empty() || io.planted(Bug::ShareResidues) || io.planted(Bug::NoResidues) {
+            return false;
+        }
+        let (low_bits, sequencer) = residue_bucket(*id, stamper);
+        let buckets = self.residue_locks.range((low_bits, None)..(low_bits + 1, None));
+        let mut rivals = buckets
+            .filter(|((_, theirs), _)| {
+                sequencer.is_none() || *theirs != sequencer && !io.planted(Bug::ShareResiduesOfSequencers)
+            })
+            .flat_map(|(_, holders)| holders);
+        rivals.any(|(key @ (holder, _), group)| {
+            holder != id
+                && holder.residue().overlaps(id.residue())
+                && (*group == Some(group_digest(view)) || self.intents[key].part.scope.overlaps(&view.range))
+        })
+    }
+
+    pub fn note_granted_in(&mut self, view: &View, id: TxnId, stamper: &Stamper) {
+        let holders = self.residue_locks.get_mut(&residue_bucket(id, stamper)).into_iter();
+        for (_, group) in holders
+            .flat_map(|holders| holders.range_mut(of(id)))
+            .filter(|((_, start), _)| view.range.contains(start))
+        {
+            *group = Some(group_digest(view));
+        }
+    }
+
     /// Adds whatever part of the intent is not here yet.
     pub fn insert(&mut self, io: &mut Io, intent: Intent) {
         if io.planted(Bug::DropBareIntentionLock)
@@ -193,6 +240,12 @@ impl Intents {
                 None => self.range_read_locks.push((range.clone(), id)),
             }
         }
+        if !intent.part.writes.is_empty() {
+            self.residue_locks
+                .entry(residue_bucket(id, &intent.stamper))
+                .or_default()
+                .insert(intent.key(), None);
+        }
         if intent.expired {
             self.expired.insert(intent.key());
         }
@@ -201,7 +254,13 @@ impl Intents {
 
     fn unindex(&mut self, intent: &Intent) {
         self.expired.remove(&intent.key());
-        let Intent { id, part, .. } = intent;
+        let Intent { id, part, stamper, .. } = intent;
+        if let Entry::Occupied(mut holders) = self.residue_locks.entry(residue_bucket(*id, stamper)) {
+            holders.get_mut().remove(&intent.key());
+            if holders.get().is_empty() {
+                holders.remove();
+            }
+        }
         for row in &part.writes {
             self.write_locks.release(&row.key, *id);
         }

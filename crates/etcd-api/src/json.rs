@@ -26,7 +26,7 @@ use crate::census::is_crowded_json;
 use crate::deadline;
 use crate::election::{campaign, observe};
 use crate::error::{Invalid, answer_withheld};
-use crate::lease::keep_alive;
+use crate::keep_alive::keep_alive;
 use crate::lock::lock;
 use crate::memory::{Account, Charge};
 use crate::pb;

@@ -14,15 +14,17 @@ use tonic::codegen::Service as _;
 use torc_protocol::api::{Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, KeyChange};
 use torc_protocol::keys::{KeyRange, prefix_range};
+use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
+use crate::keep_alive::{RENEWED_AT_ONCE, keep_alive};
 use crate::memory::Budget;
 use crate::pb::watch_request::RequestUnion;
 use crate::rights::Rights;
-use crate::service::Reply;
+use crate::service::{Reply, Service};
 use crate::streaming::Streaming;
-use crate::{grpc, json, lease, lock, pb, watch};
+use crate::{grpc, json, lock, pb, watch};
 
 const STUCK_KEY: &str = "stuck";
 /// It is stuck too, and not even a watch from now can begin there.
@@ -44,11 +46,15 @@ struct State {
     knows_of_compaction: AtomicBool,
     was_written: AtomicBool,
     stuck_reads: AtomicUsize,
+    /// It then sheds everything but the reports of a backlog.
+    is_overloaded: AtomicBool,
+    backlog_reports: AtomicUsize,
 }
 
 impl Ring {
     fn new(rights: Rights) -> Self {
-        let (is_healed, knows_of_compaction, was_written, stuck_reads) = Default::default();
+        let (is_healed, knows_of_compaction, was_written, stuck_reads, is_overloaded, backlog_reports) =
+            Default::default();
         Self(Arc::new(State {
             began: Instant::now(),
             rights,
@@ -56,6 +62,8 @@ impl Ring {
             knows_of_compaction,
             was_written,
             stuck_reads,
+            is_overloaded,
+            backlog_reports,
         }))
     }
 
@@ -81,6 +89,14 @@ impl Ring {
 
 impl Backend for Ring {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
+        if matches!(&transaction.then[..], [Operation::Put { key, .. }] if key == RENEWAL_BACKLOG) {
+            self.0.backlog_reports.fetch_add(1, Relaxed);
+            let outcome = Outcome { conditions_held: true, effects: Vec::new() };
+            return Executed::untraced(Ok(Answer { timestamp: self.now(), outcome }));
+        }
+        if self.0.is_overloaded.load(Relaxed) {
+            return Executed::untraced(Err(Refusal::Overloaded));
+        }
         self.0.was_written.fetch_or(transaction.may_write(), Relaxed);
         if transaction.may_write() {
             sleep(timeout).await;
@@ -271,9 +287,9 @@ async fn a_watch_that_is_created_in_an_outage_heeds_a_compaction() {
 async fn a_stuck_renewal_does_not_withhold_the_answers_of_others() {
     let ring = Ring::new(Rights::everything());
     // More are stuck than are begun at once.
-    let ids = [STUCK_LEASE; 300].into_iter().chain([1, 2, 3]);
+    let ids = [STUCK_LEASE; RENEWED_AT_ONCE + 44].into_iter().chain([1, 2, 3]);
     let requests = stream::iter(ids).map(|id| Ok(pb::LeaseKeepAliveRequest { id })).chain(stream::pending());
-    let mut responses = lease::keep_alive(ring.call(requests.boxed())).boxed();
+    let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
     for id in [1, 2, 3] {
         let response = timeout(Duration::from_secs(2), responses.next()).await;
         assert_eq!(response.expect("a healthy lease gets no answer").unwrap().unwrap().id, id);
@@ -284,10 +300,33 @@ async fn a_stuck_renewal_does_not_withhold_the_answers_of_others() {
 #[tokio::test(start_paused = true)]
 async fn a_backlog_of_renewals_of_one_lease_does_not_pile_up_in_the_ring() {
     let ring = Ring::new(Rights::everything());
-    let requests = stream::iter([STUCK_LEASE; 1000]).map(|id| Ok(pb::LeaseKeepAliveRequest { id }));
-    let mut responses = lease::keep_alive(ring.call(requests.boxed())).boxed();
+    let requests =
+        stream::iter([STUCK_LEASE; 4 * RENEWED_AT_ONCE]).map(|id| Ok(pb::LeaseKeepAliveRequest { id }));
+    let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
     timeout(Duration::from_secs(3), responses.next()).await.unwrap_err();
     assert_eq!(ring.0.stuck_reads.load(Relaxed), 1, "renewals of one lease contend with each other");
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewals_that_fall_behind_have_grants_refused_and_then_expiry_put_off() {
+    let ring = Ring::new(Rights::everything());
+    // The grant itself is never shed. It times out like every write here, unless it is refused first.
+    let calm = Ring::new(Rights::everything());
+    let grant = async || Service(&calm).grant(Default::default(), STEP).await.unwrap_err().code();
+    ring.0.is_overloaded.store(true, Relaxed);
+    let requests =
+        stream::iter(1..=10).map(|id| Ok(pb::LeaseKeepAliveRequest { id })).chain(stream::pending());
+    let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
+
+    timeout(7 * STEP, responses.next()).await.unwrap_err();
+    assert_eq!((grant().await, ring.0.backlog_reports.load(Relaxed)), (tonic::Code::ResourceExhausted, 0));
+    timeout(30 * STEP, responses.next()).await.unwrap_err();
+    assert_eq!(ring.0.backlog_reports.load(Relaxed), 3);
+
+    ring.0.is_overloaded.store(false, Relaxed);
+    assert_eq!(responses.take(10).filter(|response| std::future::ready(response.is_ok())).count().await, 10);
+    sleep(30 * STEP).await;
+    assert_eq!(grant().await, tonic::Code::Unavailable);
 }
 
 async fn post(ring: &Ring, path: &str, body: String) -> StatusCode {

@@ -58,6 +58,13 @@ impl<'a, H: Host> Call<'a, H> {
         Ok((pages(answer).next().expect("a read gives a page"), timestamp))
     }
 
+    /// Reads at this node's own clock. That may miss the latest writes, but unlike a snapshot it never delays them.
+    pub(crate) async fn read_recent(&self, reads: Vec<Read>) -> Result<Answer, Refusal> {
+        let at = Some(self.execute(Transaction::default()).await?.timestamp);
+        let then = reads.into_iter().map(|read| Operation::Read(Read { at, ..read })).collect();
+        self.execute(Transaction { then, ..Transaction::default() }).await
+    }
+
     pub(crate) async fn get(&self, key: &Key) -> Result<(Option<Entry>, Timestamp), Refusal> {
         let (mut page, timestamp) = self.read(Read::of(KeyRange::single(key))).await?;
         Ok((page.entries.pop(), timestamp))

@@ -66,6 +66,11 @@ impl Countdown {
         self.remaining.max(grace.min(self.renewal.ttl))
     }
 
+    /// A backlog of renewals counts as an outage that ended so long ago.
+    pub fn note_backlog(&mut self, since: Duration, grace: Duration) {
+        self.remaining = self.remaining.max(grace.min(self.renewal.ttl).saturating_sub(since));
+    }
+
     /// Whether half of the time that an outage would give it has gone.
     pub fn is_overdue(&self, grace: Duration) -> bool {
         self.remaining <= grace.min(self.renewal.ttl) / 2

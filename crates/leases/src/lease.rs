@@ -64,17 +64,27 @@ impl<H: Host> Call<'_, H> {
         }
     }
 
+    /// Finds most of the leases, in their order. It may miss one that is new, and show one that has just ended.
+    pub async fn find_recent(&self, ids: &[LeaseId]) -> Result<Vec<Option<Lease>>, Refusal> {
+        let reads = ids.iter().map(|id| Read::of(KeyRange::single(&id.key()))).collect();
+        let rows = pages(self.read_recent(reads).await?);
+        Ok(rows.map(|page| page.entries.first().map(Lease::from_entry)).collect())
+    }
+
     /// Once this succeeds, the lease lasts its whole time to live from when the call began.
     pub async fn renew(&self, lease: &Lease) -> Result<Timestamp, Error> {
-        let then = vec![Renewal::put(lease.renewal_key(), lease.ttl)];
-        let answer = self
-            .execute(Transaction { conditions: vec![lease.exists()], then, otherwise: Vec::new() })
-            .await?;
-        if answer.outcome.conditions_held {
-            Ok(answer.timestamp)
-        } else {
-            Err(self.not_found(lease.id).await)
+        match self.renew_all(std::slice::from_ref(lease)).await? {
+            Some(revision) => Ok(revision),
+            None => Err(self.not_found(lease.id).await),
         }
+    }
+
+    /// Renews different leases in one commit, or none of them if one has ended.
+    pub async fn renew_all(&self, leases: &[Lease]) -> Result<Option<Timestamp>, Refusal> {
+        let conditions = leases.iter().map(Lease::exists).collect();
+        let then = leases.iter().map(|lease| Renewal::put(lease.renewal_key(), lease.ttl)).collect();
+        let answer = self.execute(Transaction { conditions, then, otherwise: Vec::new() }).await?;
+        Ok(answer.outcome.conditions_held.then_some(answer.timestamp))
     }
 
     pub async fn inspect(&self, lease: &Lease, with_keys: bool) -> Result<Standing, Error> {

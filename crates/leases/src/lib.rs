@@ -3,6 +3,7 @@
 //! Nothing here does I/O or reads a clock. All of that goes through a [`Host`], which is the real node or the
 //! simulator.
 
+mod backlog;
 mod batch;
 mod call;
 mod countdown;
@@ -14,10 +15,13 @@ mod lease;
 mod named;
 mod reach;
 mod rows;
+mod segments;
 
+pub use backlog::BACKLOG_REPORTED_EVERY;
 pub use call::{Call, Error};
 pub use expiry::expire_leases;
 pub use host::{Host, Settings};
 pub use lease::{LONGEST_TTL, Standing, random_id};
 pub use named::{Fingerprint, Name};
 pub use rows::Lease;
+pub use segments::by_segment;

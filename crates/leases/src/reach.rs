@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use torc_protocol::api::{Detail, Operation, Read, Refusal, Transaction};
+use torc_protocol::api::{Detail, Read, Refusal};
 use torc_protocol::keys::{Key, KeyRange, successor};
 
 use crate::call::Call;
@@ -71,15 +71,9 @@ fn beside<'a>(rows: &'a [Key], border: &Key) -> impl Iterator<Item = &'a Key> + 
     below.last().into_iter().chain(above.first())
 }
 
-/// Reads at this node's own clock, as a scan does, and so delays no writer.
 async fn read(host: &impl Host, rows: &[Key]) -> Result<(), Refusal> {
-    let call = Call::new(host, OUTAGE);
-    let at = Some(call.execute(Transaction::default()).await?.timestamp);
-    let read =
-        |row: &Key| Operation::Read(Read { detail: Detail::Keys, at, ..Read::of(KeyRange::single(row)) });
-    call.execute(Transaction { then: rows.iter().map(read).collect(), ..Transaction::default() })
-        .await
-        .map(drop)
+    let reads = rows.iter().map(|row| Read { detail: Detail::Keys, ..Read::of(KeyRange::single(row)) });
+    Call::new(host, OUTAGE).read_recent(Vec::from_iter(reads)).await.map(drop)
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ impl Lease {
         is_unchanged(&self.id.key(), self.granted)
     }
 
-    pub(crate) fn renewal_key(&self) -> Key {
+    pub fn renewal_key(&self) -> Key {
         Renewal::key(self.ttl, self.id)
     }
 }

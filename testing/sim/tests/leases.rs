@@ -10,6 +10,7 @@ use torc_checker::leases::{Entry, NamedRequest, Reply, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
+use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_sim::script::*;
 use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Trace, simulate};
 
@@ -137,6 +138,21 @@ fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
     }
     counts.insert(entries(&mut ring).len());
     assert_eq!(counts, BTreeSet::from([0, 3000]));
+}
+
+#[test]
+fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 5 });
+    done(&mut ring, attach("key", 1));
+    for _ in 0..20 {
+        ring.run_for(SECOND);
+        done(&mut ring, attach(str::from_utf8(RENEWAL_BACKLOG).unwrap(), 0));
+    }
+    ring.run_for(6 * SECOND);
+    assert_eq!(entries(&mut ring).len(), 1, "a ring that was too busy to renew has ended a lease");
+    ring.run_for(3 * SECOND);
+    assert_eq!(entries(&mut ring), [], "the lease is late");
 }
 
 /// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.

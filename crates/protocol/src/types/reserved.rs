@@ -18,6 +18,8 @@ pub const CLIENT_KEYS: KeyRange = KeyRange { start: Key::from_static(ESCAPED_ZER
 pub const LEASES: &[u8] = b"\0\0lease/";
 /// One row for each lease, which every renewal writes. It is apart so that renewals do not conflict with puts.
 pub const RENEWALS: &[u8] = b"\0\0renewal/";
+/// Written by any node whose clients' renewals are falling behind.
+pub const RENEWAL_BACKLOG: &[u8] = b"\0\0renewal-backlog";
 pub(crate) const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";

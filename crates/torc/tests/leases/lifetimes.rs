@@ -1,12 +1,16 @@
 //! When a lease ends, and what goes with it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, Error, EventType, GetOptions, LeaseGrantOptions,
     LeaseTimeToLiveOptions, PutOptions, Txn, WatchOptions,
 };
+use futures_util::{StreamExt, TryStreamExt, stream};
 use nix::sys::signal::Signal;
+use torc_etcd_api::pb::LeaseKeepAliveRequest;
+use torc_etcd_api::pb::lease_client::LeaseClient;
 
 use crate::leases::connect;
 use crate::support::Ring;
@@ -106,4 +110,29 @@ async fn a_lease_outlasts_an_outage_of_the_whole_ring_and_then_expires() {
     })
     .await;
     assert!(restarted.elapsed() >= Duration::from_secs(10));
+}
+
+#[tokio::test]
+async fn the_renewals_of_a_stream_share_commits_and_each_gets_its_own_answer() -> Result<(), Error> {
+    let fleet = Fleet::found(3).await;
+    let client = connect(fleet.endpoint()).await;
+    // Every tenth lease does not exist.
+    let ttl_of = |id: i64| if id % 10 == 0 { 0 } else { 600 + id % 3 };
+    let grants = stream::iter(1..=500).filter(|&id| std::future::ready(ttl_of(id) > 0)).map(|id| {
+        let mut client = client.clone();
+        async move { client.lease_grant(ttl_of(id), Some(LeaseGrantOptions::new().with_id(id))).await }
+    });
+    grants.buffer_unordered(8).try_collect::<Vec<_>>().await?;
+
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{}", fleet.endpoint())).unwrap();
+    let mut leases = LeaseClient::new(endpoint.connect_lazy());
+    let renewals = stream::iter(1..=500).map(|id| LeaseKeepAliveRequest { id });
+    let answers: Vec<_> =
+        leases.lease_keep_alive(renewals).await.unwrap().into_inner().try_collect().await.unwrap();
+    let ttls = BTreeSet::from_iter(answers.iter().map(|answer| (answer.id, answer.ttl)));
+    assert_eq!(ttls, (1..=500).map(|id| (id, ttl_of(id))).collect());
+    let renewed = answers.iter().filter(|answer| answer.ttl > 0);
+    let commits = BTreeSet::from_iter(renewed.map(|answer| answer.header.unwrap().revision)).len();
+    assert!(commits < 225, "450 renewals have taken {commits} commits");
+    Ok(())
 }

@@ -155,6 +155,40 @@ fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
     assert_eq!(entries(&mut ring), [], "the lease is late");
 }
 
+/// Between sites, where each commit takes about a tenth of a second. One lease in a hundred has more keys than the others.
+#[test]
+fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
+    let mut ring = ring_with(1, None);
+    let mut all_at_once = |requests: Vec<Request>| {
+        for some in requests.chunks(100) {
+            let replies = Vec::from_iter(
+                some.iter().map(|it| ring.submit_lease_call(MachineId(0), it.clone(), PROMISE)),
+            );
+            ring.run_for(SECOND * 3 / 2);
+            assert!(replies.into_iter().all(|mut it| matches!(it.try_recv(), Ok(Some(Reply::Done { .. })))));
+        }
+    };
+    let keys_of = |lease| {
+        (0..if lease % 100 == 0 { 20 } else { 1 }).map(move |key| attach(format!("k{lease}/{key}"), lease))
+    };
+    all_at_once((1..=1000).map(|lease| Request::Grant { lease, seconds: 50 }).collect());
+    all_at_once((1..=1000).flat_map(keys_of).collect());
+    // After an outage they all have their whole time again, and so come due at one moment.
+    lose(&mut ring, |_| true);
+    ring.run_for(2 * SECOND);
+    heal(&mut ring);
+    ring.run_for(20 * SECOND);
+    done(&mut ring, Request::Renew { lease: 7 });
+    assert_eq!(entries(&mut ring).len(), 1190);
+    let is_due = (0..400).any(|_| {
+        ring.run_for(SECOND / 10);
+        entries(&mut ring).len() < 1190
+    });
+    assert!(is_due);
+    ring.run_for(3 * SECOND);
+    assert_eq!(Vec::from_iter(entries(&mut ring).into_iter().map(|entry| entry.key)), ["k7/0"]);
+}
+
 /// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.
 /// The replicas do not lock residues, so that only the leases' own rows keep the keys apart, as they must across segments.
 fn ties(key_of: fn(usize, i64) -> String) -> usize {

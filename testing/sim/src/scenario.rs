@@ -80,14 +80,13 @@ impl Scenario {
         Topology::of(self)
     }
 
-    /// Calls the operator of the seeds, until every group is fully replicated. Gives how often it overruled witnesses.
-    pub fn tend(&mut self, time_limit: Duration) -> Result<u64, String> {
+    /// Calls the operator of the seeds, until every group is fully replicated.
+    pub fn tend(&mut self, time_limit: Duration) -> Result<(), String> {
         let mut healing = Healing::default();
         self.await_that(time_limit, |world| {
             let topology = healing.tend(world);
             topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, world.spec.replicas))
-        })?;
-        Ok(healing.overrulings)
+        })
     }
 
     /// Stops right after the turn that makes `is_done` true. Returns whether one did in time.

@@ -142,35 +142,6 @@ impl Topology {
         members.chain(predecessors).chain(witnesses.map(|(peer, _)| peer.id)).filter(is_destroyed).collect()
     }
 
-    /// Whether witnesses object to the group's members, and are right, and no later disk will ever return. They are right
-    /// only if a majority of the seats name runs that no disk remembers, and only a view that was chosen late excuses that.
-    /// Any other objection the ring must get over alone.
-    pub(crate) fn is_objected_to_for_good(&self, group: &Group, world: &World) -> bool {
-        let has_objection = |node| {
-            let seat = self.seat(group, node).filter(|seat| seat.epoch == group.epoch);
-            seat.is_some_and(|seat| seat.witnesses == Some(WitnessVerdict::Objection))
-        };
-        let has_twin = world.twins().iter().any(|pair| pair.parted_at.is_none() && group.names(pair.node));
-        let complainant =
-            world.running().into_iter().find(|&id| world.node_on(id).is_some_and(has_objection));
-        !has_twin && complainant.is_some_and(|id| seats_a_forgotten_majority_late(group, world, id))
-    }
-
-    /// Whether most of the group's disks are among the `lost`, which the budget of faults allows only in a late view.
-    pub(crate) fn is_lost_to_a_late_view(
-        &self,
-        group: &Group,
-        world: &World,
-        lost: &BTreeSet<NodeId>,
-    ) -> bool {
-        let given_up = group.members.iter().filter(|member| lost.contains(&member.id));
-        let has_the_view = |node| self.seat(group, node).is_some_and(|seat| seat.epoch == group.epoch);
-        let mut survivors =
-            world.running().into_iter().filter(|&id| world.node_on(id).is_some_and(has_the_view));
-        2 * given_up.count() > group.members.len()
-            && survivors.any(|id| seats_a_forgotten_majority_late(group, world, id))
-    }
-
     /// Every node must point first at the next one by position; spares come first, by id.
     pub(crate) fn demand_one_ring(&self) -> Result<(), String> {
         let mut ring: Vec<_> = self.reports.values().collect();
@@ -241,12 +212,4 @@ impl EveryKey {
         self.unseen = pieces.filter(|piece| !piece.is_empty()).collect();
         short.into_iter().next().map_or(Ok(()), |(_, complaint)| Err(complaint))
     }
-}
-
-/// In the view that `member` has of the group.
-fn seats_a_forgotten_majority_late(group: &Group, world: &World, member: MachineId) -> bool {
-    let seated = world.node(member).map(|node| node.seated_runs(&group.range.start));
-    let forgotten = Vec::from_iter(seated.into_iter().flatten().filter(|&run| world.is_forgotten(run)));
-    let is_late = forgotten.iter().any(|&run| world.is_seated_late(run, &group.range.start));
-    is_late && 2 * forgotten.len() > group.members.len()
 }

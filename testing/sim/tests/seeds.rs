@@ -19,16 +19,12 @@ fn run(seed: u64, options: &Options) -> Verdict {
 /// Returns the summed tallies.
 fn pass(seeds: impl ParallelIterator<Item = u64>, options: Options) -> Tally {
     let verdicts: Vec<_> = seeds.map(|seed| (seed, run(seed, &options))).collect();
-    let runs = verdicts.len() as u64;
     let (mut failures, mut sum) = (Vec::new(), Tally::new());
     for (seed, Verdict { failure, tally, .. }) in verdicts {
         failures.extend(failure.map(|reason| format!("torc-sim replay {seed}{options}: {reason}")));
         tally.into_iter().for_each(|(name, count)| *sum.entry(name).or_default() += count);
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    // The open bug strikes one run in a thousand or two. A change that makes it common must not hide behind its excuse.
-    let excused = sum["sim.runs_with_late_views"];
-    assert!(excused <= 2 + runs / 200, "{excused} of {runs} runs were excused for a late view");
     sum
 }
 

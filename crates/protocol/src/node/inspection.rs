@@ -3,9 +3,12 @@
 use super::state_machine::Node;
 use crate::invariants::{Memory, check};
 use crate::io::Fact;
-use crate::replica::{Server, versions};
+use crate::replica::{Replica, Server, versions};
 use crate::types::{Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
 use crate::wire::{Intent, Packet};
+
+/// A node, and the incarnation of one of its runs.
+type Run = (NodeId, u64);
 
 impl Node {
     /// Returns the facts since the last call, or the invariant that is broken. The first call
@@ -39,11 +42,14 @@ impl Node {
         self.cx.io.me.incarnation.0
     }
 
-    /// The incarnations that are seated in the view in which this node has a seat for `key`.
-    pub fn seated_runs(&self, key: &Key) -> Vec<u64> {
-        let seat = self.server.replicas.seat_at(&self.cx.io, key);
-        let members = seat.into_iter().flat_map(|(seat, _)| &seat.view.members);
-        members.filter(|member| !member.is_lost()).map(|member| member.incarnation.0).collect()
+    /// For each proposal of a next view that it has accepted: the keys, the present epoch, and the runs that it would seat.
+    pub fn accepted_proposals(&self) -> Vec<(KeyRange, u64, Vec<Run>)> {
+        let proposal = |replica: &Replica| {
+            let members = replica.accepted_views().flat_map(|next| &next.members);
+            let runs = members.map(|member| (member.peer.id, member.incarnation.0)).collect();
+            replica.accepted_ballot().map(|_| (replica.range.clone(), replica.view.epoch.0, runs))
+        };
+        self.server.replicas.iter().filter_map(proposal).collect()
     }
 
     /// The epoch of the view that this node would ask about `key`, if it knows one.

@@ -351,6 +351,12 @@ impl Detector {
         clock.filter(|(run, _)| *run == member.incarnation).map_or(Timestamp::ZERO, |(_, reading)| reading)
     }
 
+    /// Whether the last packet from the member's node came from another run.
+    pub fn last_heard_another_run(&self, member: &Member) -> bool {
+        let peer = self.peers.get(&member.peer.id);
+        peer.is_some_and(|peer| peer.heard_at.is_some() && peer.clock.0 != member.incarnation)
+    }
+
     /// The shortest round trip to a peer so far.
     pub fn distance(&self, node: NodeId) -> Duration {
         self.round_trip(node).map_or(Duration::ZERO, |trip| trip.shortest)

@@ -3,6 +3,7 @@
 //! A survivor has synced a complete copy, and has been neither destroyed since nor rolled back since it
 //! last began to vote. A group may have chosen a view that nobody has reported yet, and that view may
 //! name any recent casualty. So each casualty counts against every group until it is made good in all.
+//! A disk that an accepted proposal names counts as a member's, since that proposal may be chosen at any later time.
 //! Two copies of one disk count as one that may be old, until one of them is gone and the other is made good.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,8 +29,10 @@ impl Budget {
         let machines = world.machines();
         let on_disk = Topology::new(machines.iter().filter_map(|&id| world.report_from_disk(id)));
         let topology = Topology::new(machines.iter().filter_map(|&id| world.last_report(id)));
+        let proposed = world.casualties_in_proposals(&topology);
         let is_missed = |node, since: Duration| {
             world.now() < since + MOURNING
+                || proposed.contains(&node)
                 || topology.groups.iter().any(|group| group.names(node) && !topology.votes(group, node))
         };
         self.victims.retain(|&node, &mut since| is_missed(node, since));
@@ -38,6 +41,7 @@ impl Budget {
         let destroyed = world.destroyed().iter().filter(|&(&node, &since)| is_missed(node, since));
         let mut casualties: BTreeSet<_> =
             destroyed.chain(&self.victims).map(|(&node, _)| node).chain([victim]).collect();
+        casualties.extend(&proposed);
         for pair in world.twins() {
             if is_missed(pair.node, pair.parted_at.unwrap_or(world.now())) {
                 casualties.insert(pair.node);

@@ -375,7 +375,7 @@ impl World {
     }
 
     /// Allows for a recovery that ends the history of `range`, and for its leap.
-    pub(crate) fn expect_lossy_recovery(&mut self, range: &KeyRange) {
+    fn expect_lossy_recovery(&mut self, range: &KeyRange) {
         let walls = self.running().into_iter().map(|id| self.wall_clock(id));
         let latest = walls.fold(self.latest_clock(), Ord::max);
         if let Some(ring_time) = &mut self.ring_time {

@@ -1,7 +1,7 @@
 //! The ring's time follows virtual time, whatever the machines' clocks do, and so history and holds last as long as they should.
 //!
 //! It begins at the founder's wall clock. After that only a restart can move it ahead: a roll call takes the
-//! logged ceiling for the clock of an earlier run. So can an operator's recovery of a late view.
+//! logged ceiling for the clock of an earlier run. So can an operator who overrules witnesses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,7 +40,7 @@ pub(super) struct RingTime {
     given_up: Vec<(KeyRange, Timestamp)>,
 }
 
-/// For a range whose witnesses an operator has overruled, or whose majority a late view has taken.
+/// For a range whose witnesses an operator has overruled.
 struct Excuse {
     range: KeyRange,
     /// The origin for the latest wall clock plus a leap. The range's history may end up to there.

@@ -35,7 +35,10 @@ fn demand_refusal_and_recovery(mut ring: Scenario, via: MachineId) {
     assert_eq!(keys(&mut ring, via), None);
     let seats = ring.running().into_iter().flat_map(|node| ring.report(node).expect("it runs").seats);
     assert_eq!(seats.filter_map(|seat| seat.witnesses).max(), Some(WitnessVerdict::Objection));
-    assert_eq!(ring.tend(12 * PROMISE), Ok(1));
+    assert!(ring.tend(2 * PROMISE).is_err());
+    let range = Topology::of(&ring).group_of("first").range.clone();
+    ring.overrule_witnesses(&range);
+    ring.tend(10 * PROMISE).unwrap();
     assert_eq!(keys(&mut ring, via).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
 }
@@ -175,7 +178,7 @@ fn a_late_view_does_not_make_a_group_wait_for_a_lost_disk() {
 fn a_group_that_a_late_view_has_left_waiting_is_recovered_with_every_write() {
     let (mut ring, honest, lost) = seat_a_spare_that_was_rolled_back();
     ring.declare_lost(vec![lost]);
-    assert_eq!(ring.tend(12 * PROMISE), Ok(0));
+    ring.tend(12 * PROMISE).unwrap();
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
 }
@@ -214,17 +217,6 @@ fn a_late_view_does_not_make_a_recovery_end_the_history() {
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
     let seats = ring.report(honest).expect("it runs").seats;
     assert!(seats.iter().all(|seat| seat.given_up_at.0 == 0), "the recovery has ended the history");
-}
-
-/// The simulator's operator, and its check of the ring's time, get through that as they do in a random run.
-#[test]
-fn the_excuse_for_a_late_view_lasts_until_its_recovery() {
-    let (mut ring, honest, _) = lose_most_of_a_late_view();
-    ring.watch_ring_time();
-    assert_eq!(ring.tend(12 * PROMISE), Ok(0));
-    ring.run_for(6 * PROMISE);
-    assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first"]);
-    ring.judge().unwrap();
 }
 
 /// Lets the newcomer catch up from its predecessor and two members, and has those three serve a write that no other node

@@ -1,6 +1,8 @@
 //! A proposal has been accepted, and its proposer goes away. One old disk must then need no operator
 //! (`journal/unfinished-views.md`).
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torc_protocol::RequestKind;
@@ -112,6 +114,31 @@ fn the_members_finish_the_proposal_of_a_candidate_that_is_gone() {
         let (mut ring, members, candidate) = stall_a_candidate(seed);
         ring.destroy(candidate);
         demand_service(&mut ring, members, 6 * PROMISE);
+    }
+}
+
+/// The members have just accepted, so their patience with a silent proposer has hardly begun.
+#[test]
+fn a_proposal_is_finished_as_soon_as_its_proposer_is_suspected() {
+    for seed in 1..=SEEDS {
+        let (mut ring, members) = ring_of(seed, 4);
+        let candidate =
+            ring.running().into_iter().find(|node| !members.contains(node)).expect("one is a spare");
+        let (before, has_accepted) = (epoch(&ring), Rc::new(Cell::new(false)));
+        let seen = has_accepted.clone();
+        lose(&mut ring, move |envelope| {
+            seen.set(seen.get() || is_acceptance(envelope));
+            is_acceptance(envelope)
+        });
+        ring.pause(members[0]);
+        assert!(ring.step_until(PROMISE, |_| has_accepted.get()));
+        ring.resume(members[0]);
+        ring.run_for(SECOND / 5);
+        ring.destroy(candidate);
+        heal(&mut ring);
+        assert!(ring.step_until(5 * SECOND, |ring| epoch(ring) > before), "the proposal lies unfinished");
+        ring.add_machine();
+        demand_service(&mut ring, members, PROMISE);
     }
 }
 

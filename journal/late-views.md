@@ -61,3 +61,12 @@ Both changed only `may_lose_writes`, and with each `a_late_view_does_not_make_a_
 
 Both stories stay, and pass. A safe rule needs the survivors, the predecessor included, to promise on their disks that they will never be that newcomer's source. That would be a new part of the rules of views, with a record, a message and a model of its own,
 and it would leave a newcomer that returns after all without any source. It has not been built. Until then the recovery errs on the side that refuses.
+
+## Finishing at once, and counting the newcomer
+
+Every change of members has a point after which the newcomer counts, and it may die just before. What torc could mend was the wait: a dropped proposal lay for ten seconds, while an ordinary death is repaired in two.
+The members now probe a proposer that their accepted view would seat, and finish its proposal as soon as they suspect it or hear another run of its node. A shorter timer would not do, since a live proposer may be silent for
+nine seconds while witnesses sync. The test is `a_proposal_is_finished_as_soon_as_its_proposer_is_suspected`.
+
+The rest is now a stated limit: a disk counts as a member's from when a view that names it is accepted. The simulator's budget of faults counts it so, and the excuses that are described above are gone. Its operator overrules no witness,
+and no random run may end a history for a late view. The four stories that are expected to fail each lose a majority of the accepted view while they keep it from being finished, so they stay.

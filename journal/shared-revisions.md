@@ -33,7 +33,7 @@ Of 500 simultaneous puts with leases in one `NAME/write/` folder, 327 were refus
 
 ## What stays open
 
-**Keys without leases can share a revision**, and so can writes to keys that exist. The same remedy would send every write of the ring through one segment and 1,024 locks, which is
+[Writers of one segment have since been kept apart](distinct-revisions.md). At the time, **keys without leases could share a revision**, and so can writes to keys that exist. The same remedy would send every write of the ring through one segment and 1,024 locks, which is
 the single log that torc is built to do without. No recipe of etcd's is harmed by those ties: `Queue` claims each element by its own key, and `PriorityQueue` and the transactional memory compare
 keys that their rivals write. The test is `keys_that_are_created_without_leases_never_share_a_revision`.
 

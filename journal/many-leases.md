@@ -1,0 +1,23 @@
+# A client that renewed 25,000 leases on time lost half of them
+
+**How it was found.** One Go client kept 25,000 leases of 20 s alive on three real processes. After a minute 9,043 and 13,539 keys were left in two runs, for about 130 s of
+the servers' CPU. etcd kept all. Of 20,000 leases that came due together, the last ended 20 to 26 s late.
+
+**The cause.** Each renewal took a read and a commit. The stream fell behind, the scanners' reads still succeeded, and so they took the silence for the holder's. Grants went on all the while.
+
+**Renewals share commits.** Those that a stream gets within 5 ms are divided by the segments of their rows, and each group of up to 256 takes one read and one blind commit. A lease that the read misses, or whose group
+fails its condition, goes alone as before. Groups never cross a known border, or one dead segment would stop the renewals of healthy ones.
+
+**A backlog counts as an outage.** Only the node with the stream knows of it: a renewal is shed, takes a quarter of its TTL, or the stream has been left unread. After half a second that node refuses grants. After a second it writes
+`renewal-backlog`, and a scanner reads that row before it ends any lease.
+
+| other idea | why not |
+|---|---|
+| Scanners pause whenever some peer is overloaded. | Among 400 nodes one always is. |
+| Late renewals carry a flag in their rows. | The renewals that are stuck write nothing, and a short lease can wait behind long ones, whose rows another scanner reads. |
+| Spare only the leases that were last renewed through the node that is behind. | When a node dies, its clients move to the others, and that is just when those fall behind. |
+
+**The cost** is that one node with a lasting backlog keeps every lease in the ring, and so the locks of dead holders too. Late is the safe side. If the row's segment has no majority, leases end as if there were no backlog,
+since healthy segments must not wait for it. A node that is too busy even to read its sockets reports nothing, and to its clients is as good as dead.
+
+**Crowds end together.** When more than 128 leases come due in one scan, groups of 256 share the closing, the listing and the deletion. Leases with more than eight keys, and those of a group that fails, go singly.

@@ -74,7 +74,7 @@ async fn a_hold_outranks_only_a_compaction_that_comes_after_it() -> Result<(), E
 
 #[tokio::test]
 async fn a_revision_that_has_expired_cannot_be_held_and_keeps_no_history() -> Result<(), Error> {
-    let fleet = Fleet::found_with(3, &["--history-secs", "2"]).await;
+    let fleet = Fleet::found_with(5, &["--history-secs=2"]).await;
     let mut client = connect(fleet.endpoint()).await;
     let mut put_until_expired = async || {
         let revision = client.put("key", "", None).await.unwrap().header().unwrap().revision();

@@ -114,7 +114,7 @@ async fn a_lease_outlasts_an_outage_of_the_whole_ring_and_then_expires() {
 
 #[tokio::test]
 async fn the_renewals_of_a_stream_share_commits_and_each_gets_its_own_answer() -> Result<(), Error> {
-    let fleet = Fleet::found(3).await;
+    let fleet = Fleet::found(5).await;
     let client = connect(fleet.endpoint()).await;
     // Every tenth lease does not exist.
     let ttl_of = |id: i64| if id % 10 == 0 { 0 } else { 600 + id % 3 };

@@ -15,6 +15,7 @@ use torc_models::era::plan::Plan;
 use torc_models::era::seals::Seals;
 use torc_models::handover::Handover;
 use torc_models::read_locks::ReadLocks;
+use torc_models::residues::Residues;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::thin::Thin;
@@ -39,6 +40,7 @@ enum Command {
     EraOrphan(Orphan),
     Vacancy(Vacancy),
     ReadLocks(ReadLocks),
+    Residues(Residues),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -74,6 +76,7 @@ fn main() -> ExitCode {
         Command::EraOrphan(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
+        Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),

@@ -10,6 +10,7 @@ use torc_checker::leases::{Entry, NamedRequest, Reply, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
+use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_sim::script::*;
 use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Trace, simulate};
 
@@ -139,17 +140,71 @@ fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
     assert_eq!(counts, BTreeSet::from([0, 3000]));
 }
 
+#[test]
+fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 5 });
+    done(&mut ring, attach("key", 1));
+    for _ in 0..20 {
+        ring.run_for(SECOND);
+        done(&mut ring, attach(str::from_utf8(RENEWAL_BACKLOG).unwrap(), 0));
+    }
+    ring.run_for(6 * SECOND);
+    assert_eq!(entries(&mut ring).len(), 1, "a ring that was too busy to renew has ended a lease");
+    ring.run_for(3 * SECOND);
+    assert_eq!(entries(&mut ring), [], "the lease is late");
+}
+
+/// Between sites, where each commit takes about a tenth of a second. One lease in a hundred has more keys than the others.
+#[test]
+fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
+    let mut ring = ring_with(1, None);
+    let mut all_at_once = |requests: Vec<Request>| {
+        for some in requests.chunks(100) {
+            let replies = Vec::from_iter(
+                some.iter().map(|it| ring.submit_lease_call(MachineId(0), it.clone(), PROMISE)),
+            );
+            ring.run_for(SECOND * 3 / 2);
+            assert!(replies.into_iter().all(|mut it| matches!(it.try_recv(), Ok(Some(Reply::Done { .. })))));
+        }
+    };
+    let keys_of = |lease| {
+        (0..if lease % 100 == 0 { 20 } else { 1 }).map(move |key| attach(format!("k{lease}/{key}"), lease))
+    };
+    all_at_once((1..=1000).map(|lease| Request::Grant { lease, seconds: 50 }).collect());
+    all_at_once((1..=1000).flat_map(keys_of).collect());
+    // After an outage they all have their whole time again, and so come due at one moment.
+    lose(&mut ring, |_| true);
+    ring.run_for(2 * SECOND);
+    heal(&mut ring);
+    ring.run_for(20 * SECOND);
+    done(&mut ring, Request::Renew { lease: 7 });
+    assert_eq!(entries(&mut ring).len(), 1190);
+    let is_due = (0..400).any(|_| {
+        ring.run_for(SECOND / 10);
+        entries(&mut ring).len() < 1190
+    });
+    assert!(is_due);
+    ring.run_for(3 * SECOND);
+    assert_eq!(Vec::from_iter(entries(&mut ring).into_iter().map(|entry| entry.key)), ["k7/0"]);
+}
+
 /// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.
+/// The replicas do not lock residues, so that only the leases' own rows keep the keys apart, as they must across segments.
 fn ties(key_of: fn(usize, i64) -> String) -> usize {
-    ties_of(|round, lease| attach(key_of(round, lease), lease))
+    ties_of(Some(Bug::ShareResidues), |round, lease| attach(key_of(round, lease), lease))
 }
 
-fn ties_without_leases() -> usize {
-    ties_of(|round, client| attach(format!("election{round}/{client:x}/other"), 0))
+fn ties_without_leases(planted_bug: Option<Bug>) -> usize {
+    ties_of(planted_bug, |round, client| attach(format!("election{round}/{client:x}/other"), 0))
 }
 
-fn ties_of(creation: impl Fn(usize, i64) -> Request) -> usize {
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, Tuning::default());
+fn ties_of(planted_bug: Option<Bug>, creation: impl Fn(usize, i64) -> Request) -> usize {
+    let tuning = Tuning { planted_bug, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, tuning);
+    if planted_bug.is_some() {
+        ring.ignore_invariants();
+    }
     ring.settle();
     (1..=30).for_each(|lease| done(&mut ring, Request::Grant { lease, seconds: 3600 }));
     for round in 0..30 {
@@ -165,9 +220,9 @@ fn ties_of(creation: impl Fn(usize, i64) -> Request) -> usize {
 }
 
 #[test]
-fn candidates_of_an_election_never_share_a_revision_although_other_keys_do() {
+fn candidates_of_an_election_never_share_a_revision() {
     assert_eq!(ties(|round, lease| format!("election{round}/{lease:x}")), 0);
-    let ties = ties_without_leases();
+    let ties = ties_without_leases(Some(Bug::NoResidues));
     assert!(ties > 0, "this schedule proves nothing");
     println!("{ties} of 900 keys shared a revision");
 }
@@ -225,9 +280,8 @@ fn keys_that_are_created_with_leases_never_share_a_revision_whatever_their_names
 }
 
 #[test]
-#[should_panic(expected = "keys without leases share a revision")]
 fn keys_that_are_created_without_leases_never_share_a_revision() {
-    assert_eq!(ties_without_leases(), 0, "keys without leases share a revision");
+    assert_eq!(ties_without_leases(None), 0, "keys without leases share a revision");
 }
 
 /// A waiter at the `Barrier` of etcd 3.4 watches from the revision of its read, and expects to be shown the put as well.

@@ -3,6 +3,7 @@
 
 mod covers;
 mod resolved;
+mod revisions;
 mod views;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use torc_protocol::time::Timestamp;
 
 use covers::{NewestViews, ViewCovers};
 use resolved::ResolvedTimestamps;
+use revisions::Revisions;
 use views::{Views, Vouched};
 
 /// What is remembered of one run of one node.
@@ -51,6 +53,7 @@ struct RingRecord {
     eras: BTreeMap<Era, EraRecord>,
     /// By line, since a recovery that loses nothing must keep every write.
     resolved: BTreeMap<Era, ResolvedTimestamps>,
+    revisions: BTreeMap<Era, Revisions>,
     /// No era may decide otherwise than another has, whatever has been lost.
     decisions: BTreeMap<Transaction, Option<Timestamp>>,
 }
@@ -72,6 +75,7 @@ impl RingRecord {
         [era, line]: [Era; 2],
     ) -> Result<(), String> {
         let (era, resolved) = (self.eras.entry(era).or_default(), self.resolved.entry(line).or_default());
+        let revisions = self.revisions.entry(line).or_default();
         match fact {
             Fact::AdoptedView { range, epoch, members, view, listed_covers: listed, open_covers: open } => {
                 era.views.add(range.clone(), epoch, members, view)?;
@@ -86,7 +90,12 @@ impl RingRecord {
             Fact::AcceptedVotes { transaction, ballot, votes } => {
                 agree(&mut era.proposed_votes, (transaction, ballot), votes, "a ballot has two sets of votes")
             }
+            Fact::Locked { transaction, segment, keys } => {
+                revisions.note_locks(transaction, segment, keys);
+                Ok(())
+            }
             Fact::Decided { transaction, at } => {
+                at.map_or(Ok(()), |at| revisions.check_commit(transaction, at))?;
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => resolved.check_write(key, at, is_deletion),

@@ -3,6 +3,7 @@
 //! A survivor has synced a complete copy, and has been neither destroyed since nor rolled back since it
 //! last began to vote. A group may have chosen a view that nobody has reported yet, and that view may
 //! name any recent casualty. So each casualty counts against every group until it is made good in all.
+//! A disk that an accepted proposal names counts as a member's, since that proposal may be chosen at any later time.
 //! Two copies of one disk count as one that may be old, until one of them is gone and the other is made good.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,8 +58,10 @@ impl Budget {
     }
 
     fn casualties(&mut self, world: &World, topology: &Topology) -> BTreeSet<NodeId> {
+        let proposed = world.casualties_in_proposals(topology);
         let is_missed = |node, since: Duration| {
             world.now() < since + MOURNING
+                || proposed.contains(&node)
                 || topology.groups.iter().any(|group| group.names(node) && !topology.votes(group, node))
         };
         self.victims.retain(|&node, &mut since| is_missed(node, since));
@@ -67,7 +70,8 @@ impl Budget {
         let destroyed = world.destroyed().iter().filter(|&(&node, &since)| is_missed(node, since));
         let twins =
             world.twins().iter().filter(|pair| is_missed(pair.node, pair.parted_at.unwrap_or(world.now())));
-        destroyed.chain(&self.victims).map(|(&node, _)| node).chain(twins.map(|pair| pair.node)).collect()
+        let struck = destroyed.chain(&self.victims).map(|(&node, _)| node);
+ struck.chain(twins.map(|pair| pair.node)).chain(proposed.iter().copied()).collect()
     }
 }
 

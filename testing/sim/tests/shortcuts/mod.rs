@@ -87,6 +87,9 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::OnlyVotersChoose
         | Bug::TokenWithoutPosition
         | Bug::RestartCopies
+        | Bug::NoResidues
+        | Bug::ShareResidues
+        | Bug::ShareResiduesOfSequencers
         | Bug::CompactLocally
         | Bug::ExpireDespiteRenewal
         | Bug::CountUnwitnessedSilence

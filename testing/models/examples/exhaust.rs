@@ -4,8 +4,6 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use torc_models::audit::Audit;
-use torc_models::canvass::Canvass;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::cover::Cover;
@@ -33,8 +31,6 @@ enum Command {
     Handover(Handover),
     Commit(Commit),
     RollCall(RollCall),
-    Canvass(Canvass),
-    Audit(Audit),
     EraSeals(Seals),
     EraPlan(Plan),
     EraOrphan(Orphan),
@@ -69,8 +65,6 @@ fn main() -> ExitCode {
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),
-        Command::Canvass(model) => exhaust(model),
-        Command::Audit(model) => exhaust(model),
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),

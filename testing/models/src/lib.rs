@@ -9,8 +9,6 @@
 //! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
 //! - [`vacancy`]: so it does, and no deleted key comes back, when garbage is collected without a member that stays away;
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
-//! - [`canvass`]: after a ruling, a segment whose members have heard of its abort stores it on all of them or on none;
-//! - [`audit`]: a key whose replicas a recovery has left different is written anew, and no other is;
 //! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
@@ -28,8 +26,6 @@
 // that it is about. The gain was not measured. See journal/holes-found-by-attack.md and
 // journal/thin-voters.md.
 
-pub mod audit;
-pub mod canvass;
 pub mod choice;
 pub mod commit;
 pub mod cover;

@@ -2,8 +2,6 @@
 
 use std::fmt::Debug;
 
-use torc_models::audit::{self, Audit};
-use torc_models::canvass::{self, Canvass};
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::cover::{self, Cover};
@@ -133,19 +131,6 @@ fn a_woken_majority_keeps_its_write_and_one_old_disk_raises_no_alarm() {
         OnePromiserIsNamed,
     ];
     check(&flaws, |flaw| exhaust(Waking { flaw }));
-}
-
-#[test]
-fn a_challenged_commit_is_stored_by_all_members_or_by_none() {
-    use canvass::Flaw::*;
-    let flaws = [NobodyIsAsked, UnresolvedSuffices, AbortOutlastsTheRuling, CommitPrecedesTheRuling];
-    check(&flaws, |flaw| exhaust(Canvass { flaw }));
-}
-
-#[test]
-fn a_key_that_differs_for_good_is_written_anew() {
-    use audit::Flaw::*;
-    check(&[NoNote, UnresolvedIsCompared, NoValidation], |flaw| exhaust(Audit { flaw }));
 }
 
 #[test]

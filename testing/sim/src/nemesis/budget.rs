@@ -71,7 +71,7 @@ impl Budget {
         let twins =
             world.twins().iter().filter(|pair| is_missed(pair.node, pair.parted_at.unwrap_or(world.now())));
         let struck = destroyed.chain(&self.victims).map(|(&node, _)| node);
- struck.chain(twins.map(|pair| pair.node)).chain(proposed.iter().copied()).collect()
+        struck.chain(twins.map(|pair| pair.node)).chain(proposed.iter().copied()).collect()
     }
 }
 

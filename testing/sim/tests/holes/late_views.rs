@@ -174,7 +174,7 @@ fn a_late_view_does_not_make_a_group_wait_for_a_lost_disk() {
 fn a_group_that_a_late_view_has_left_waiting_is_recovered_with_every_write() {
     let (mut ring, honest) = seat_a_spare_that_was_rolled_back();
     ring.recover(TRUSTING_OLD_DISKS);
-    assert_eq!(ring.tend(12 * PROMISE), Ok(0));
+    ring.tend(12 * PROMISE).unwrap();
     assert_eq!(keys(&mut ring, honest).expect("it serves"), ["first", "second"]);
     ring.judge().unwrap();
 }

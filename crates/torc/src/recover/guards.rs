@@ -17,7 +17,9 @@ pub fn check_ring(topology: &Topology) -> Result<()> {
     // Such a node cannot sign, and would never learn that it is out.
     let nodes = topology.nodes.iter().map(|node| (node.peer.address, node.speaks));
     let strangers = topology.nodes.iter().flat_map(|node| node.strangers.iter().copied());
-    let misfits = nodes.chain(strangers).filter(|&(_, speaks)| WIRE.agree_with(speaks).is_err());
+    // A node that has just been upgraded is still remembered as a stranger.
+    let strangers = strangers.filter(|(address, _)| nodes.clone().all(|node| node.0 != *address));
+    let misfits = nodes.clone().chain(strangers).filter(|&(_, speaks)| WIRE.agree_with(speaks).is_err());
     let misfits = Vec::from_iter(BTreeSet::from_iter(misfits.map(|(address, _)| address.to_string())));
     ensure!(
         misfits.is_empty(),

@@ -1,14 +1,16 @@
-//! `torc recover` under load, while its command or a signer is killed, or a second operator runs it too.
+//! `torc recover` under load, while its command or a signer is killed, a second operator runs it too, or a cut heals.
 //!
 //! The command is stopped just before one of its orders, by `stop_at_post.c`. Each test takes one such moment. With
 //! `TORC_SKIP_ORDERS=N` it takes the one N orders into its stage, so that `scripts/soak` can go through them all.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{env, fs};
 
+use bytes::Bytes;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -16,6 +18,7 @@ use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use torc_etcd_api::pb;
+use torc_protocol::api::LEAP;
 
 use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, eventually};
@@ -30,8 +33,7 @@ const SEALING: &str = "Pausing";
 const INSTALLING: &str = "Restarting";
 const MERGING: &str = "Waiting";
 
-/// A ring of several segments. The members of the first have lost power, and one of them has stayed dark. So a recovery
-/// loses nothing, even if one more node dies.
+/// A ring of several segments, with a writer at every node.
 struct Scene {
     fleet: Fleet,
     /// The revision of each transaction that was acknowledged.
@@ -42,7 +44,19 @@ struct Scene {
 }
 
 impl Scene {
+    /// The members of the first segment have lost power, and one of them has stayed dark. So a recovery loses nothing,
+    /// even if one more node dies.
     async fn set() -> Self {
+        let (mut scene, members) = Self::spread().await;
+        scene.fleet.kill(members.clone()).await;
+        members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
+        scene.rebooted = members[1];
+        scene.fleet.await_meeting().await;
+        scene
+    }
+
+    /// Gives the members of the first segment too.
+    async fn spread() -> (Self, Vec<usize>) {
         let fleet = Fleet::found_with(NODES, &["--segment-kib=16"]).await;
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/stop_at_post.c");
         let flags = ["-shared", "-fPIC", source, "-o", LIBRARY];
@@ -72,11 +86,7 @@ impl Scene {
                 .ok_or(format!("nothing has spread: {status:#}"))
         });
         let members = members.await;
-        scene.fleet.kill(members.clone()).await;
-        members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
-        scene.rebooted = members[1];
-        scene.fleet.await_meeting().await;
-        scene
+        (scene, members)
     }
 
     async fn await_more(&self) {
@@ -85,8 +95,8 @@ impl Scene {
         eventually(async || (count() >= goal).then_some(()).ok_or("nothing is acknowledged".into())).await
     }
 
-    /// Every node lists every acknowledged write, whole transactions only, and the same keys as the others.
-    async fn assert_nothing_lost(mut self) {
+    /// Ends the load, and gives the revision of each key. Every node must list the same.
+    async fn listing(&mut self) -> BTreeMap<Bytes, i64> {
         self.await_more().await;
         self.writers.shutdown().await;
         self.fleet.await_whole().await;
@@ -105,8 +115,15 @@ impl Scene {
             listings.push(BTreeMap::from_iter(entries));
         }
         assert!(listings.iter().all(|listing| *listing == listings[0]), "the nodes list different keys");
-        let revisions = |name| keys_of(name).map(|key| listings[0].get(key.as_bytes()).copied());
-        for key in listings[0].keys().map(|key| str::from_utf8(key).unwrap()) {
+        listings.remove(0)
+    }
+
+    async fn assert_nothing_lost(mut self) {
+        let listing = self.listing().await;
+        let (first, last) = (listing.values().min().unwrap(), listing.values().max().unwrap());
+        assert!(last - first < LEAP.as_micros() as i64 / 2, "the ring's time has leapt");
+        let revisions = |name| keys_of(name).map(|key| listing.get(key.as_bytes()).copied());
+        for key in listing.keys().map(|key| str::from_utf8(key).unwrap()) {
             if let Some(name) = key.split('/').nth(1) {
                 let [first, second] = revisions(name.parse().unwrap());
                 assert_eq!(first, second, "the transaction of {key} is kept in part");
@@ -115,20 +132,24 @@ impl Scene {
         for (&name, &revision) in self.acknowledged.lock().unwrap().iter() {
             assert_eq!(revisions(name), [Some(revision); 2], "an acknowledged write is lost");
         }
-        assert_eq!(listings[0].keys().filter(|key| key.len() == 2).count() as u64, BALLAST);
+        assert_eq!(listing.keys().filter(|key| key.len() == 2).count() as u64, BALLAST);
     }
 
     fn recover(&self) -> Recovery {
-        Recovery::start(torc(), &self.fleet)
+        Recovery::start(torc(), self.fleet.endpoint(), &[])
     }
 
     /// Returns once the command has stopped, or has ended before it got so far.
     async fn recover_until(&self, stage: &str, orders: usize) -> Recovery {
+        self.recover_at(self.fleet.endpoint(), &[], stage, orders).await
+    }
+
+    async fn recover_at(&self, endpoint: SocketAddr, flags: &[&str], stage: &str, orders: usize) -> Recovery {
         let skipped = env::var("TORC_SKIP_ORDERS").ok();
         let mut command = torc();
         command.env("LD_PRELOAD", self.fleet.folder().join(LIBRARY)).env("AFTER_LINE", stage);
         command.env("POSTS", skipped.clone().unwrap_or(orders.to_string()));
-        let recovery = Recovery::start(command, &self.fleet);
+        let recovery = Recovery::start(command, endpoint, flags);
         let state = eventually(async || {
             let stat = fs::read_to_string(format!("/proc/{}/stat", recovery.process.id())).unwrap();
             [") T ", ") Z "].into_iter().find(|state| stat.contains(state)).ok_or(recovery.said())
@@ -163,10 +184,10 @@ struct Recovery {
 }
 
 impl Recovery {
-    fn start(mut command: Command, fleet: &Fleet) -> Self {
+    fn start(mut command: Command, endpoint: SocketAddr, flags: &[&str]) -> Self {
         let output = NamedTempFile::new().unwrap();
         let file = || output.as_file().try_clone().unwrap();
-        command.args(["recover", "--yes", &format!("--endpoint={}", fleet.endpoint())]);
+        command.args(["recover", "--yes", &format!("--endpoint={endpoint}")]).args(flags);
         Self { process: command.stdout(file()).stderr(file()).spawn().unwrap(), output }
     }
 
@@ -179,7 +200,6 @@ impl Recovery {
         kill(Pid::from_raw(self.process.id().cast_signed()), Signal::SIGCONT).unwrap();
         let status = eventually(async || self.process.try_wait().unwrap().ok_or_else(|| self.said())).await;
         let said = self.said();
-        assert!(!said.contains("LOST"), "{said}");
         if status.success() { Ok(said) } else { Err(said) }
     }
 }
@@ -278,4 +298,55 @@ async fn two_operators_begin_at_the_same_moment() {
         "{outcomes:?}"
     );
     scene.assert_nothing_lost().await;
+}
+
+mod as_root {
+    use torc_cluster::Sandbox;
+
+    use super::*;
+
+    fn nft(script: &str) {
+        assert!(Command::new("nft").arg(script).status().unwrap().success());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_cut_heals_after_a_recovery_on_one_side_of_it() {
+        Sandbox::enter().unwrap();
+        let (mut scene, members) = Scene::spread().await;
+        let others = Vec::from_iter((0..NODES).filter(|number| !members.contains(number)));
+        let (near, far) = ([&members[..2], &others[..3]].concat(), [&members[2..], &others[3..]].concat());
+        let [ours, theirs] = [&near, &far].map(|side| {
+            Vec::from_iter(side.iter().map(|&it| scene.fleet[it].peer.ip().to_string())).join(", ")
+        });
+        nft(&format!(
+            "add table ip cut; add chain ip cut in {{ type filter hook input priority 0; }}; \
+             add rule ip cut in ip saddr {{ {ours} }} ip daddr {{ {theirs} }} drop; \
+             add rule ip cut in ip saddr {{ {theirs} }} ip daddr {{ {ours} }} drop"
+        ));
+
+        // The operator is not to see the far side, which then goes on serving.
+        far.iter().for_each(|&number| scene.fleet[number].signal(Signal::SIGSTOP));
+        let flags = ["--not-a-partition", "--give-up-older-data", "--found-anew"];
+        let recovery = scene.recover_at(scene.fleet[near[0]].client, &flags, SEALING, 0).await;
+        far.iter().for_each(|&number| scene.fleet[number].signal(Signal::SIGCONT));
+        assert!(recovery.finish().await.unwrap().contains("LOST"));
+        let (client, write) = (Client::new(scene.fleet[far[0]].client), put("00far", ""));
+        let written =
+            eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message));
+        let new_era = revision_of(&written.await) + LEAP.as_micros() as i64 / 2;
+
+        nft("delete table ip cut");
+        for &number in &members[2..] {
+            assert_eq!(scene.fleet[number].ended().await.code(), Some(5));
+        }
+        // Those of them that hold nothing follow into the new era.
+        scene.fleet.kill(others[3..].iter().copied()).await;
+        let listing = scene.listing().await;
+        assert!(!listing.contains_key(&b"00far"[..]));
+        let acknowledged = scene.acknowledged.lock().unwrap();
+        assert!(acknowledged.values().any(|&revision| revision > new_era));
+        for (&name, &revision) in acknowledged.iter().filter(|&(_, &revision)| revision > new_era) {
+            assert_eq!(keys_of(name).map(|key| listing.get(key.as_bytes()).copied()), [Some(revision); 2]);
+        }
+    }
 }

@@ -10,7 +10,7 @@ use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
 use crate::faults::receipts::Receipts;
-use crate::support::client::{Client, Request, Transport, entries_of, everything, put};
+use crate::support::client::{Client, Request, Transport, entries_of, everything, put, txn};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -271,4 +271,57 @@ async fn a_third_survivor_on_an_old_copy_refuses_and_the_missing_are_named() {
         (!status.status.success() && is_named(3) && is_named(4)).then_some(()).ok_or(said.into_owned())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_transaction_whose_outcome_is_lost_is_dropped_and_logged() {
+    let mut fleet = Fleet::found(5).await;
+    let client = Client::new(fleet.endpoint());
+    Receipts::collect(&fleet).await;
+    (2..5).for_each(|number| fleet[number].signal(Signal::SIGSTOP));
+    let request = txn(["left", "right"].map(|key| put(key, "")));
+    let is_locked = eventually(async || {
+        let report = reqwest::get(format!("http://{}/node", fleet[1].client)).await.unwrap();
+        let intents = report.json::<Value>().await.unwrap()["intents"].as_u64();
+        (intents > Some(0)).then_some(()).ok_or("nothing is locked".into())
+    });
+    // A coordinator that gave up would release its locks, so it dies first.
+    tokio::select! {
+        answer = client.call(Transport::Grpc, &request) => panic!("a minority has answered {answer:?}"),
+        () = async { tokio::time::sleep(Duration::from_millis(700)).await; is_locked.await } => fleet[0].signal(Signal::SIGSTOP),
+    }
+    fleet.kill([0]).await;
+    fleet.start(0);
+    fleet.give_up(2..5, "").await;
+
+    let entries = entries_of(&call(&fleet, Request::RequestRange(everything())).await);
+    assert!(entries.iter().all(|entry| entry.key != "left" && entry.key != "right"));
+    let logs = String::from_iter(fleet.running().map(|node| node.log()));
+    assert!(logs.lines().any(|line| line.contains("orphan_dropped") && line.contains(r#""left" "right""#)));
+}
+
+#[tokio::test]
+async fn a_ring_with_tls_is_recovered_through_one_client_port_by_an_admin_only() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    let [admin, reader] =
+        ["admin", "read-only"].map(|role| fleet.authority(&format!("certify {role} --role {role}")));
+    fleet.kill(0..5).await;
+    // A port of this test's, at which nothing answers.
+    let closed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for number in 0..3 {
+        fleet[number].advertised_client = Some(closed.local_addr().unwrap());
+        fleet.start_after_power_cut(number);
+    }
+    fleet.await_meeting().await;
+    let recover = |certificates: &str| {
+        let mut command = torc();
+        command.args(["recover", "--yes", &format!("--endpoint={}", fleet.endpoint())]);
+        let output = command.args(certificates.split_whitespace()).current_dir(fleet.folder()).output();
+        let output = output.unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let said = recover(&reader);
+    assert!(said.contains("needs an admin's certificate") && !said.contains("Pausing"), "{said}");
+    let said = recover(&admin);
+    assert!(said.contains("serve again, and nothing was lost"), "{said}");
 }

@@ -1,0 +1,34 @@
+# `torc recover` on real processes
+
+**The problem.** The procedure that begins a new era has no I/O. It has to reach 400 donated machines, some with only their peer port open, and
+restart each of them without anybody logging in there.
+
+**The restart** happens within the process. The node already dropped its runtime and started again when its address changed, so an era only adds a
+reason. Exiting and leaving it to a supervisor was rejected, since a bare process has none and the systemd unit waits ten seconds.
+
+**How orders travel.**
+
+| option | verdict |
+|---|---|
+| Straight to each client port, and relayed only if that fails | Rejected on paper. A node that the operator reaches, but its peers do not, would sign and then hold up every merge that it is part of. |
+| Everything through one node | Rejected on paper. All inventories and shares would cross one donor's link while the ring is paused. |
+| Surveys and polls through one node, and seals and shares straight to the nodes that it has heard | Chosen. |
+
+A relay that hangs makes every node look silent, and with `--yes` that could have given up healthy disks. So the procedure's clock runs only while the
+relay answers, and the command changes to another node that it has heard through the first. My first draft also held back an order while the same one was
+on its way. But an order to a restarting node is lost without notice, and two such waits of five seconds are all the patience that a signer gets.
+
+**`--yes` also answers the second question**, which comes if a signer dies and that loses more. To stop there would leave the ring paused under a script that
+would only run the command again. The flags for the graver losses are still demanded.
+
+**What real processes showed**, and the simulator could not:
+
+- A node that restarts under a seal makes no contacts. Status saw it alone, and a second run took the rest of the ring for a partition. The crawl now
+  follows such a node's views and witnesses.
+- Nodes that were only paused find the seal in their sockets when they wake, and sign it just before they learn that they are out. To go back to their
+  side therefore takes a `torc recover` there, which loses nothing.
+- A following backup that moved between two recovered halves of a ring restored writes that its ring never had. It had asked only whether the last leap came after
+  its full backup. It now notes the leap for each full backup, and any other answer is a gap. Two leaps within the same second still look alike.
+
+**The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or
+run a second command, all under writes that are checked afterwards. `scripts/soak` goes through every order.

@@ -19,7 +19,7 @@ pub(super) struct Past<'a> {
     pub loss: Option<LossKind>,
     /// Whether every seat's past is among the sources.
     pub is_entire: bool,
-    /// Set if an unfinished recovery has leapt to this for these keys, and they have not been served since.
+    /// Set if the last plan has leapt to this, and has not been installed for these keys.
     pub leapt_to: Option<Timestamp>,
 }
 
@@ -79,7 +79,6 @@ impl<'a> Past<'a> {
                 needed: view.majority().saturating_sub(empty).max(1) as u8,
                 speakers: found.clone(),
                 base: view.bases().map(|(_, base)| base).max().unwrap_or_default().min(kept_to),
-                is_lossy: false,
             }),
             None => None,
         };
@@ -97,13 +96,9 @@ impl<'a> Past<'a> {
             LossKind::RecentWrites
         };
         let is_uninstalled = !top.signer.is_refuted && signers.values().any(|it| it.era > top.signer.era);
-        let leapt_to = match unserved {
-            Some(old) => old.is_lossy.then_some(view.ancestry.given_up_at),
-            // The last plan's merge would have had to wait for this source.
-            None => {
-                Some(leapt_to).filter(|&at| at > Timestamp::ZERO && is_uninstalled && sources.contains(top))
-            }
-        };
+        // The last plan's merge would have had to wait for this source, so nothing has been served since its leap.
+        let leapt_to =
+            Some(leapt_to).filter(|&at| at > Timestamp::ZERO && is_uninstalled && sources.contains(top));
         Ok(Self::lossy(Some(view), sources, kind, leapt_to))
     }
 
@@ -114,8 +109,7 @@ impl<'a> Past<'a> {
         leapt_to: Option<Timestamp>,
     ) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
-        let quorum =
-            OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO, is_lossy: true };
+        let quorum = OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO };
         Self { view, sources, quorum, loss: Some(kind), is_entire: false, leapt_to }
     }
 }

@@ -157,8 +157,6 @@ pub(crate) struct OldQuorum {
     /// So many of them have it all between them, if one of the copies has resolved `base`.
     pub needed: u8,
     pub base: Timestamp,
-    /// Whether the plan has given up writes here.
-    pub is_lossy: bool,
 }
 
 impl Origin {

@@ -61,11 +61,17 @@ pub struct Args {
 
 #[derive(Debug, clap::Args)]
 pub struct RingArgs {
-    #[arg(long, default_value_t = 15, value_parser = value_parser!(u16).range(6..=1000))]
+    #[arg(long, default_value_t = 15, value_parser = value_parser!(u16).range(5..=1000))]
     pub nodes: u16,
     /// Each takes about 25 KB of disk, with its five replicas
     #[arg(long, default_value_t = 200_000, value_parser = value_parser!(u32).range(200..))]
     pub articles: u32,
+    /// The median size of an article
+    #[arg(long, value_name = "N", default_value_t = 1500, value_parser = value_parser!(u32).range(64..=1 << 20))]
+    pub article_bytes: u32,
+    /// Keys that an edit writes
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u32).range(5..=1000))]
+    pub edit_keys: u32,
     /// How the keys are arranged
     #[arg(long, value_enum, default_value_t = Layout::ByKind, hide_possible_values = true, value_name = "by-kind|by-article|hashed")]
     pub layout: Layout,

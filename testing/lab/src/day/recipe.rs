@@ -25,6 +25,8 @@ pub struct Recipe {
     pub nodes: u16,
     pub seed: u64,
     pub articles: u32,
+    pub article_bytes: u32,
+    pub edit_keys: u32,
     pub layout: String,
     pub past_bytes: u32,
     pub segment_kib: Option<u64>,
@@ -42,7 +44,7 @@ impl Recipe {
         let site = Site::new(
             format!("{DATA_SET}/"),
             0,
-            Shape { layout: ring.layout, ..Shape::plain(ring.articles) },
+            Shape { layout: ring.layout, article_bytes: ring.article_bytes, ..Shape::plain(ring.articles) },
         );
         let bytes = site
             .first_records()
@@ -61,6 +63,8 @@ impl Recipe {
             nodes: ring.nodes,
             seed,
             articles: ring.articles,
+            article_bytes: ring.article_bytes,
+            edit_keys: ring.edit_keys,
             layout: ring.layout.to_possible_value().expect("none is hidden").get_name().to_owned(),
             past_bytes,
             segment_kib: segment_bytes
@@ -79,9 +83,10 @@ impl Recipe {
 
     /// The flags that name this data to `torc bench`.
     pub fn data_flags(&self) -> Vec<String> {
-        let Self { seed, articles, layout, past_bytes, .. } = self;
+        let Self { seed, articles, article_bytes, edit_keys, layout, past_bytes, .. } = self;
         super::words(&format!(
-            "--data-set={DATA_SET} --seed={seed} --articles={articles} --layout={layout} --past-bytes={past_bytes}"
+            "--data-set={DATA_SET} --seed={seed} --articles={articles} --article-bytes={article_bytes} \
+             --edit-keys={edit_keys} --layout={layout} --past-bytes={past_bytes}"
         ))
     }
 

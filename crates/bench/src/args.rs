@@ -100,6 +100,9 @@ pub struct Sharing {
     /// When to begin the warm-up, in seconds since 1970, so that the shares' timelines agree [default: at once]
     #[arg(long, value_name = "UNIX_TIME")]
     pub start_at: Option<u32>,
+    /// When the traffic is ready to start, print `ready` and read that time from the standard input
+    #[arg(long, conflicts_with = "start_at")]
+    pub await_start: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -24,6 +24,7 @@ use torc_workload::{Mix, Site};
 pub use args::Args;
 use args::Phase;
 use check::Oracle;
+pub use client::raise_open_file_limit;
 pub use phases::Progress;
 use report::{Report, Traffic};
 
@@ -47,7 +48,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Loads a site, offers it traffic and audits it. It blocks, and starts runtimes of its own.
 fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> Result<Report> {
-    client::raise_open_file_limit();
+    raise_open_file_limit();
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let rng = &mut SmallRng::seed_from_u64(seed);
     // Unless they name one data set, runs keep out of each other's way, even with the same seed.

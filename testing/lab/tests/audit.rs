@@ -3,6 +3,8 @@
 //! They use the `torc` binary that lies beside `torc-lab`. `cargo test --workspace` builds it, but Cargo cannot be told
 //! that one package needs another's binary, so run `cargo build` before `cargo test -p torc-lab`.
 
+mod day;
+
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;

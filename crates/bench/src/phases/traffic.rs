@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -45,7 +46,7 @@ pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng)
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
     let job = Job::prepare(args, oracle);
-    let appointed = args.sharing.start_at.map(instant_of).transpose()?;
+    let appointed = start_time(args)?.map(instant_of).transpose()?;
     let tally = OnceLock::new();
     let start_clock = || {
         let start = || appointed.unwrap_or_else(Instant::now) + args.warm_up;
@@ -87,6 +88,15 @@ pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng)
             job.map(|job| job.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).transpose()?;
         offered.map(|()| Offered { tally, cpu, watchers: logs, job })
     })
+}
+
+fn start_time(args: &Args) -> Result<Option<u32>> {
+    if !args.sharing.await_start {
+        return Ok(args.sharing.start_at);
+    }
+    writeln!(io::stdout(), "ready")?;
+    let line = io::stdin().lines().next().context("the input ended before it gave the time to start")??;
+    line.trim().parse().map(Some).with_context(|| format!("{line:?} is no time in seconds since 1970"))
 }
 
 fn instant_of(unix_time: u32) -> Result<Instant> {

@@ -1,14 +1,16 @@
 //! Control groups of version 1. Each node's lie under those of this program, whose own limits therefore still hold.
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-use crate::Node;
-
 /// With the usual 100 ms, threads that had used up the quota together would stand still for longer than a read may take.
 const PERIOD_MICROSECONDS: i64 = 10_000;
+
+/// A node has 1,024.
+const FAVOURED_SHARES: u32 = 32_768;
 
 #[derive(Clone, Copy)]
 pub enum Controller {
@@ -52,38 +54,50 @@ impl Cgroups {
     }
 
     /// Returns a launcher that enters the group.
-    pub fn create(&self, controller: Controller, node: &Node) -> Result<[String; 4]> {
+    pub fn create(&self, controller: Controller, node: &dyn Display) -> Result<[String; 4]> {
         let group = self.group(controller, node)?;
         fs::create_dir_all(&group).with_context(|| format!("cannot create {group}"))?;
         Ok(["sh", "-c", r#"echo $$ > "$0/cgroup.procs" && exec "$@""#, &group].map(String::from))
     }
 
     /// Version 1 counts reads and writes apart. It misses the file system's journal, and what the kernel writes back unasked.
-    pub fn cap_disk(&self, node: &Node, device: &str, operations: u32) -> Result<()> {
+    pub fn cap_disk(&self, node: &dyn Display, device: &str, operations: u32) -> Result<()> {
         ["blkio.throttle.read_iops_device", "blkio.throttle.write_iops_device"]
             .iter()
             .try_for_each(|file| self.set(Controller::Disk, node, file, format!("{device} {operations}")))
     }
 
-    pub fn cap_memory(&self, node: &Node, bytes: Option<u64>) -> Result<()> {
+    pub fn cap_memory(&self, node: &dyn Display, bytes: Option<u64>) -> Result<()> {
         self.set(Controller::Memory, node, "memory.swappiness", 0)?;
         self.set(Controller::Memory, node, "memory.limit_in_bytes", bytes.map_or(-1, u64::cast_signed))
     }
 
-    pub fn cap_processor(&self, node: &Node, cores: u16) -> Result<()> {
+    pub fn cap_processor(&self, node: &dyn Display, cores: u16) -> Result<()> {
         let quota = if cores == 0 { -1 } else { i64::from(cores) * PERIOD_MICROSECONDS };
         self.set(Controller::Processor, node, "cpu.cfs_period_us", PERIOD_MICROSECONDS)?;
         self.set(Controller::Processor, node, "cpu.cfs_quota_us", quota)
     }
 
-    fn group(&self, controller: Controller, node: &Node) -> Result<String> {
+    /// Returns a launcher for programs that stand for other machines, and must not wait for the nodes' turns to end.
+    pub fn create_favoured(&self) -> Result<[String; 4]> {
+        let launcher = self.create(Controller::Processor, &"clients")?;
+        self.set(Controller::Processor, &"clients", "cpu.shares", FAVOURED_SHARES).map(|()| launcher)
+    }
+
+    fn group(&self, controller: Controller, node: &dyn Display) -> Result<String> {
         let prefix = self.prefixes[controller as usize].as_ref();
         let prefix =
             prefix.with_context(|| format!("there is no {} cgroup of version 1", controller.name()))?;
         Ok(format!("{}{node}", prefix.display()))
     }
 
-    fn set(&self, controller: Controller, node: &Node, file: &str, value: impl ToString) -> Result<()> {
+    fn set(
+        &self,
+        controller: Controller,
+        node: &dyn Display,
+        file: &str,
+        value: impl ToString,
+    ) -> Result<()> {
         let path = format!("{}/{file}", self.group(controller, node)?);
         fs::write(&path, value.to_string()).with_context(|| format!("cannot write {path}"))
     }

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+use crate::tools::run;
+
 /// While packets wait, a thread looks only this often. Waking for each of them would cost more than moving them.
 const TICK: Duration = Duration::from_micros(500);
 const CORES_PER_THREAD: usize = 8;
@@ -44,9 +46,10 @@ pub fn start(path: Path) -> io::Result<()> {
     Ok(())
 }
 
-/// A wire is never short of processor time, so it goes before the nodes.
+/// A wire is never short of processor time, so it goes before the nodes. A nice value would count only within the session.
+/// If this is refused, the probe shows what that costs.
 pub fn hurry_this_thread() {
-    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
+    _ = run(&format!("chrt --fifo --pid 1 {}", rustix::thread::gettid().as_raw_nonzero()));
 }
 
 fn hold_packets(queue: &SyncDevice, delay: Duration) -> ! {

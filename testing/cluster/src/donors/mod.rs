@@ -76,6 +76,11 @@ impl Donors {
         &self.folder
     }
 
+    /// A launcher for a site's clients, which have no caps.
+    pub fn clients_at(&self, site: usize) -> Vec<String> {
+        self.cgroups.create_favoured().into_iter().flatten().chain(self.network.clients_at(site)).collect()
+    }
+
     /// Gives a node that has not yet run its machine, as yet without limits. Its disk is the one in [`image`], or a new one.
     pub fn equip(&mut self, node: &mut Node) -> Result<()> {
         let namespace = self.network.connect(node)?;

@@ -81,8 +81,7 @@ impl Network {
         Ok(launcher(&name))
     }
 
-    /// A launcher for a site's clients, whose own link has no cap.
-    pub fn clients_at(&self, site: usize) -> Vec<String> {
+    pub(super) fn clients_at(&self, site: usize) -> Vec<String> {
         launcher(&clients(site))
     }
 

@@ -3,75 +3,93 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
+use tokio::time::sleep;
 use torc_bench::report::Report;
-use torc_cluster::{Id, SITES, child_command};
+use torc_cluster::{Id, POLL, SITES, child_command};
 use torc_workload::Day;
 
 use super::fleet::Fleet;
 use super::recipe::Recipe;
 use super::{Args, SITE_NAMES, words};
 
-/// For the generators to make up the site, read its recent changes and connect.
-const LEAD_SECONDS: u64 = 6;
-const ARTICLES_PER_LEAD_SECOND: u64 = 100_000;
+/// For the generators to connect.
+const LEAD_SECONDS: u64 = 3;
 const FLOODED_ARTICLES: u32 = 200;
 
 pub struct Clients {
-    /// When the warm-up ends.
-    pub day_begins: Instant,
-    /// The same, in seconds since 1970.
-    pub unix_time: u64,
     generators: Vec<Child>,
     /// A flood or a backup.
     other: Option<Child>,
     backups_done: u32,
+    backed_up_bytes: Arc<AtomicU64>,
+}
+
+/// Those that all three generators have.
+pub fn traffic_flags(args: &Args, recipe: &Recipe) -> Vec<String> {
+    let (day, rate, warm_up, seconds) = (args.day, args.rate(), args.warm_up(), args.length().as_secs());
+    let usual = format!(
+        "--phases=traffic,audit --await-start --warm-up={warm_up} --duration={seconds} --rate={rate}"
+    );
+    let special = match day {
+        Day::Bots => words(&format!("--bots --mix={}", day.mix())),
+        Day::BreakingNews => words("--news"),
+        Day::Rush => {
+            words(&format!("--rate-from={}={},{}={rate}", seconds / 4, args.overload * rate, seconds / 4 * 2))
+        }
+        _ => Vec::new(),
+    };
+    [recipe.data_flags(), words(&usual), special, args.bench_flag.clone()].concat()
 }
 
 impl Clients {
-    pub fn start(fleet: &Fleet, args: &Args, recipe: &Recipe) -> Result<Self> {
-        let (now, since_1970) = (Instant::now(), UNIX_EPOCH.elapsed()?);
-        let start_at =
-            since_1970.as_secs() + 1 + LEAD_SECONDS + u64::from(recipe.articles) / ARTICLES_PER_LEAD_SECOND;
-        let (day, rate, warm_up, seconds) = (args.day, args.rate(), args.warm_up(), args.length().as_secs());
-        let (overload, quarter) = (args.overload * rate, seconds / 4);
-        let unix_time = start_at + u64::from(warm_up);
-
-        let mut flags = recipe.data_flags();
-        flags.extend(words(&format!(
-            "--phases=traffic,audit --start-at={start_at} --warm-up={warm_up} --duration={seconds} --rate={rate}"
-        )));
-        flags.extend(match day {
-            Day::Bots => words(&format!("--bots --mix={}", day.mix())),
-            Day::BreakingNews => words("--news"),
-            Day::Rush => words(&format!("--rate-from={quarter}={overload},{}={rate}", 2 * quarter)),
-            _ => Vec::new(),
-        });
+    /// Returns once the generators have read what the ring holds, and wait for the time to start.
+    pub async fn prepare(fleet: &Fleet, args: &Args, recipe: &Recipe) -> Result<Self> {
         let mut generators = Vec::new();
         for (site, name) in SITE_NAMES.into_iter().enumerate() {
             let mut command = bench(fleet, site, Some(site), name)?;
-            command.args(&flags).args(&args.bench_flag).arg(format!("--share={}/{SITES}", site + 1));
+            command.args(traffic_flags(args, recipe)).arg(format!("--share={}/{SITES}", site + 1));
             command.arg("--set-apart").arg(set_apart_file(fleet));
             command.arg("--misses").arg(fleet.out.join(format!("{name}-misses.csv")));
-            if site == 0 && matches!(day, Day::Import | Day::Crawl) {
-                command.arg(format!("--job={day}"));
+            if site == 0 && matches!(args.day, Day::Import | Day::Crawl) {
+                command.arg(format!("--job={}", args.day));
             }
-            generators.push(command.spawn()?);
+            generators.push(command.stdin(Stdio::piped()).spawn()?);
         }
-        let mut other = None;
-        if day.has_flood() {
-            let (kind, start_at) =
-                (if day == Day::ReadFlood { "read" } else { "append" }, unix_time + quarter);
+        let mut clients = Self { generators, other: None, backups_done: 0, backed_up_bytes: Arc::default() };
+        while !SITE_NAMES.iter().all(|name| last_words(fleet, name) == "ready") {
+            clients.ensure_running(fleet)?;
+            sleep(POLL).await;
+        }
+        Ok(clients)
+    }
+
+    /// Returns when the warm-up will end.
+    pub async fn start(&mut self, fleet: &Fleet, args: &Args) -> Result<Instant> {
+        let (now, since_1970) = (Instant::now(), UNIX_EPOCH.elapsed()?);
+        let start_at = since_1970.as_secs() + 1 + LEAD_SECONDS;
+        for mut input in self.generators.iter_mut().filter_map(|generator| generator.stdin.take()) {
+            input.write_all(format!("{start_at}\n").as_bytes()).await?;
+        }
+        let day_begins = start_at + u64::from(args.warm_up());
+        if args.day.has_flood() {
+            let kind = if args.day == Day::ReadFlood { "read" } else { "append" };
+            let (rate, quarter) = (args.overload * args.rate(), args.length().as_secs() / 4);
             let flags = format!(
-                "--phases=traffic --mix={kind}=1 --rate={overload} --start-at={start_at} --duration={quarter}"
+                "--phases=traffic --mix={kind}=1 --rate={rate} --start-at={} --duration={quarter}",
+                day_begins + quarter
             );
-            other = Some(bench(fleet, 0, None, "flood")?.args(flooded_data()).args(words(&flags)).spawn()?);
+            self.other =
+                Some(bench(fleet, 0, None, "flood")?.args(flooded_data()).args(words(&flags)).spawn()?);
         }
-        let day_begins = now + (Duration::from_secs(unix_time) - since_1970);
-        Ok(Self { day_begins, unix_time, generators, other, backups_done: 0 })
+        Ok(now + (Duration::from_secs(day_begins) - since_1970))
     }
 
     /// What is sent to these nodes is counted apart.
@@ -109,7 +127,14 @@ impl Clients {
         command
             .args(["backup", "-", "--endpoint", &endpoints.join(",")])
             .args(fleet.ring.certificates().arguments());
-        self.other = Some(command.stdout(Stdio::null()).spawn()?);
+        let backup = self.other.insert(command.stdout(Stdio::piped()).spawn()?);
+        let (mut output, bytes) = (backup.stdout.take().expect("it is piped"), self.backed_up_bytes.clone());
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = output.read(&mut buffer).await {
+                bytes.fetch_add(length as u64, Relaxed);
+            }
+        });
         Ok(failure)
     }
 
@@ -117,7 +142,8 @@ impl Clients {
     pub async fn finish(mut self, fleet: &Fleet, day: Day) -> Result<(Vec<Report>, Option<(String, bool)>)> {
         let other = match self.other.take() {
             Some(_) if day == Day::Backup => {
-                Some((format!("Backups completed: {}.", self.backups_done), true))
+                let (done, megabytes) = (self.backups_done, self.backed_up_bytes.load(Relaxed) / 1_000_000);
+                Some((format!("Backups wrote {megabytes} MB, compressed, and {done} were completed."), true))
             }
             Some(mut flood) => {
                 flood.wait().await?;
@@ -167,7 +193,7 @@ fn bench(fleet: &Fleet, site: usize, sends_to: Option<usize>, name: &str) -> Res
 
 fn at_site(fleet: &Fleet, site: usize, program: PathBuf, name: &str) -> Result<Command> {
     let log = File::options().create(true).append(true).open(log_file(fleet, name))?;
-    let mut command = Command::from(child_command(&fleet.donors.network.clients_at(site), program));
+    let mut command = Command::from(child_command(&fleet.donors.clients_at(site), program));
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
     Ok(command)
 }

@@ -97,7 +97,12 @@ impl Fleet {
         if args.day.has_flood() {
             clients::load(self, &clients::flooded_data()).await?;
         }
-        let is_at_rest = self.await_rest().await?;
+        self.await_rest().await
+    }
+
+    /// The last step before the traffic.
+    pub async fn impose_the_day(&mut self, args: &Args) -> Result<()> {
+        let everybody = self.ring.running();
         self.impose_on_all(&args.limits())?;
         if args.day == Day::PowerCut {
             self.ring.cut_power(&everybody).await?;
@@ -105,7 +110,7 @@ impl Fleet {
             self.ring.start(&everybody)?;
             self.ring.await_whole().await?;
         }
-        Ok(is_at_rest)
+        Ok(())
     }
 
     async fn load(&mut self, args: &Args, recipe: &Recipe, everybody: &[Id]) -> Result<()> {

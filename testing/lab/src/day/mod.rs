@@ -25,7 +25,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, sleep_until};
 use torc_bench::report::Report;
 use torc_cluster::donors::drop_from_cache;
-use torc_cluster::{SITES, Sandbox};
+use torc_cluster::{SITES, Sandbox, child_command};
 use torc_workload::Day;
 
 pub use args::Args;
@@ -45,6 +45,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     args.find_torc()?;
     let sandbox = Sandbox::enter()?;
     let (recipe, tail) = Recipe::of(args)?;
+    check_flags(args, &recipe)?;
+    torc_bench::raise_open_file_limit();
     let usual = || std::env::temp_dir().join(format!("torc-day-{}-{:08x}", args.day, rand::random::<u32>()));
     let out = std::path::absolute(args.out.clone().unwrap_or_else(usual))?;
     create_empty(&out)?;
@@ -73,14 +75,12 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     if !fleet.prepare(args, &recipe).await? {
         notes.push("The ring had not come to rest when the traffic began.".to_owned());
     }
-    let mut clients = Clients::start(fleet, args, &recipe)?;
-    eprintln!(
-        "Warming up; the day begins at Unix time {}, and lasts {} s",
-        clients.unix_time,
-        args.length().as_secs()
-    );
+    let mut clients = Clients::prepare(fleet, args, &recipe).await?;
+    fleet.impose_the_day(args).await?;
+    let day_begins = clients.start(fleet, args).await?;
+    eprintln!("Warming up for {} s, and then playing {} s", args.warm_up(), args.length().as_secs());
     // Seats move during the warm-up, so the victims are chosen late.
-    while Instant::now() + 3 * SECOND < clients.day_begins {
+    while Instant::now() + 3 * SECOND < day_begins {
         clients.ensure_running(fleet)?;
         chill(args, fleet);
         sleep(SECOND).await;
@@ -89,12 +89,12 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     let mut trouble = Trouble::plan(args, fleet, &status, tail, recipe.seed).await?;
     Clients::set_apart(fleet, &trouble.struck)?;
     let mut meter = Meter::new(fleet.ring.certificates().connector()?);
-    sleep_until(clients.day_begins.into()).await;
+    sleep_until(day_begins.into()).await;
 
     fleet.donors.network.check_delays()?;
     let (ticks_before, mut chilled) = (core_ticks()?, 0);
     trouble.strike(fleet).await?;
-    while let elapsed = clients.day_begins.elapsed()
+    while let elapsed = day_begins.elapsed()
         && elapsed < args.length()
     {
         trouble.act(fleet, elapsed).await?;
@@ -107,7 +107,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
             chill(args, fleet);
         }
         meter.sample_if_due(fleet, elapsed).await;
-        if clients.day_begins.elapsed() + SECOND < args.length() {
+        if day_begins.elapsed() + SECOND < args.length() {
             clients.ensure_running(fleet)?;
         }
         sleep(TICK).await;
@@ -175,6 +175,23 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         notes,
         failures,
     })
+}
+
+/// Those that are passed on would otherwise be refused only after the load.
+fn check_flags(args: &Args, recipe: &Recipe) -> Result<()> {
+    for (program, command, flags) in [
+        (args.find_torc()?, "node", args.node_flag.clone()),
+        (std::env::current_exe()?, "bench", clients::traffic_flags(args, recipe)),
+    ] {
+        let output = child_command(&[], &program).arg(command).args(flags).arg("--help").output()?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success(),
+            "torc {command} says: {}",
+            complaint.lines().next().unwrap_or_default()
+        );
+    }
+    Ok(())
 }
 
 fn chill(args: &Args, fleet: &Fleet) {

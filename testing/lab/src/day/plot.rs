@@ -82,6 +82,7 @@ fn draw_panel(
     let mut chart = ChartBuilder::on(area)
         .caption(title, ("sans-serif", 17))
         .margin(8)
+        .margin_right(20)
         .x_label_area_size(20)
         .y_label_area_size(55)
         .build_cartesian_2d(0.0..row.seconds as f64, low..high + (high - low) / 20.0)?;

@@ -1,6 +1,6 @@
 //! What a ring is loaded with, and the folder that keeps a loaded one.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -111,18 +111,11 @@ impl Recipe {
 
 /// Copies the disks and the certificates.
 pub fn copy_ring(from: &Path, to: &Path) -> Result<()> {
-    let is_part = |path: &PathBuf| {
-        path.ends_with("torc-authority")
-            || path
-                .extension()
-                .is_some_and(|end| ["img", "invitation", "crt", "key"].iter().any(|part| end == *part))
-    };
-    let parts = fs::read_dir(from)?.flatten().map(|entry| entry.path()).filter(is_part);
     let output = Command::new("cp")
         .args(["-a", "--reflink=auto", "--sparse=always", "-t"])
         .arg(to)
         .arg("--")
-        .args(parts)
+        .args(parts_in(from)?)
         .output()?;
     ensure!(
         output.status.success(),
@@ -130,6 +123,18 @@ pub fn copy_ring(from: &Path, to: &Path) -> Result<()> {
         String::from_utf8_lossy(&output.stderr).trim()
     );
     // Or the machine would write the copy out in the middle of the day.
-    Command::new("sync").arg("--file-system").arg(to).status()?;
-    Ok(())
+    parts_in(to)?
+        .iter()
+        .try_for_each(|part| File::open(part)?.sync_all())
+        .context("cannot write the copy out")
+}
+
+fn parts_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let is_part = |path: &PathBuf| {
+        path.ends_with("torc-authority")
+            || path
+                .extension()
+                .is_some_and(|end| ["img", "invitation", "crt", "key"].iter().any(|part| end == *part))
+    };
+    Ok(fs::read_dir(folder)?.flatten().map(|entry| entry.path()).filter(is_part).collect())
 }

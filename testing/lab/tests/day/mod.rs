@@ -13,7 +13,12 @@ const SMALL: &str = "--nodes=6 --articles=2000 --segments-per-node=10 --rate=150
 
 fn day(folder: &Path, flags: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_torc-lab"));
-    command.arg("day").args(SMALL.split(' ')).args(flags.split(' ')).current_dir(folder).args(["--disks=disks", "--out=out"]);
+    command
+        .arg("day")
+        .args(SMALL.split(' '))
+        .args(flags.split(' '))
+        .current_dir(folder)
+        .args(["--disks=disks", "--out=out"]);
     fs::create_dir_all(folder.join("disks")).unwrap();
     command
 }
@@ -25,9 +30,14 @@ fn bad_flags_are_refused_before_anything_starts() {
         ("doomsday", "invalid value"),
         ("calm --round-trips-ms=20,40", "three numbers"),
         ("calm --torc=nowhere", "no torc binary at nowhere"),
+        ("calm --node-flag=--fast", "torc node says: error: unexpected argument '--fast'"),
+        ("calm --bench-flag=--timeout=never", "torc bench says: error: invalid value 'never'"),
     ] {
         let output = day(folder.path(), flags).output().unwrap();
-        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(complaint),
+            "{output:?}"
+        );
         assert!(!folder.path().join("out").exists());
     }
 }
@@ -42,8 +52,11 @@ mod as_root {
         let printed = [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it)).concat();
         // 3 says only that the machine was too busy for the figures to count.
         assert!(matches!(output.status.code(), Some(0 | 3)), "{printed}");
-        let row: Value = serde_json::from_slice(&fs::read(folder.path().join("out/row.json")).unwrap()).unwrap();
-        let number = |pointer: &str| row.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {pointer}: {printed}"));
+        let row: Value =
+            serde_json::from_slice(&fs::read(folder.path().join("out/row.json")).unwrap()).unwrap();
+        let number = |pointer: &str| {
+            row.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {pointer}: {printed}"))
+        };
 
         assert!((1500.0..2100.0).contains(&number("/counted/offered")), "{printed}");
         assert!(number("/counted/errors") > 0.0, "nothing was sent to the dead node: {printed}");
@@ -80,14 +93,21 @@ mod as_root {
         let processes = || files_with(name, "/proc", "cmdline");
         let loop_devices = || files_with(name, "/sys/block", "loop/backing_file");
         assert!(processes().len() > 6 && loop_devices().len() == 6);
-        let groups: String = processes().iter().flat_map(|it| fs::read_to_string(it.with_file_name("cgroup"))).collect();
-        let groups = groups.lines().filter(|line| line.contains(name)).map(|line| line.split_once(':').unwrap().1.replacen(':', "", 1));
+        let groups: String =
+            processes().iter().flat_map(|it| fs::read_to_string(it.with_file_name("cgroup"))).collect();
+        let groups = groups
+            .lines()
+            .filter(|line| line.contains(name))
+            .map(|line| line.split_once(':').unwrap().1.replacen(':', "", 1));
         let groups = Vec::from_iter(groups.map(|group| Path::new("/sys/fs/cgroup").join(group)));
         assert!(groups.iter().all(|group| group.exists()), "{groups:?}");
 
         lab.kill().and_then(|()| lab.wait()).unwrap();
         await_that("everything is gone", || {
-            processes().is_empty() && loop_devices().is_empty() && !disks.exists() && !groups.iter().any(|group| group.exists())
+            processes().is_empty()
+                && loop_devices().is_empty()
+                && !disks.exists()
+                && !groups.iter().any(|group| group.exists())
         });
     }
 

@@ -7,20 +7,28 @@
 mod authority;
 pub mod donors;
 mod firewall;
+mod local_ring;
 mod node;
+mod process;
 mod retry;
 mod ring;
 mod sandbox;
 mod seat;
+mod server;
+mod small_disk;
 mod status;
 mod tools;
 
 pub use authority::Authority;
 pub use firewall::Firewall;
+pub use local_ring::LocalRing;
 pub use node::{Node, Overrides};
+pub use process::Process;
 pub use retry::retry;
 pub use ring::{Endpoints, Id, POLL, Ring, SITES, Settings};
 pub use sandbox::Sandbox;
 pub use seat::Seat;
+pub use server::{Server, TIMEOUT, free_ports};
+pub use small_disk::SmallDisk;
 pub use status::{Borders, Browser, Segment, Status};
 pub use tools::child_command;

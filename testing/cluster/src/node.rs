@@ -1,18 +1,18 @@
 //! One machine: its addresses, its disk, and the process that may be running on it.
 
 use std::fmt::{self, Display, Formatter};
-use std::fs::{self, File};
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
+use std::process::ExitStatus;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use serde::Serialize;
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 
-use crate::child_command;
+use crate::{Process, child_command};
 
 const LAST_WORDS_BYTES: u64 = 4096;
 
@@ -35,7 +35,7 @@ pub struct Node {
     pub launcher: Vec<String>,
     /// A binary that its next runs use in place of the ring's.
     pub program: Option<PathBuf>,
-    process: Option<Child>,
+    process: Option<Process>,
 }
 
 impl Node {
@@ -66,24 +66,26 @@ impl Node {
         self.process.is_some()
     }
 
+    /// Also gives it its site, and the file of its [`Overrides`].
     pub fn start(&mut self, torc: &Path, options: &[String]) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.log())?;
-        let mut command =
-            Command::from(child_command(&self.launcher, self.program.as_deref().unwrap_or(torc)));
-        command.kill_on_drop(true);
-        command.arg("node").arg("--data").arg(&self.disk).args(options);
-        command.arg("--drill-file").arg(self.drill_file());
+        let own =
+            [format!("--site={}", self.site_name()), format!("--drill-file={}", self.drill_file().display())];
+        self.launch(torc, &[options, &own].concat())
+    }
+
+    /// With nothing but its name, folder and addresses, and these options.
+    pub fn launch(&mut self, torc: &Path, options: &[String]) -> Result<()> {
+        ensure!(!self.is_running(), "{self} is running already");
+        let mut command = child_command(&self.launcher, self.program.as_deref().unwrap_or(torc));
+        command.arg("node").arg("--data").arg(&self.disk).args(options).arg(format!("--host={self}"));
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
-        command.args([format!("--site={}", self.site_name()), format!("--host={self}")]);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        self.process =
-            Some(command.spawn().context("cannot start a node through setpriv, a part of util-linux")?);
+        self.process = Some(Process::spawn(&mut command, &self.log())?);
         self.runs += 1;
         Ok(())
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill(self.pid()?, signal)?)
+        self.process()?.signal(signal)
     }
 
     /// Replaces the file in one step, so that the node never reads half of it.
@@ -103,15 +105,8 @@ impl Node {
         self.thread_states().is_ok_and(|states| states == "Z")
     }
 
-    /// The letter that Linux shows for each thread of the process.
     fn thread_states(&self) -> Result<String> {
-        let mut states = String::new();
-        for thread in fs::read_dir(format!("/proc/{}/task", self.pid()?))? {
-            let stat = fs::read_to_string(thread?.path().join("stat"))?;
-            let (_, after_name) = stat.rsplit_once(") ").context("a thread has no state")?;
-            states.extend(after_name.chars().next());
-        }
-        Ok(states)
+        self.process()?.thread_states()
     }
 
     pub fn read_log(&self) -> Result<String> {
@@ -120,16 +115,15 @@ impl Node {
 
     /// How the process ended, if it has done so since the last call.
     pub fn reap(&mut self) -> Result<Option<ExitStatus>> {
-        let status = self.process.as_mut().map(Child::try_wait).transpose()?.flatten();
+        let status = self.process.as_mut().map(Process::try_wait).transpose()?.flatten();
         self.process.take_if(|_| status.is_some());
         Ok(status)
     }
 
     pub async fn kill(&mut self) -> Result<()> {
-        match self.process.take() {
-            Some(mut process) => Ok(process.kill().await?),
-            None => Ok(()),
-        }
+        // A write that is under way ends first, which may take a while.
+        let Some(mut process) = self.process.take() else { return Ok(()) };
+        tokio::task::spawn_blocking(move || process.end(Signal::SIGKILL)).await?.map(drop)
     }
 
     /// Also moves the client port, by which the ring's status names its members: the node that was here before
@@ -203,9 +197,11 @@ impl Node {
     }
 
     pub fn pid(&self) -> Result<Pid> {
-        let id =
-            self.process.as_ref().and_then(Child::id).with_context(|| format!("{self} is not running"))?;
-        Ok(Pid::from_raw(id.cast_signed()))
+        self.process().map(Process::pid)
+    }
+
+    fn process(&self) -> Result<&Process> {
+        self.process.as_ref().with_context(|| format!("{self} is not running"))
     }
 }
 

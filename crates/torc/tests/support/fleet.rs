@@ -1,20 +1,19 @@
 //! A ring whose nodes the test starts, stops and damages one by one.
 
-use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::{Index, IndexMut};
+use std::ops::{Deref, DerefMut, Index, IndexMut};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 use torc_node::Loss;
 use torc_protocol::identity::NodeId;
 
-use super::{TIMEOUT, free_ports, torc, torc_with_hosts};
+use super::{TIMEOUT, TORC, free_ports, torc, with_hosts};
 
 const REPLICAS: usize = 5;
 
@@ -96,20 +95,18 @@ impl Fleet {
     /// Adds a node with an empty disk without starting it, and gives its number.
     pub fn prepare(&mut self) -> usize {
         let number = self.nodes.len();
-        // An address of its own, so that no other test takes its ports while it is down.
-        let ip = fresh_loopback_ip();
-        let port = free_ports(2);
+        let mut machine = torc_cluster::Node::new(number.try_into().unwrap(), 0, self.folder());
+        // A test may have several fleets.
+        let (ip, port) = (fresh_loopback_ip(), free_ports(2));
+        (machine.peer, machine.client) = ((ip, port).into(), (ip, port + 1).into());
         self.nodes.push(Node {
             number,
-            peer: (ip, port).into(),
-            client: (ip, port + 1).into(),
-            data: self.folder.path().join(format!("node{number}")),
-            invitation: self.folder.path().join(format!("node{number}.invitation")),
-            program: None,
+            data: machine.disk.clone(),
+            invitation: machine.disk.with_extension("invitation"),
             preload: None,
             hosts: None,
             advertised_client: None,
-            process: None,
+            machine,
         });
         if self.has_tls() {
             self.authority(&format!("invite node{number} --site default --join {}", self[0].peer));
@@ -147,7 +144,7 @@ impl Fleet {
     }
 
     pub fn running(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.process.is_some())
+        self.nodes.iter().filter(|node| node.is_running())
     }
 
     /// The client address of a running node.
@@ -217,19 +214,15 @@ impl IndexMut<usize> for Fleet {
 /// One machine. What it printed is shown if the test fails.
 pub struct Node {
     pub number: usize,
-    pub peer: SocketAddr,
-    pub client: SocketAddr,
     pub data: PathBuf,
     /// Exists only in a fleet with TLS.
     pub invitation: PathBuf,
-    /// A binary that its next runs use in place of the one that was built.
-    pub program: Option<PathBuf>,
     /// A library that its next runs load first.
     pub preload: Option<PathBuf>,
     /// A file that its next runs see as /etc/hosts.
     pub hosts: Option<PathBuf>,
     pub advertised_client: Option<SocketAddr>,
-    process: Option<Child>,
+    machine: torc_cluster::Node,
 }
 
 impl Node {
@@ -246,36 +239,27 @@ impl Node {
     }
 
     pub fn start(&mut self, options: &[String]) {
-        assert!(self.process.is_none(), "node{} is running already", self.number);
-        let log = File::options().create(true).append(true).open(self.data.with_extension("log")).unwrap();
-        let mut command = match &self.program {
-            Some(program) => Command::new(program),
-            None => self.hosts.as_deref().map_or_else(torc, torc_with_hosts),
-        };
-        command.arg("node").arg("--data").arg(&self.data).args(options);
-        command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
-        command.arg(format!("--host=node{}", self.number)).stdin(Stdio::null()).stderr(log);
-        command.args(self.advertised_client.map(|address| format!("--advertise-client={address}")));
-        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
-        self.process = Some(command.spawn().unwrap());
+        let preload = |library: &PathBuf| ["env".to_owned(), format!("LD_PRELOAD={}", library.display())];
+        let hosts = self.hosts.as_deref().into_iter().flat_map(with_hosts);
+        self.machine.launcher = hosts.chain(self.preload.iter().flat_map(preload)).collect();
+        let mut options = options.to_vec();
+        options.extend(self.advertised_client.map(|address| format!("--advertise-client={address}")));
+        self.machine.launch(Path::new(TORC), &options).unwrap();
     }
 
     pub fn pid(&self) -> Pid {
-        Pid::from_raw(self.process.as_ref().expect("the node is running").id().cast_signed())
+        self.machine.pid().unwrap()
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill(self.pid(), signal).unwrap();
+        self.machine.signal(signal).unwrap();
     }
 
     /// Waits for the process to end.
     pub async fn ended(&mut self) -> ExitStatus {
-        let process = self.process.as_mut().expect("the node was running");
-        let status =
-            eventually(async || process.try_wait().unwrap().ok_or(format!("node{} still runs", self.number)))
-                .await;
-        self.process = None;
-        status
+        assert!(self.is_running(), "node{} was not running", self.number);
+        eventually(async || self.machine.reap().unwrap().ok_or(format!("node{} still runs", self.number)))
+            .await
     }
 
     pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
@@ -294,15 +278,26 @@ impl Node {
 
     /// All that it has printed, in all its runs.
     pub fn log(&self) -> String {
-        fs::read_to_string(self.data.with_extension("log")).unwrap_or_default()
+        self.read_log().unwrap_or_default()
+    }
+}
+
+impl Deref for Node {
+    type Target = torc_cluster::Node;
+
+    fn deref(&self) -> &Self::Target {
+        &self.machine
+    }
+}
+
+impl DerefMut for Node {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.machine
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        if let Some(process) = &mut self.process {
-            let _ = process.kill().and_then(|()| process.wait());
-        }
         if std::thread::panicking() {
             eprintln!("node{}:\n{}", self.number, self.log());
         }

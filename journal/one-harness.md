@@ -38,3 +38,15 @@
 | Ctrl-C still judges the record; the table of events; a missing binary is named first | the same |
 
 Two things differ on purpose. The drill's tests left out the partitions, without a word, where they could not make a namespace. The audit's tests fail there. And the key that twins and revivals try to lose lay among the cells, where another client's delete could hide a stale answer. It now lies where nobody deletes it.
+
+## The calm was not always calm
+
+One of the first seven runs broke promise 45 before any fault had struck: three leases ended four to six seconds late. The record showed that no write had been answered for 1.7 s while reads went on, on a machine that was compiling on all cores. After an outage every lease gets its time again, so the lateness was right, and the audit's assumption of a healthy ring was wrong. That the shared disk had stalled is likely, but was not measured.
+
+Excusing any gap between writes would hide a ring that stalls by itself. So the audit now syncs a file of its own during the calm, and leaves out only the stretches in which that took over half a second.
+
+## Full links, full disks and flipped bits
+
+- **Links.** Readers at three nodes fetch values of which their node has no copy. The capacity is measured first with patient readers, and then three times as much is offered. The first try had links of 25 Mbit/s. The audit's other clients filled those by themselves, so the readers got 14 to 19 of a possible 95 reads a second, and the verdict said little about the rush. The links now have 100 Mbit/s, and the readers must get a third of them beforehand.
+- **Disks.** A limit on file size gives `EFBIG`, which no full disk does, so that fault is now called `failing-disk`. The new ones move each folder onto a small tmpfs.
+- **Bits.** The older fault `damage` flips bits at random on one node, and mostly hits data that nobody reads again. Values are noise, so the new faults search the files for a piece of a known value, and then read it through the damaged node.

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rand::SeedableRng;
@@ -10,16 +9,15 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use torc_cluster::{Firewall, Ring, SITES, Sandbox, Settings};
 
 use crate::args::Args;
+use crate::calm;
 use crate::faults::{Fault, Stage, hindrance};
 use crate::load::{self, CHECKED, Checked, Recorder, Torc};
 use crate::record::{Episode, Period, Record};
 
-/// Long enough for the promises that speak of a healthy ring.
-const CALM: Duration = Duration::from_secs(15);
 /// A few cells fill a segment, so that transactions span groups, and the growing listing keeps splitting its own.
 const SMALL_SEGMENTS: &str = "--segment-kib=16";
 
@@ -43,6 +41,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, sandbox: Sandbox) -> Res
     let mut stage = Stage {
         args,
         ring,
+        sandbox,
         firewall: Firewall::new(sandbox)?,
         torc: torc.clone(),
         recorder: recorder.clone(),
@@ -54,8 +53,7 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, sandbox: Sandbox) -> Res
     let (mut followers, mut clients) = (JoinSet::new(), JoinSet::new());
     load::follow(&recorder, &mut followers).await?;
     load::start(&recorder, &mut clients);
-    tokio::join!(sleep(CALM), load::try_calm_ring(&recorder));
-    recorder.record().calms.push(Period { began: 0, ended: recorder.now() });
+    tokio::join!(calm::observe(&recorder, folder), load::try_calm_ring(&recorder)).0?;
     // These come later, because backups hold revisions against compaction, and the checker does not expect one.
     load::start_copying(&recorder, &torc, folder, &mut clients).await?;
     let running = checked.start(args);

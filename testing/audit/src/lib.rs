@@ -4,6 +4,7 @@
 //! that record. No process that it starts outlives it. Given a ring that already runs, it only records and judges.
 
 mod args;
+mod calm;
 mod course;
 mod faults;
 mod judge;

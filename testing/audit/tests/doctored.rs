@@ -391,3 +391,42 @@ fn a_demand_that_was_not_met_is_reported() {
         Demand { promises: vec![5], at: 0, what: "keys are read".into(), failure: Some("never".into()) };
     assert_breaks(5, |record| record.demands.push(demand));
 }
+
+#[test]
+fn a_demand_that_belongs_to_no_promise_fails_the_run_too() {
+    let mut record = honest();
+    assert!(judge(&record).has_passed());
+    record.demands.push(Demand {
+        promises: vec![],
+        at: 0,
+        what: "a split".into(),
+        failure: Some("0".into()),
+    });
+    assert!(!judge(&record).has_passed());
+}
+
+#[test]
+fn a_lost_write_of_the_checkers_workload_is_caught() {
+    use torc_checker::{Answer, Operation, Outcome, Page, Read, Request, Response, Span, Step};
+    let operation = |second, step, answer| Operation {
+        client: 0,
+        began: at(second),
+        ended: at(second) + 1,
+        request: Request::of([step]),
+        outcome: Outcome::Answered(Response {
+            revision: second as i64,
+            succeeded: true,
+            answers: vec![answer],
+        }),
+    };
+    let put = Step::Put { key: "k".into(), value: "1".into(), previous: false };
+    let mut record = honest();
+    record.checked.history.push(operation(1, put, Answer::Put { previous: None }));
+    assert!(judge(&record).has_passed());
+    record.checked.history.push(operation(
+        2,
+        Step::Read(Read::of(Span::key("k"))),
+        Answer::Read(Page::default()),
+    ));
+    assert!(judge(&record).broken().is_superset(&[1, 9].into()));
+}

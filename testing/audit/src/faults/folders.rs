@@ -1,4 +1,4 @@
-//! Faults of a single data folder: damage, a lack of room, and starts that must be refused.
+//! Faults of a single data folder: damage, writes that fail, and starts that must be refused.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -52,10 +52,10 @@ impl Stage<'_> {
         Ok(())
     }
 
-    pub async fn full_disk(&mut self) -> Result<()> {
+    pub async fn failing_disk(&mut self) -> Result<()> {
         let victims = &self.lineup()[..self.spare()];
         let result = self.ring.fill_disks(victims, Duration::from_secs(5)).await;
-        self.recorder.demand(&[71], "a node on a full disk stops, and says why", result);
+        self.recorder.demand(&[71], "a node whose writes fail stops, and says why", result);
         self.ring.start(victims)
     }
 

@@ -4,7 +4,10 @@ mod clocks;
 mod coordinator;
 mod crash_loop;
 mod disks;
+mod flipped_bits;
 mod folders;
+mod full_disks;
+mod full_links;
 mod garble;
 pub mod hindrance;
 mod members;
@@ -22,6 +25,8 @@ use clap::ValueEnum;
 
 use crate::record::Promise;
 use clocks::When;
+use flipped_bits::Damage;
+use full_disks::Filler;
 pub use stage::Stage;
 use twins::Fate;
 
@@ -119,8 +124,22 @@ pub enum Fault {
     TwinStays,
     /// Bits flip in a node's files
     Damage,
-    /// Two disks run full
-    FullDisk,
+    /// One bit flips in the tables of each of three members of a group, in different keys
+    FlippedTables,
+    /// The same in their files of large values
+    FlippedValues,
+    /// The same in their WALs
+    FlippedWal,
+    /// Three pages of a large value are ruined on each of three members of a group, in different keys
+    RuinedValues,
+    /// The writes of a minority of a group fail for five seconds
+    FailingDisk,
+    /// Clients fill the disks of all nodes
+    FullDisks,
+    /// Another program fills the disks of all nodes
+    FilledDisks,
+    /// Clients ask for three times what links of 100 Mbit/s can carry
+    FullLinks,
     /// A node is started twice, on a folder of another format, in plain text beyond loopback, and to join another ring
     Misuse,
     /// All nodes lose power, two never return, and an operator runs `torc recover`
@@ -158,7 +177,7 @@ impl Fault {
         Self::LostSite,
         Self::Wipe,
         Self::OldDisks,
-        Self::FullDisk,
+        Self::FailingDisk,
     ];
 
     /// A wrong answer that is sure to come would hide those of the faults after it.
@@ -236,7 +255,14 @@ impl Fault {
             Self::TwinDies => stage.twin_instead(Fate::Dies).await,
             Self::TwinStays => stage.twin_instead(Fate::Stays).await,
             Self::Damage => stage.damage().await,
-            Self::FullDisk => stage.full_disk().await,
+            Self::FlippedTables => stage.flipped_bits(Damage::BitInTables).await,
+            Self::FlippedValues => stage.flipped_bits(Damage::BitInValues).await,
+            Self::FlippedWal => stage.flipped_bits(Damage::BitInWal).await,
+            Self::RuinedValues => stage.flipped_bits(Damage::PagesOfValues).await,
+            Self::FailingDisk => stage.failing_disk().await,
+            Self::FullDisks => stage.full_disks(Filler::Clients).await,
+            Self::FilledDisks => stage.full_disks(Filler::AnotherProgram).await,
+            Self::FullLinks => stage.full_links().await,
             Self::Misuse => stage.misuse().await,
             Self::Recover => stage.recover().await,
             Self::LongAbsence => stage.long_absence().await,
@@ -263,11 +289,15 @@ impl Fault {
             Self::MemorySnapshots | Self::MemorySnapshotsCutOff => &[9, 10],
             Self::Deaths => &[8, 17],
             Self::Twin | Self::TwinBeside | Self::TwinDies | Self::TwinStays => &[20],
-            Self::Damage => &[70],
-            Self::FullDisk => &[71],
+            Self::Damage
+            | Self::FlippedTables
+            | Self::FlippedValues
+            | Self::FlippedWal
+            | Self::RuinedValues => &[70],
+            Self::FailingDisk | Self::FullDisks | Self::FilledDisks => &[71],
             Self::Recover => &[16],
             Self::LongAbsence => &[8, 33],
-            Self::Orphans | Self::ManyWatchers | Self::LargeValues => &[8, 24],
+            Self::Orphans | Self::ManyWatchers | Self::LargeValues | Self::FullLinks => &[8, 24],
             _ => &[8],
         }
     }

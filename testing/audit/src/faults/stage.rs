@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use torc_cluster::{Firewall, Id, Ring, retry};
+use torc_cluster::{Firewall, Id, Ring, Sandbox, retry};
 
 use crate::args::Args;
 use crate::load::keys::{CELL_COUNT, cell};
@@ -31,6 +31,7 @@ const MEMORY_KIB: u64 = 2 << 20;
 pub struct Stage<'a> {
     pub args: &'a Args,
     pub ring: Ring,
+    pub sandbox: Sandbox,
     pub firewall: Firewall,
     pub torc: Torc,
     pub recorder: Arc<Recorder>,

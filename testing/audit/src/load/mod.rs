@@ -32,6 +32,7 @@ pub use checked::Checked;
 pub use client::Client;
 pub use command::Torc;
 pub use recorder::Recorder;
+pub use wire::pad;
 
 use crate::record::{QUEUES, Span};
 

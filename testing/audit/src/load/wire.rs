@@ -260,7 +260,7 @@ pub fn row(entry: &pb::KeyValue) -> Row {
 }
 
 /// The value `NAME+SIZE` goes out with a space and as much noise as makes it that long. The noise follows from the name.
-fn pad(value: &str) -> Bytes {
+pub fn pad(value: &str) -> Bytes {
     let size = value.split_once('+').and_then(|(_, size)| size.parse().ok()).unwrap_or(0);
     let mut bytes = value.as_bytes().to_vec();
     if size > value.len() {

@@ -75,3 +75,14 @@ fn an_old_copy_that_passes_for_the_disk_of_its_run() {
 fn a_predecessor_that_stands_in_although_its_twin_had_the_seat() {
     assert_found(Bug::SpeakForAnotherRun, Fault::OldSurvivor, "\"zy\"");
 }
+
+#[test]
+fn a_node_that_hears_another_era() {
+    assert_found(Bug::CrossEras, Fault::MistakenRecovery, "broken invariant");
+}
+
+/// No answer need show it.
+#[test]
+fn members_that_merge_different_copies() {
+    assert_found(Bug::MergeFromMajority, Fault::Disaster, "the copies differ");
+}

@@ -405,6 +405,19 @@ fn a_scan_that_a_leap_brings_forward_leaves_the_lease_its_time() {
     assert_eq!(entries(&mut ring), [], "the lease is late");
 }
 
+#[test]
+fn the_remaining_time_of_a_lease_near_its_end_is_told_just_after_a_lossy_recovery() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 1800 });
+    done(&mut ring, attach("key", 1));
+    let members = ring.settle().group_of("key").machines();
+    ring.run_for(1765 * SECOND);
+    members[..3].iter().for_each(|&node| ring.destroy(node));
+    ring.recover(LOSING_RECENT_WRITES);
+    let reply = call(&mut ring, Request::Inspect { lease: 1 });
+    assert_eq!(reply, Reply::Keys(vec!["key".into()]), "the remaining time is refused");
+}
+
 /// An open bug: a checkpoint could get in the way of the lease's end (`journal/refusals-after-a-leap.md`).
 #[test]
 #[should_panic(expected = "the remaining time is refused")]

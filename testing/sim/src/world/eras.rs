@@ -35,9 +35,8 @@ impl Eras {
             .expect("a lineage ends")
     }
 
-    /// The plan that has begun a line, unless that is the first.
-    pub fn beginning_of(&self, line: Era) -> Option<&IssuedPlan> {
-        self.plans.get(&line)
+    pub fn plan_of(&self, era: Era) -> Option<&IssuedPlan> {
+        self.plans.get(&era)
     }
 
     pub fn newest(&self) -> Option<Era> {
@@ -53,7 +52,7 @@ impl Eras {
     }
 
     /// What the plans of a line have given up. A repeat may add to that without another leap.
-    pub fn lossy_ranges(&self, line: Era) -> impl Iterator<Item = &KeyRange> {
+    fn lossy_ranges(&self, line: Era) -> impl Iterator<Item = &KeyRange> {
         self.plans.values().filter(move |plan| self.line_of(plan.era) == line).flat_map(|plan| &plan.lossy)
     }
 

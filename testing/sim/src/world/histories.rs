@@ -5,7 +5,7 @@
 //!
 //! - The new line begins with whatever it shows from below the leap, but only with values that the old line may have written.
 //! - Outside of the lossy ranges and the dropped intents, that must be just what the old line had at the leap.
-//! - A read or a watch from below the leap is judged as one of the old line, and a lossy range must refuse it.
+//! - A read or a watch from below the leap is judged as one of the old line, and a range that has given its history up must refuse it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +42,7 @@ impl<'a> Histories<'a> {
             (call.request.lone_step(), call.response())
         {
             let span = &span_shown(read, &response.answers[0]);
-            line = self.line_with(line, span, *revision).map_err(|flaw| format!("{flaw}: {call}"))?;
+            line = self.line_with(era, span, *revision).map_err(|flaw| format!("{flaw}: {call}"))?;
         }
         self.lines.entry(line).or_default().calls.push(call.clone());
         Ok(())
@@ -56,7 +56,7 @@ impl<'a> Histories<'a> {
             let told_before = told;
             loop {
                 let line = self.eras.line_of(era);
-                let owner = self.line_with(line, &watch.span, told + 1);
+                let owner = self.line_with(era, &watch.span, told + 1);
                 let owner =
                     owner.map_err(|flaw| format!("{flaw}: a watch of {} goes on from {told}", watch.span))?;
                 let end = self.end_of(owner, line).filter(|&end| end < notice.through);
@@ -104,16 +104,20 @@ impl<'a> Histories<'a> {
 
     /// The line before this one, and the lowest revision that is not that line's.
     fn leap_into(&self, line: Era) -> Option<(Era, Revision)> {
-        let plan = self.eras.beginning_of(line)?;
+        let plan = self.eras.plan_of(line)?;
         Some((self.eras.line_of(plan.base), plan.leap?.0.cast_signed()))
     }
 
-    /// The line that owns a revision of `span` which `line` has served.
-    fn line_with(&self, mut line: Era, span: &Span, revision: Revision) -> Result<Era, &'static str> {
+    /// The line that owns a revision of `span` which `era` has served.
+    fn line_with(&self, era: Era, span: &Span, revision: Revision) -> Result<Era, &'static str> {
+        let mut given_up = self.eras.plan_of(era).into_iter().flat_map(|plan| &plan.given_up);
+        if given_up
+            .any(|(range, at)| revision < at.0.cast_signed() && range.overlaps(&translate::range(span)))
+        {
+            return Err("a range has served the history that it gave up");
+        }
+        let mut line = self.eras.line_of(era);
         while let Some((earlier, _)) = self.leap_into(line).filter(|&(_, leap)| revision < leap) {
-            if self.eras.lossy_ranges(line).any(|range| range.overlaps(&translate::range(span))) {
-                return Err("a lossy range has served its history");
-            }
             line = earlier;
         }
         Ok(line)

@@ -88,6 +88,8 @@ impl RingTime {
                 self.origin = at - now;
             }
         }
+        let ends_history = |lossy: &KeyRange| plan.given_up.iter().any(|(range, _)| range == lossy);
+        assert!(plan.lossy.iter().all(ends_history), "a lossy range keeps its history");
         plan.given_up.iter().for_each(|&(_, at)| self.check_clock(now, at));
         self.given_up.extend(plan.given_up.iter().cloned());
     }

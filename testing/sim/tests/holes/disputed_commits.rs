@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::api::LEAP;
-use torc_protocol::config::Tuning;
+use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::keys::Key;
 use torc_protocol::time::Timestamp;
 use torc_protocol::{MessageKind, RequestKind};
@@ -82,8 +82,8 @@ fn scenes<T>(count: usize, scene: impl Fn(u64) -> Option<T>) -> impl Iterator<It
 
 impl Dispute {
     /// The ring has two segments, and nothing has gone wrong yet.
-    fn cast(seed: u64) -> Option<Self> {
-        let mut ring = Scenario::calm(seed, Layout::even(9, 5), two_segments());
+    fn cast(seed: u64, planted_bug: Option<Bug>) -> Option<Self> {
+        let mut ring = Scenario::calm(seed, Layout::even(9, 5), Tuning { planted_bug, ..two_segments() });
         write(&mut ring, MachineId(0), filler);
         ring.run_for(12 * PROMISE);
         let topology = ring.settle();
@@ -137,8 +137,8 @@ impl Dispute {
 
 /// One surviving manager has accepted the votes. The other three abort the transaction without it, and may then be lost. One
 /// member of the healthy segment has missed the abort, and is heard again before the operator comes.
-fn aborted_by_the_lost(seed: u64, are_lost: bool) -> Option<Dispute> {
-    let mut dispute = Dispute::cast(seed)?;
+fn aborted_by_the_lost(seed: u64, are_lost: bool, bug: Option<Bug>) -> Option<Dispute> {
+    let mut dispute = Dispute::cast(seed, bug)?;
     let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
     ring.retune(|tuning| tuning.max_direct_writes = 0);
     let acceptor = survivors[0];
@@ -165,14 +165,23 @@ fn aborted_by_the_lost(seed: u64, are_lost: bool) -> Option<Dispute> {
 
 #[test]
 fn a_recovery_does_not_commit_at_one_member_what_the_lost_managers_have_aborted() {
-    for mut dispute in scenes(5, |seed| aborted_by_the_lost(seed, true)) {
+    for mut dispute in scenes(5, |seed| aborted_by_the_lost(seed, true, None)) {
         assert!(!dispute.has("z") && !dispute.has("a"));
     }
 }
 
 #[test]
+#[should_panic(expected = "a transaction has two outcomes")]
+fn with_the_planted_bug_it_does() {
+    for mut dispute in scenes(5, |seed| aborted_by_the_lost(seed, true, Some(Bug::DecideOrphans))) {
+        dispute.has("z");
+    }
+}
+
+#[test]
 fn an_abort_stands_if_its_managers_are_not_lost() {
-    scenes(1, |seed| aborted_by_the_lost(seed, false)).for_each(|mut dispute| assert!(!dispute.has("z")));
+    scenes(1, |seed| aborted_by_the_lost(seed, false, None))
+        .for_each(|mut dispute| assert!(!dispute.has("z")));
 }
 
 /// Whether the one member that has stored a commit is in reach of the recovery.
@@ -191,7 +200,7 @@ fn heard_by_one(
     part: Told,
 ) -> (Dispute, Timestamp) {
     let scene = |seed| {
-        let mut dispute = Dispute::cast(seed)?;
+        let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, unlocked, is_cut) = (healthy[3], healthy[..unlocked].to_vec(), crosses(survivors));
         // A direct commit would wait for the members that it has listed and that get no prepare.
@@ -332,7 +341,7 @@ fn a_healthy_segment_that_drops_a_write_does_not_serve_that_revision_without_it(
 #[test]
 fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_segment() {
     let scene = |seed| {
-        let mut dispute = Dispute::cast(seed)?;
+        let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, is_apart) = (healthy[3], crosses(survivors));
         // The old side's time leaps too, so that the commit does not seem older than the recovery.
@@ -364,7 +373,7 @@ fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_s
 #[test]
 fn either_side_of_a_mistaken_recovery_has_a_commit_whole_or_not_at_all() {
     let scene = |seed| {
-        let mut dispute = Dispute::cast(seed)?;
+        let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, coordinator, .. } = &mut dispute;
         survivors.push(ring.add_machine());
         ring.run_for(PROMISE);

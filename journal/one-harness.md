@@ -47,6 +47,6 @@ Excusing any gap between writes would hide a ring that stalls by itself. So the 
 
 ## Full links, full disks and flipped bits
 
-- **Links.** Readers at three nodes fetch values of which their node has no copy. The capacity is measured first with patient readers, and then three times as much is offered. The first try had links of 25 Mbit/s. The audit's other clients filled those by themselves, so the readers got 14 to 19 of a possible 95 reads a second, and the verdict said little about the rush. The links now have 100 Mbit/s, and the readers must get a third of them beforehand.
+- **Links.** Readers at three nodes fetch values of which their node has no copy. The capacity is measured first with patient readers, and then three times as much is offered. The first try had links of 25 Mbit/s. The audit's other clients filled those by themselves, so the readers got 14 to 19 of a possible 95 reads a second, and the verdict said little about the rush. The links now have 100 Mbit/s, and the readers must get a third of them beforehand. The second try was passed by the old binary, with 101% of the capacity on time. Concurrent reads of one key probably shared an answer, which bounds what is in flight. Each read now names a revision of its own, and the old binary serves 21% on time, has 13 live nodes evicted, and is at 61% afterwards (one run).
 - **Disks.** A limit on file size gives `EFBIG`, which no full disk does, so that fault is now called `failing-disk`. The new ones move each folder onto a small tmpfs.
 - **Bits.** The older fault `damage` flips bits at random on one node, and mostly hits data that nobody reads again. Values are noise, so the new faults search the files for a piece of a known value, and then read it through the damaged node.

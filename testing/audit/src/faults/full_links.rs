@@ -11,8 +11,9 @@ use torc_cluster::Id;
 
 use super::Stage;
 use super::stage::SERVICE_GAP;
+use crate::load::watchers::present;
 use crate::load::{Client, LARGE, Recorder};
-use crate::record::{Op, Span};
+use crate::record::{Op, Read, Revision, Span};
 
 /// The other clients alone would fill much slower links.
 const MBIT: u32 = 100;
@@ -30,6 +31,8 @@ const RECOVERY: Duration = Duration::from_secs(5);
 struct Reader {
     client: Client,
     keys: Vec<String>,
+    /// They have been the same for seconds before this.
+    revision: Revision,
 }
 
 impl Stage<'_> {
@@ -44,11 +47,12 @@ impl Stage<'_> {
         self.wait(8000..8001).await?;
         self.ring.await_whole().await?;
         let ids = self.lineup_at(&prefix);
+        let revision = present(&mut client, &Span::prefix(&prefix)).await?;
         let reader = async |id: &Id| {
             let (mut client, mut keys) = (self.client_at(&[*id]), keys.clone());
             keys.retain(|key| !self.ring.members_at(key.as_bytes()).contains(id));
             client.connect().await;
-            Reader { client, keys }
+            Reader { client, keys, revision }
         };
         let mut readers = join_all(ids.iter().map(reader)).await;
         readers.sort_by_key(|reader| std::cmp::Reverse(reader.keys.len()));
@@ -101,9 +105,12 @@ impl Reader {
     /// Returns whether it was answered on time.
     fn read(&self, number: usize) -> impl Future<Output = bool> + use<> {
         let (mut client, span) = (self.client.sibling(), Span::key(&self.keys[number % self.keys.len()]));
+        // Reads of one key at one revision would share an answer, and so spare the link.
+        let revision = self.revision - (client.recorder.serial() % 1_000_000).cast_signed();
         async move {
             let began = Instant::now();
-            client.call(Op::read(span)).await.is_some() && began.elapsed() <= ON_TIME
+            client.call(Op::Read(Read { span, revision, ..Read::default() })).await.is_some()
+                && began.elapsed() <= ON_TIME
         }
     }
 }

@@ -10,10 +10,12 @@ use crate::Node;
 const TICKS_PER_SECOND: f64 = 100.0;
 const SECTOR_BYTES: u64 = 512;
 
-/// All but the memory are totals. The CPU's begins anew with each run.
+/// All but the memory are totals. The times begin anew with each run.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu_seconds: f64,
+    /// For how long the thread that has waited most was ready to run, and had no core.
+    pub waited_seconds: f64,
     pub resident_bytes: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -36,7 +38,12 @@ impl Donors {
             Some(disk) => numbers(&fs::read_to_string(disk.in_sysfs().join("stat"))?),
             None => vec![0; 7],
         };
+        let threads = fs::read_dir(format!("/proc/{}/task", node.pid()?))?.flatten();
+        let waits = threads.filter_map(|thread| {
+            numbers(&fs::read_to_string(thread.path().join("schedstat")).ok()?).get(1).copied()
+        });
         Ok(Usage {
+            waited_seconds: waits.max().unwrap_or(0) as f64 / 1e9,
             cpu_seconds: (process[11] + process[12]) as f64 / TICKS_PER_SECOND,
             resident_bytes: process[21] * rustix::param::page_size() as u64,
             bytes_received: link[0],

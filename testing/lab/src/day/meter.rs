@@ -39,8 +39,9 @@ const fn level(name: &'static str, label: &'static str, read: Reader) -> Measure
 const MB: f64 = 1e6;
 const MBIT: f64 = MB / 8.0;
 
-pub const MEASURES: [Measure; 18] = [
+pub const MEASURES: [Measure; 19] = [
     rate("cpu_percent", "CPU, % of a core", |it, _| Some(100.0 * it.cpu_seconds)),
+    rate("waiting_percent", "waiting for a core, %", |it, _| Some(100.0 * it.waited_seconds)),
     rate("sent_mbit", "sent, Mbit/s", |it, _| Some(it.bytes_sent as f64 / MBIT)),
     rate("received_mbit", "received, Mbit/s", |it, _| Some(it.bytes_received as f64 / MBIT)),
     rate("packets", "packets/s, both ways", |it, _| Some((it.packets_sent + it.packets_received) as f64)),

@@ -148,6 +148,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     let answered: u64 =
         traffic().map(|traffic| traffic.total).map(|it| it.on_time + it.late + it.conflicts).sum();
     let nodes = meter.figures(fleet);
+    let waiting = nodes.get("waiting_percent").map_or(0.0, |figure| figure.spread.mean);
     let answers = Answers::new(args.day, reports)?;
     Ok(Row {
         day: args.day.to_string(),
@@ -161,6 +162,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         bench: BenchCheck::new(
             delays,
             answers.send_lag_p99_ms,
+            waiting,
             [0, 1, 2].map(|part| ticks[part] - ticks_before[part]),
         ),
         answers,

@@ -16,6 +16,10 @@ use super::recipe::Recipe;
 /// Beyond these the bench has added more to a latency than a run can be compared by. A read has 90 ms.
 const DELAY_ERROR_P99_MS: f64 = 3.0;
 const SEND_LAG_P99_MS: f64 = 8.0;
+/// Nodes that wait for more of their time, on cores that are this busy, lack the core that a donor would give. On idle
+/// cores it is their own limit that they wait for.
+const WAITING_PERCENT: f64 = 10.0;
+const CROWDED_PERCENT: f64 = 60.0;
 
 #[derive(Serialize)]
 pub struct Row {
@@ -78,6 +82,7 @@ pub struct BenchCheck {
     pub kept_up: bool,
     pub delays: DelayCheck,
     pub send_lag_p99_ms: f64,
+    pub nodes_waiting_percent: f64,
     /// Of the cores that the run could use, and by any process.
     pub cores_busy_percent: f64,
     pub cores_stolen_percent: f64,
@@ -85,17 +90,25 @@ pub struct BenchCheck {
 
 impl BenchCheck {
     /// `ticks` are those of the cores during the day: all, idle and stolen.
-    pub fn new(delays: DelayCheck, send_lag_p99_ms: f64, ticks: [f64; 3]) -> Self {
+    pub fn new(
+        delays: DelayCheck,
+        send_lag_p99_ms: f64,
+        nodes_waiting_percent: f64,
+        ticks: [f64; 3],
+    ) -> Self {
+        let [_, idle, cores_stolen_percent] = ticks.map(|part| 100.0 * part / ticks[0]);
+        let cores_busy_percent = 100.0 - idle;
         let kept_up = delays.error_p99_ms <= DELAY_ERROR_P99_MS
             && delays.dropped == 0
-            && send_lag_p99_ms <= SEND_LAG_P99_MS;
-        let [_, idle, stolen] = ticks.map(|part| 100.0 * part / ticks[0]);
+            && send_lag_p99_ms <= SEND_LAG_P99_MS
+            && (nodes_waiting_percent <= WAITING_PERCENT || cores_busy_percent <= CROWDED_PERCENT);
         Self {
             kept_up,
             delays,
             send_lag_p99_ms,
-            cores_busy_percent: 100.0 - idle,
-            cores_stolen_percent: stolen,
+            nodes_waiting_percent,
+            cores_busy_percent,
+            cores_stolen_percent,
         }
     }
 }
@@ -219,11 +232,13 @@ mod tests {
     }
 
     #[test]
-    fn a_late_delay_a_lost_packet_or_a_late_generator_spoils_a_run() {
+    fn late_delays_lost_packets_a_late_generator_or_crowded_cores_spoil_a_run() {
         let good =
             DelayCheck { probes: 100, error_p50_ms: 0.2, error_p99_ms: 1.0, error_most_ms: 9.0, dropped: 0 };
-        let kept_up = |delays, lag| BenchCheck::new(delays, lag, [1.0; 3]).kept_up;
+        let kept_up = |delays, lag| BenchCheck::new(delays, lag, 0.0, [1.0; 3]).kept_up;
         assert!(kept_up(good, 2.0) && !kept_up(good, 20.0));
+        let while_waiting = |idle| BenchCheck::new(good, 2.0, 30.0, [100.0, idle, 0.0]).kept_up;
+        assert!(while_waiting(80.0) && !while_waiting(5.0));
         assert!(
             !kept_up(DelayCheck { error_p99_ms: 5.0, ..good }, 2.0)
                 && !kept_up(DelayCheck { dropped: 1, ..good }, 2.0)

@@ -175,7 +175,14 @@ impl Row {
 
 impl Display for BenchCheck {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { kept_up, delays, send_lag_p99_ms, cores_busy_percent, cores_stolen_percent } = self;
+        let Self {
+            kept_up,
+            delays,
+            send_lag_p99_ms,
+            nodes_waiting_percent,
+            cores_busy_percent,
+            cores_stolen_percent,
+        } = self;
         writeln!(
             f,
             "The bench {}: 99% of its delays were within {:.1} ms, it dropped {} packets, and it sent 99% within {send_lag_p99_ms:.1} ms.",
@@ -185,7 +192,8 @@ impl Display for BenchCheck {
         )?;
         writeln!(
             f,
-            "Its cores were {cores_busy_percent:.0}% busy, {cores_stolen_percent:.0}% with other virtual machines."
+            "Its cores were {cores_busy_percent:.0}% busy, {cores_stolen_percent:.0}% with other virtual machines, and the mean node \
+             waited for one {nodes_waiting_percent:.0}% of the time."
         )
     }
 }

@@ -9,7 +9,7 @@ mod guards;
 use std::time::{Duration, Instant as WallInstant};
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
-use torc_protocol::era::{Forecast, Loss, LossKind, Options, Outcome, Recovery, Stage, Step};
+use torc_protocol::era::{Forecast, Loss, LossKind, Obstacle, Options, Outcome, Recovery, Stage, Step};
 use torc_protocol::time::Instant;
 use torc_topology::Topology;
 
@@ -20,6 +20,8 @@ use courier::Courier;
 const CONFIRMATION: &str = "recover";
 /// A node that is silent for so long is left out. One that is only restarting is back sooner.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Empty nodes that the operator has just started may take a moment to join.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
@@ -95,11 +97,14 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<Outcome> {
     let mut now = Instant::default();
-    let options = Options { seed: getrandom::u64()?, patience: PATIENCE, even_if_healthy: false };
-    let mut recovery = Recovery::new(now, options);
+    let begin = |now| {
+        let options = Options { seed: getrandom::u64()?, patience: PATIENCE, even_if_healthy: false };
+        anyhow::Ok(Recovery::new(now, options))
+    };
+    let (mut recovery, began) = (begin(now)?, WallInstant::now());
     let wait = Duration::from_secs(args.wait_secs.into());
     // The survey ends by itself, unless the entrance stops answering.
-    let mut deadline = WallInstant::now() + wait + 3 * PATIENCE;
+    let mut deadline = began + wait + 3 * PATIENCE;
     let (mut stage, mut objection) = (Stage::Surveying, None);
     // Once a plan has been given out, there is no way back.
     let mut is_committed = topology.is_recovering();
@@ -125,9 +130,16 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
                     return Err(refusal(objection.expect("this command has declined"), is_committed));
                 }
                 Step::Done(Outcome::Refused(obstacle)) => {
+                    let lacks_nodes = matches!(obstacle, Obstacle::TooFewNodes { .. });
                     // To start more nodes behind a partition would be the wrong remedy.
-                    let partition = guards::rule_out_partition(args, topology.likely_partition());
-                    return Err(refusal(partition.err().unwrap_or(obstacle.into()), is_committed));
+                    let silence = topology.likely_partition().filter(|_| lacks_nodes);
+                    guards::rule_out_partition(args, silence).map_err(|it| refusal(it, is_committed))?;
+                    if !lacks_nodes || began.elapsed() >= wait {
+                        return Err(refusal(obstacle.into(), is_committed));
+                    }
+                    println!("Trying again, since {obstacle}.");
+                    tokio::time::sleep(TRY_AGAIN_AFTER).await;
+                    recovery = begin(now)?;
                 }
                 Step::Done(outcome) => return Ok(outcome),
             }

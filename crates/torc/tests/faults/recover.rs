@@ -1,7 +1,7 @@
 //! Ranges without a majority refuse until an operator gives their missing members up.
 
-use std::io::{Seek, Write};
-use std::process::Command;
+use std::io::{BufRead, BufReader, Seek, Write};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
@@ -324,4 +324,18 @@ async fn a_ring_with_tls_is_recovered_through_one_client_port_by_an_admin_only()
     assert!(said.contains("needs an admin's certificate") && !said.contains("Pausing"), "{said}");
     let said = recover(&admin);
     assert!(said.contains("serve again, and nothing was lost"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_survivors_wait_for_an_empty_node_to_make_a_majority() {
+    let mut fleet = Fleet::found(5).await;
+    fleet.kill(2..5).await;
+    let mut command = torc();
+    command.args(["recover", "--yes", "--not-a-partition", &format!("--endpoint={}", fleet.endpoint())]);
+    let mut recovery = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(recovery.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("start 1 more")));
+    fleet.add();
+    assert!(lines.last().unwrap().contains("serve again") && recovery.wait().unwrap().success());
+    Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
 }

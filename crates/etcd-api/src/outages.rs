@@ -305,6 +305,7 @@ async fn a_backlog_of_renewals_of_one_lease_does_not_pile_up_in_the_ring() {
     let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
     timeout(Duration::from_secs(3), responses.next()).await.unwrap_err();
     assert_eq!(ring.0.stuck_reads.load(Relaxed), 1, "renewals of one lease contend with each other");
+    assert_eq!(ring.0.backlog_reports.load(Relaxed), 0, "one lease has put off the end of all others");
 }
 
 #[tokio::test(start_paused = true)]

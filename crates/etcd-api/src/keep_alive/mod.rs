@@ -43,10 +43,10 @@ pub fn keep_alive<B: Backend>(
     let Streaming { backend, account, requests, requires_leader } = call;
     let mut rounds = RenewalRounds::default();
     let (commits, committing) = SharedCommits::new(backend.clone());
-    let renewing = backend.clone();
+    let renewing = (backend.clone(), commits.clone());
     let renew = move |request: Reply<pb::LeaseKeepAliveRequest>| {
         let request = request.map(|request| (rounds.enter(request.id), request));
-        let (backend, commits) = (renewing.clone(), commits.clone());
+        let (backend, commits) = renewing.clone();
         let mut charge = account.charge_nothing();
         async move {
             charge.add(RENEWAL_BYTES)?;
@@ -64,6 +64,7 @@ pub fn keep_alive<B: Backend>(
         failure: None,
         full_since: None,
         backend,
+        commits,
         committing: committing.boxed(),
     };
     stream::try_unfold(renewals, async |mut renewals| {
@@ -89,6 +90,7 @@ struct Renewals<B> {
     /// Since when further requests may have been waiting unread.
     full_since: Option<Instant>,
     backend: B,
+    commits: SharedCommits,
     /// It makes the shared commits, and never ends.
     committing: BoxFuture<'static, Infallible>,
 }
@@ -134,7 +136,9 @@ impl<B: Backend> Renewals<B> {
     }
 
     fn watch_backlog(&mut self) {
-        if self.in_order.len() >= RENEWED_AT_ONCE && self.waiting.is_some() {
+        // A client that floods its stream with a few leases is not waiting for the ring, and must not keep everybody else's.
+        let has_many_leases = self.commits.under_way() >= RENEWED_AT_ONCE / 4;
+        if self.in_order.len() >= RENEWED_AT_ONCE && has_many_leases && self.waiting.is_some() {
             backlog::note_delay(&self.backend, self.full_since.get_or_insert_with(Instant::now).elapsed());
         }
     }
@@ -167,6 +171,7 @@ async fn renew<B: Backend>(
     id: LeaseId,
 ) -> Reply<pb::LeaseKeepAliveResponse> {
     let (host, began) = (OnRuntime(backend), Instant::now());
+    let _under_way = commits.begin();
     let call = Call::new(&host, RENEWAL_TIMEOUT);
     let alone = async || {
         let lease = Service(backend).find_own(&call, id.0).await?;

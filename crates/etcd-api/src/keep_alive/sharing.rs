@@ -1,6 +1,7 @@
 //! The renewals that a stream gets at about the same time share a read and a commit.
 
 use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -35,7 +36,11 @@ pub(super) enum Shared {
 type Waiter = oneshot::Sender<Shared>;
 
 #[derive(Clone)]
-pub(super) struct SharedCommits(mpsc::UnboundedSender<(LeaseId, Waiter)>);
+pub(super) struct SharedCommits {
+    sender: mpsc::UnboundedSender<(LeaseId, Waiter)>,
+    /// It has a weak reference for each lease that is being renewed.
+    under_way: Arc<()>,
+}
 
 impl SharedCommits {
     /// Also gives the work, which has to be polled.
@@ -52,13 +57,22 @@ impl SharedCommits {
             gathered.for_each_concurrent(None, |renewals| renew_all(&backend, renewals)).await;
             std::future::pending().await
         };
-        (Self(sender), work)
+        (Self { sender, under_way: Arc::default() }, work)
+    }
+
+    /// Counts a lease as being renewed, until the result is dropped.
+    pub fn begin(&self) -> Weak<()> {
+        Arc::downgrade(&self.under_way)
+    }
+
+    pub fn under_way(&self) -> usize {
+        Arc::weak_count(&self.under_way)
     }
 
     /// Only one renewal of a lease may be under way.
     pub async fn renew(&self, id: LeaseId) -> Shared {
         let (waiter, outcome) = oneshot::channel();
-        _ = self.0.send((id, waiter));
+        _ = self.sender.send((id, waiter));
         outcome.await.unwrap_or(Shared::LeftOut)
     }
 }

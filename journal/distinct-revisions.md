@@ -43,3 +43,8 @@ leased keys keep their rows in the ring's own segment, because a lock's queue ca
 Keys without leases in two groups can tie (`writers_of_different_groups_never_tie`), and revisions of unrelated segments do not follow real time. [The manual](../docs/use/api.md#recipes-of-your-own) has the safe recipe.
 
 A commit in doubt keeps its residue, which is at most one in 128 of a segment's timestamps for writers without stamps. Others are refused there, and try a finer residue at once.
+
+## The figures
+
+The 1,500 rounds now have no tie. In one run each of the ordinary mix, at 6,000 operations a second on five processes, the servers took 244 µs an operation before and 227 µs after, which is within the noise
+of that busy machine. None of 3,073 commits met a taken residue. A single segment under a flood of writes has not been measured.

@@ -8,7 +8,7 @@ the servers' CPU. etcd kept all. Of 20,000 leases that came due together, the la
 **Renewals share commits.** Those that a stream gets within 5 ms are divided by the segments of their rows, and each group of up to 256 takes one read and one blind commit. A lease that the read misses, or whose group
 fails its condition, goes alone as before. Groups never cross a known border, or one dead segment would stop the renewals of healthy ones.
 
-**A backlog counts as an outage.** Only the node with the stream knows of it: a renewal is shed, takes a quarter of its TTL, or the stream has been left unread. After half a second that node refuses grants. After a second it writes
+**A backlog counts as an outage.** Only the node with the stream knows of it: a renewal is shed, takes a quarter of its TTL, or the stream has been left unread while hundreds of different leases were under way. After half a second that node refuses grants. After a second it writes
 `renewal-backlog`, and a scanner reads that row before it ends any lease.
 
 | other idea | why not |
@@ -21,3 +21,6 @@ fails its condition, goes alone as before. Groups never cross a known border, or
 since healthy segments must not wait for it. A node that is too busy even to read its sockets reports nothing, and to its clients is as good as dead.
 
 **Crowds end together.** When more than 128 leases come due in one scan, groups of 256 share the closing, the listing and the deletion. Leases with more than eight keys, and those of a group that fails, go singly.
+
+**The figures** are from the same two programs, with the three nodes and the client on four cores of a busy machine. All 25,000 keys were kept, for 57 s of the servers' CPU. With 12,000 leases of 2 s,
+which is more than those cores can renew, grants were refused and the client lost no lease. The last of 4,000 that came due together ended 0.9 s late, where it had been 5.4 s. The last of 20,000 was 5.1 s late, which still misses promise 45.

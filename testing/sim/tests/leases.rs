@@ -156,8 +156,7 @@ fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
 }
 
 /// Between sites, where each commit takes about a tenth of a second. One lease in a hundred has more keys than the others.
-#[test]
-fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
+fn end_a_crowd_within(limit: Duration) {
     let mut ring = ring_with(1, None);
     let mut all_at_once = |requests: Vec<Request>| {
         for some in requests.chunks(100) {
@@ -185,8 +184,21 @@ fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
         entries(&mut ring).len() < 1190
     });
     assert!(is_due);
-    ring.run_for(3 * SECOND);
-    assert_eq!(Vec::from_iter(entries(&mut ring).into_iter().map(|entry| entry.key)), ["k7/0"]);
+    ring.run_for(limit);
+    let left = Vec::from_iter(entries(&mut ring).into_iter().map(|entry| entry.key));
+    assert_eq!(left, ["k7/0"], "some of a crowd are late");
+}
+
+#[test]
+fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
+    end_a_crowd_within(3 * SECOND);
+}
+
+/// An open bug (`journal/many-leases.md`).
+#[test]
+#[should_panic(expected = "some of a crowd are late")]
+fn a_crowd_of_leases_ends_within_a_second() {
+    end_a_crowd_within(SECOND);
 }
 
 /// Thirty clients create a key each at the same moment, again and again. Returns how many revisions were shared.

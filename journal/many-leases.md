@@ -22,5 +22,5 @@ since healthy segments must not wait for it. A node that is too busy even to rea
 
 **Crowds end together.** When more than 128 leases come due in one scan, groups of 256 share the closing, the listing and the deletion. Leases with more than eight keys, and those of a group that fails, go singly.
 
-**The figures** are from the same two programs, with the three nodes and the client on four cores of a busy machine. All 25,000 keys were kept, for 57 s of the servers' CPU. With 12,000 leases of 2 s,
-which is more than those cores can renew, grants were refused and the client lost no lease. The last of 4,000 that came due together ended 0.9 s late, where it had been 5.4 s. The last of 20,000 was 5.1 s late, which still misses promise 45.
+**The figures** are from the same two programs, with the three nodes and the client on four cores of a busy machine. All 25,000 keys were kept in four runs, for about 57 s of the servers' CPU. With 12,000 leases of 2 s,
+which is more than those cores can renew, grants were refused and the client lost no lease. The last of 4,000 that came due together ended 0.9 s late, where it had been 5.4 s. The last of 20,000 was 5.1 and 6.6 s late in two runs, which still misses promise 45.

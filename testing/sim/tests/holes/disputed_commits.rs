@@ -172,7 +172,7 @@ fn a_recovery_does_not_commit_at_one_member_what_the_lost_managers_have_aborted(
 
 #[test]
 #[should_panic(expected = "a transaction has two outcomes")]
-fn with_the_planted_bug_it_does() {
+fn survivors_that_decide_orphans_would() {
     for mut dispute in scenes(5, |seed| aborted_by_the_lost(seed, true, Some(Bug::DecideOrphans))) {
         dispute.has("z");
     }

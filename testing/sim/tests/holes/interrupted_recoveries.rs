@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::api::LEAP;
-use torc_protocol::config::Tuning;
+use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::era::{self, Stage};
 use torc_protocol::events::Event;
 use torc_sim::script::*;
@@ -136,6 +136,34 @@ fn two_operators_who_race_leave_one_ring_and_nobody_out() {
         );
         blackout.assert_nothing_is_lost();
     });
+}
+
+/// One of three signers misses the plan, and is in reach of the two members that were given up. It must not help them to go on.
+fn signer_among_the_silent(planted_bug: Option<Bug>) -> Result<(), String> {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning { planted_bug, ..Tuning::default() });
+    ring.ignore_invariants();
+    let members = ring.settle().group_of("k").machines();
+    let cut_off = |ring: &mut Scenario, count: usize| {
+        let side = members[..count].to_vec();
+        lose(ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+    };
+    cut_off(&mut ring, 3);
+    let command = ring.begin_recovery(members[0], Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&Stage::Installing)));
+    ring.kill_command(command);
+    cut_off(&mut ring, 2);
+    ring.run_for(12 * PROMISE);
+    cut_off(&mut ring, 3);
+    ring.run_for(PROMISE);
+    ring.call(members[4], Request::of([put("k", "old era")]), PROMISE);
+    read(&mut ring, members[0], Span::key("k"));
+    ring.judge()
+}
+
+#[test]
+fn a_signer_that_has_missed_the_plan_does_not_work_on() {
+    signer_among_the_silent(None).unwrap();
+    assert!(signer_among_the_silent(Some(Bug::WorkWhileSealed)).is_err(), "the story proves nothing");
 }
 
 /// Nobody is silent, so the seals arrive within a few round trips of the proposal.

@@ -107,7 +107,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::FillClearsFirst => thin::a_read_comes_in_the_middle_of_a_fill,
         Bug::OnlyLockedWritesAreNoted => thin::no_member_of_a_majority_has_locked_the_write,
         Bug::LearnerKeepsOwnProposal => thin::a_holder_returns_with_a_late_intent,
-        // Random recoveries expose these, in `tests/blind_spots.rs`.
+        // These need a recovery. See `tests/blind_spots.rs` and `tests/holes/`.
         Bug::CrossEras
         | Bug::WorkWhileSealed
         | Bug::MergeFromMajority

@@ -6,7 +6,6 @@ if [[ -z ${ROCKSDB_LIB_DIR:-} ]]; then
     rocksdb_recipe=$({
         cargo tree --locked --package torc --invert librocksdb-sys --depth 0 --format '{p} {f}'
         c++ --version
-        cat .cargo/config.toml 2>/dev/null || true
         echo "${RUSTFLAGS:-} ${CXXFLAGS:-}"
     } | sha256sum | cut -c1-16)
     rocksdb_folder=${XDG_CACHE_HOME:-$HOME/.cache}/torc/rocksdb-$rocksdb_recipe

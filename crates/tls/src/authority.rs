@@ -17,6 +17,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::certificate::{self, Certificate, Name, Role};
+use crate::terms::Terms;
 use crate::{Address, Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
 
 const KEY: &str = "ca.key";
@@ -72,9 +73,11 @@ impl Authority {
         site: Option<&str>,
         file: &Path,
     ) -> Result<()> {
-        let (certificate, key) = self.issue(Certificate::new(name.clone(), Role::Node, lifetime))?;
+        let terms = Terms { seeds: seeds.into(), site: site.map(Into::into) };
+        let (certificate, key) =
+            self.issue(Certificate::new(name.clone(), Role::Node, lifetime), terms.uris()?)?;
         let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
-        files::write(file, &Invitation::compose(name, seeds, site, &blocks))
+        files::write(file, &Invitation::compose(name, &terms, &blocks))
     }
 
     /// Writes a client's three files into `folder`.
@@ -96,7 +99,7 @@ impl Authority {
         }
         let terms =
             Certificate { prefixes: prefixes.cloned(), ..Certificate::new(name.clone(), role, lifetime) };
-        let (certificate, key) = self.issue(terms)?;
+        let (certificate, key) = self.issue(terms, Vec::new())?;
         let write = |file: &str, text| {
             let path = folder.join(file);
             files::write(&path, text).map(|()| Some(path))
@@ -160,8 +163,9 @@ impl Authority {
     }
 
     /// The certificate and its key, as PEM.
-    fn issue(&self, certificate: Certificate) -> Result<(String, String)> {
+    fn issue(&self, certificate: Certificate, uris: Vec<String>) -> Result<(String, String)> {
         let mut params = certificate.params();
+        params.subject_alt_names.extend(uris.into_iter().map(certificate::uri_name));
         if certificate.role == Role::Node {
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages.push(KeyUsagePurpose::KeyCertSign);

@@ -113,9 +113,7 @@ impl Certificate {
         let mut unit = self.role.to_string();
         if let Some(prefixes) = &self.prefixes {
             unit += LIMITED;
-            let name =
-                |uri: String| SanType::URI(uri.try_into().expect("percent-encoding leaves only ASCII"));
-            params.subject_alt_names = prefixes.uris().into_iter().map(name).collect();
+            params.subject_alt_names = prefixes.uris().into_iter().map(uri_name).collect();
         }
         params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.serial_number = Some(self.serial.to_be_bytes().to_vec().into());
@@ -130,6 +128,10 @@ impl Certificate {
     pub(crate) fn hosts(&self) -> [String; 2] {
         [self.name.0.clone(), "localhost".into()]
     }
+}
+
+pub(crate) fn uri_name(uri: String) -> SanType {
+    SanType::URI(uri.try_into().expect("percent-encoding leaves only ASCII"))
 }
 
 /// What all certificates have in common.

@@ -41,7 +41,7 @@ impl Protocol {
 /// Whom one side trusts, and what it shows.
 pub struct Credentials {
     authority: CertificateDer<'static>,
-    chain: Vec<CertificateDer<'static>>,
+    pub(crate) chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 }
 

@@ -1,4 +1,4 @@
-//! Small files of keys and certificates. Errors name the file, and nobody ever sees half of one.
+//! Small text files, such as keys, certificates and settings. Errors name the file, and nobody ever sees half of one.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -7,8 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tempfile::NamedTempFile;
 
+/// Editors on Windows may save UTF-16, or put a byte order mark first.
 pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
-    let parsed = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    let parsed =
+        fs::read(path).map_err(Into::into).and_then(|bytes| parse(&encoding_rs::UTF_8.decode(&bytes).0));
     parsed.with_context(|| format!("cannot use {}", path.display()))
 }
 

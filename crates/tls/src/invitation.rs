@@ -1,5 +1,5 @@
-//! The one file that a donor gets: addresses to join and a site, and in PEM the node's certificate, the authority's,
-//! the node's key, and the revocations so far.
+//! The one file that a donor gets: in PEM, the node's certificate with its site and addresses to join, the
+//! authority's, the node's key, and the revocations so far. Any other text in the file is for people.
 //!
 //! Ordinary TLS clients want a server's address in its certificate, and nobody knows a donor's in advance.
 //! So the node's certificate may sign one more, which the node makes for the addresses that it has.
@@ -13,10 +13,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::parse_x509_certificate;
 
+use crate::terms::Terms;
 use crate::{Address, Certificate, Credentials, Name, Revocations, Role, certificate, files};
-
-const SEED: &str = "join ";
-const SITE: &str = "site ";
 
 #[derive(Debug)]
 pub struct Invitation {
@@ -30,12 +28,11 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    pub(crate) fn compose(name: &Name, seeds: &[Address], site: Option<&str>, blocks: &[String]) -> String {
-        let seeds: String = seeds.iter().map(|seed| format!("{SEED}{seed}\n")).collect();
-        let site = site.map(|site| format!("{SITE}{site}\n")).unwrap_or_default();
+    pub(crate) fn compose(name: &Name, terms: &Terms, blocks: &[String]) -> String {
+        let site = terms.site.as_ref().map(|site| format!(", at the site {site}")).unwrap_or_default();
         format!(
-            "An invitation for {name} to a torc ring. Keep it secret, and run:\n  \
-             sudo torc join THIS_FILE\n\n{seeds}{site}\n{}",
+            "An invitation for {name} to a torc ring{site}. Keep it secret, and run:\n  \
+             sudo torc join THIS_FILE\n\n{}",
             blocks.concat()
         )
     }
@@ -45,6 +42,7 @@ impl Invitation {
     }
 
     pub(crate) fn parse(text: &str) -> Result<Self> {
+        let text = &unquoted(text);
         let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
         let Ok(Ok([own, authority])) = certificates.map(<[_; 2]>::try_from) else {
             bail!("it is not an invitation, such as `torc authority invite` makes");
@@ -58,10 +56,10 @@ impl Invitation {
             && signed.public_key().subject_public_key.as_ref() == KeyPair::try_from(&key)?.public_key_raw();
         ensure!(is_whole, "its key and its certificates do not belong together");
 
-        let seeds = text.lines().filter_map(|line| line.strip_prefix(SEED));
-        let seed = |seed: &str| seed.trim().parse().with_context(|| format!("{seed:?} is not HOST:PORT"));
-        let seeds = seeds.map(seed).collect::<Result<_>>()?;
-        let site = text.lines().find_map(|line| line.strip_prefix(SITE)).map(|site| site.trim().to_owned());
+        let Terms { seeds, site } = match Terms::in_certificate(&signed)? {
+            Some(terms) => terms,
+            None => Terms::before_certificate(text)?,
+        };
         let revocations = Revocations::verify(text, &authority)?;
         Ok(Self { certificate, seeds, site, revocations, own, authority, key })
     }
@@ -76,6 +74,8 @@ impl Invitation {
         // A subject that equals its issuer would look self-signed.
         params.distinguished_name.remove(DnType::OrganizationalUnitName);
         params.serial_number = None;
+        // This machine's clock may be wrong now, and be corrected later.
+        params.not_before = parse_x509_certificate(&self.own)?.1.validity().not_before.to_datetime();
         for host in self.certificate.hosts() {
             params.subject_alt_names.push(SanType::DnsName(host.try_into()?));
         }
@@ -86,4 +86,11 @@ impl Invitation {
         let chain = vec![params.signed_by(&key, &issuer)?.into(), self.own.clone()];
         Ok(Credentials::new(self.authority.clone(), chain, key.into()))
     }
+}
+
+/// Undoes what mail does to PEM: quoting, indenting, and the quoted-printable form of its padding.
+fn unquoted(text: &str) -> String {
+    let is_margin = |character: char| character == '>' || character.is_whitespace();
+    let clean = |line: &str| line.trim_start_matches(is_margin).trim_end().replace("=3D", "=") + "\n";
+    text.split(['\r', '\n']).filter(|line| !line.is_empty()).map(clean).collect()
 }

@@ -12,12 +12,13 @@ mod authority;
 mod certificate;
 mod connector;
 mod credentials;
-mod files;
+pub mod files;
 mod invitation;
 mod prefixes;
 mod refusal;
 mod revocations;
 mod stream;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod visit;

@@ -13,9 +13,9 @@ use x509_parser::extensions::GeneralName;
 
 const FULL: &str = "torc:prefix:";
 const READ_ONLY: &str = "torc:read:";
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+pub(crate) const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 /// A node reads only 8 KiB of a handshake, and the certificate must fit into that with room to spare.
-const MAX_URI_BYTES: usize = 3 << 10;
+pub(crate) const MAX_URI_BYTES: usize = 3 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Prefixes {

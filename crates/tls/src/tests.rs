@@ -90,6 +90,55 @@ fn a_donor_cannot_sign_for_a_subdomain_of_its_name() {
     }
 }
 
+/// What `text` says, in the shapes in which a donor may save it from a mail.
+fn terms_when_mailed(text: &str) -> Vec<(Option<String>, Vec<String>)> {
+    let mail = format!(
+        "Hello,\nthe machine goes to the north\nsite tomorrow\njoin us for tea\n\n{text}\nsite manager\n"
+    );
+    let with_margin =
+        |margin: &str| String::from_iter(mail.lines().map(|line| format!("{margin}{line}\r\n")));
+    let utf16 = format!("\u{feff}{mail}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [mail.clone(), with_margin("> > "), with_margin("\t"), mail.replace('=', "=3D")];
+    let read = |bytes: Vec<u8>| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, bytes).unwrap();
+        let invitation = Invitation::read(file.path()).unwrap();
+        (invitation.site, invitation.seeds.iter().map(ToString::to_string).collect())
+    };
+    texts.map(String::into_bytes).into_iter().chain([utf16]).map(read).collect()
+}
+
+#[test]
+fn only_the_signed_site_and_addresses_count() {
+    let folder = TempDir::new().unwrap();
+    let (authority, file) = (Authority::create(folder.path()).unwrap(), folder.path().join("invitation"));
+    let seeds = ["[::1]:2380", "db.example.org:2380"];
+    for site in [Some("Zürich north"), None] {
+        authority
+            .invite(&"alice".parse().unwrap(), HOUR, &seeds.map(|it| it.parse().unwrap()), site, &file)
+            .unwrap();
+        let text = fs::read_to_string(&file).unwrap().replacen("-----BEGIN", "site south\n-----BEGIN", 1);
+        assert_eq!(terms_when_mailed(&text), vec![(site.map(Into::into), seeds.map(Into::into).into()); 5]);
+    }
+}
+
+#[test]
+fn an_invitation_with_unsigned_terms_keeps_its_site() {
+    let text = include_str!("unsigned-terms.invitation");
+    assert_eq!(terms_when_mailed(text), vec![(Some("north".into()), vec!["192.0.2.11:2380".into()]); 5]);
+    let error = Invitation::parse(&text.replace("site north", "site north\nsite south")).unwrap_err();
+    assert!(error.to_string().contains("site south"), "{error}");
+}
+
+#[test]
+fn a_nodes_own_certificate_begins_with_its_invitation_whatever_its_clock_says() {
+    // It was made long before this run, which is as if the node's clock were ahead.
+    let text = include_str!("unsigned-terms.invitation");
+    let credentials = Invitation::parse(text).unwrap().credentials(&[]).unwrap();
+    let begins = |der| x509_parser::parse_x509_certificate(der).unwrap().1.validity().not_before;
+    assert_eq!(begins(&credentials.chain[0]), begins(&credentials.chain[1]));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 

@@ -47,8 +47,9 @@ impl Endpoints {
 }
 
 pub fn read_addresses(path: &Path) -> Result<Vec<Address>> {
-    std::fs::read_to_string(path)
-        .map_err(anyhow::Error::from)
-        .and_then(|text| text.split_whitespace().map(str::parse).collect())
-        .with_context(|| format!("cannot read endpoints from {}", path.display()))
+    torc_tls::files::read(path, |text| {
+        let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(before, _comment)| before));
+        lines.flat_map(str::split_whitespace).map(str::parse).collect()
+    })
+    .context("cannot read the endpoints")
 }

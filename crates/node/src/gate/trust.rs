@@ -201,9 +201,10 @@ impl Trust {
         let mut changes = self.changes();
         let (mut last_seen, mut next_warning) = (None, Instant::now());
         loop {
-            let version = self.version_of_invitation();
+            let version = self.version_of_invitation().await;
             if std::mem::replace(&mut last_seen, version) != version {
-                self.renew().unwrap_or_else(|error| tracing::warn!("keeps its old certificate: {error:#}"));
+                let renewal = self.renew().await;
+                renewal.unwrap_or_else(|error| tracing::warn!("keeps its old certificate: {error:#}"));
             }
             if next_warning <= Instant::now() {
                 next_warning += DAY;
@@ -216,13 +217,15 @@ impl Trust {
         }
     }
 
-    fn version_of_invitation(&self) -> Option<(SystemTime, u64)> {
-        let file = self.invitation.metadata().ok()?;
+    async fn version_of_invitation(&self) -> Option<(SystemTime, u64)> {
+        let path = self.invitation.clone();
+        let file = spawn_blocking(move || path.metadata()).await.ok()?.ok()?;
         Some((file.modified().ok()?, file.len()))
     }
 
-    fn renew(&self) -> Result<()> {
-        let invitation = Invitation::read(&self.invitation)?;
+    async fn renew(&self) -> Result<()> {
+        let path = self.invitation.clone();
+        let invitation = spawn_blocking(move || Invitation::read(&path)).await??;
         if invitation.certificate != self.tls().certificate {
             let credentials = invitation.credentials(&self.addresses)?;
             self.replace_tls(|tls| {

@@ -97,3 +97,15 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_scraper_that_knows_only_the_classic_format_gets_it() {
+    let fleet = Fleet::found(5).await;
+    let request = reqwest::Client::new().get(format!("http://{}/metrics", fleet[0].client));
+    let answer = request.header("accept", "text/plain;version=0.0.4").send().await.unwrap();
+    assert!(answer.headers()["content-type"].to_str().unwrap().starts_with("text/plain"));
+    let page = answer.text().await.unwrap();
+    for line in ["# TYPE torc_node_info gauge", "# TYPE torc_requests_total counter"] {
+        assert!(page.lines().any(|its| its == line), "no {line} in {page}");
+    }
+}

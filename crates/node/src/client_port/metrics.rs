@@ -19,7 +19,38 @@ use torc_protocol::room::Space;
 use crate::driver::{Handle, Snapshot};
 use crate::meters::{Labels, Meters};
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const CLASSIC: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// The content type and the page for a caller with this `Accept` header. `text` is in OpenMetrics.
+pub fn in_format_for(accept: &str, text: String) -> (&'static str, String) {
+    if accept.contains("text/plain") && !accept.contains("application/openmetrics-text") {
+        return (CLASSIC, in_classic_format(&text));
+    }
+    (OPEN_METRICS, text)
+}
+
+/// The samples are the same in both formats. But the classic one has no type `info`, and its comments name a family by
+/// its samples' full name.
+fn in_classic_format(text: &str) -> String {
+    let (mut page, mut help) = (String::new(), "");
+    for line in text.lines().filter(|&line| line != "# EOF") {
+        if let Some((_, its_help)) = line.strip_prefix("# HELP ").and_then(|rest| rest.split_once(' ')) {
+            help = its_help;
+        } else if let Some((name, kind)) = line.strip_prefix("# TYPE ").and_then(|rest| rest.split_once(' '))
+        {
+            let (suffix, kind) = match kind {
+                "counter" => ("_total", kind),
+                "info" => ("_info", "gauge"),
+                _ => ("", kind),
+            };
+            page += &format!("# HELP {name}{suffix} {help}\n# TYPE {name}{suffix} {kind}\n");
+        } else {
+            page.extend([line, "\n"]);
+        }
+    }
+    page
+}
 
 /// `None` once the node has stopped.
 pub async fn render(node: Handle) -> Option<String> {

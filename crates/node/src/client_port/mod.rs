@@ -52,8 +52,11 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// Longer than any call may take, with time to spare for the largest answer on a slow link.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
-/// After this long without a sign of life from the client's machine, the connection is broken.
-const LONGEST_SILENCE_MS: u32 = 60_000;
+/// An idle connection to a silent machine ends after a minute. `TCP_USER_TIMEOUT` would also end that of a live
+/// client which has merely paused its reading.
+const KEEPALIVE_IDLE_SECS: u32 = 30;
+const KEEPALIVE_INTERVAL_SECS: u32 = 10;
+const KEEPALIVE_PROBES: u32 = 3;
 
 pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: bool) {
     let pages = operator::routes(node.clone())
@@ -105,8 +108,9 @@ impl<B: Backend> Client<B> {
         falling_sick: impl Future<Output = ()>,
     ) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
-        setsockopt(stream.socket(), sockopt::TcpKeepIdle, &(LONGEST_SILENCE_MS / 1000))?;
-        setsockopt(stream.socket(), sockopt::TcpUserTimeout, &LONGEST_SILENCE_MS)?;
+        setsockopt(stream.socket(), sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
+        setsockopt(stream.socket(), sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_SECS)?;
+        setsockopt(stream.socket(), sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
         tokio::select! {
             biased;
             outcome = self.converse(stream, parting, falling_sick) => outcome.map_err(io::Error::other),

@@ -58,8 +58,10 @@ pub(super) async fn try_read(node: &Handle, key: &[u8], timeout: Duration) -> Re
     node.execute(Operation::Read(read).into(), timeout).await.result.map(drop)
 }
 
-async fn metrics(State(node): State<Handle>) -> impl IntoResponse {
-    metrics::render(node).await.map(|text| ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text)).ok_or(STOPPING)
+async fn metrics(State(node): State<Handle>, headers: axum::http::HeaderMap) -> impl IntoResponse {
+    let accept = headers.get("accept").and_then(|accept| accept.to_str().ok()).unwrap_or_default();
+    let page = metrics::render(node).await.map(|text| metrics::in_format_for(accept, text));
+    page.map(|(kind, text)| ([(CONTENT_TYPE, kind)], text)).ok_or(STOPPING)
 }
 
 async fn report(State(node): State<Handle>) -> impl IntoResponse {

@@ -30,6 +30,9 @@ use super::Client;
 /// Wide enough that a large value crosses a slow link in a few round trips.
 const STREAM_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
+/// `h2` ends a connection whose unread frames would take more memory than this, at 256 bytes each. A stream may fill its
+/// whole window with renewals of leases, each in a frame of 12 bytes or more.
+const SMALL_FRAME_BYTES: usize = STREAM_WINDOW as usize / 12 * 256;
 const STREAMS_PER_CONNECTION: usize = 8192;
 /// A connection keeps most of a kilobyte for each stream that it has ever had at once, refused ones too.
 /// So a new one is offered only its share of these. A client with more calls than that queues them.
@@ -55,6 +58,7 @@ async fn take_calls(
     let mut connection = Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
+        .data_frame_budget(SMALL_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(streams as u32)
         // After a pause, a whole connection's calls may have timed out; that is not an attack.

@@ -63,7 +63,7 @@ enum State {
     Logged,
 }
 
-pub async fn run(node: Handle) {
+pub async fn run(node: Handle, mut expected_replicas: Option<u8>) {
     let mut states = [State::Absent; TROUBLES.len()];
     let mut logged_offset_ms = 0;
     while let Some(snapshot) = node.inspect().await {
@@ -74,6 +74,13 @@ pub async fn run(node: Handle) {
         if offset_ms.abs_diff(logged_offset_ms) > TOLERABLE_CLOCK_OFFSET_MS {
             log_clock_offset(&snapshot.report);
             logged_offset_ms = offset_ms;
+        }
+        if let Some(replicas) = snapshot.report.ring_config.map(|ring| ring.replicas)
+            && let Some(setting) = expected_replicas.take().filter(|&expected| expected != replicas)
+        {
+            tracing::warn!(
+                "the setting replicas = {setting} has no effect: this ring was founded with {replicas}, for good"
+            );
         }
         drop(snapshot);
         sleep(ROUND).await;

@@ -18,6 +18,8 @@ pub struct Settings {
     pub location: Location,
     /// Starts a new ring with so many replicas, unless the data folder belongs to one.
     pub found_with_replicas: Option<u8>,
+    /// The number of replicas that was asked for. The log says so if the ring has another.
+    pub expected_replicas: Option<u8>,
     pub tuning: Tuning,
     /// For a node whose clients know of no other.
     pub keeps_clients_when_sick: bool,

@@ -61,7 +61,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     if let Some(file) = settings.drill_file.clone() {
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
-    tokio::spawn(health_log::run(node.clone()));
+    tokio::spawn(health_log::run(node.clone(), settings.expected_replicas));
     tokio::spawn(keep_tidy(node.clone(), syncer.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
     tokio::spawn(follow_cpu_share(node.clone()));

@@ -2,13 +2,14 @@
 //!
 //! They join the command line before it is parsed, so that every flag is a setting, checked the same way.
 
+use std::error::Error;
 use std::ffi::OsString;
-use std::fs;
+use std::num::ParseIntError;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
-use clap::{ArgMatches, Command};
+use clap::{Arg, ArgMatches, Command};
 use toml::{Table, Value};
 
 /// The command line, with the file's settings for those flags that it does not have.
@@ -17,8 +18,7 @@ pub fn complete(torc: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>>
     if let (Some(node), Some(given)) = (torc.find_subcommand("node"), matches.subcommand_matches("node"))
         && let Some(file) = given.get_one::<PathBuf>("config")
     {
-        let flags = fs::read_to_string(file).map_err(Into::into).and_then(|text| flags(&text, node, given));
-        line.extend(flags.with_context(|| format!("cannot use the settings in {}", file.display()))?);
+        line.extend(torc_tls::files::read(file, |text| flags(text, node, given))?);
     }
     Ok(line)
 }
@@ -36,9 +36,9 @@ fn flags(text: &str, node: &Command, given: &ArgMatches) -> Result<Vec<OsString>
             flags.extend(match (value, is_switch) {
                 (Value::Boolean(is_on), true) => is_on.then(|| format!("--{name}")),
                 (_, true) => bail!("`{name}` must be true or false"),
-                (Value::String(text), false) => Some(format!("--{name}={text}")),
-                (Value::Integer(number), false) => Some(format!("--{name}={number}")),
-                (Value::Float(number), false) => Some(format!("--{name}={number}")),
+                (Value::String(text), false) => Some(with_value(flag, &name, text)?),
+                (Value::Integer(number), false) => Some(with_value(flag, &name, &number.to_string())?),
+                (Value::Float(number), false) => Some(with_value(flag, &name, &number.to_string())?),
                 (_, false) => bail!("`{name}` must be a string or a number"),
             });
         }
@@ -46,8 +46,25 @@ fn flags(text: &str, node: &Command, given: &ArgMatches) -> Result<Vec<OsString>
     Ok(flags.into_iter().map(Into::into).collect())
 }
 
+/// The value is checked here, so that a mistake is reported as one of the file and not of a flag that nobody typed.
+fn with_value(flag: &Arg, name: &str, value: &str) -> Result<String> {
+    ensure!(!value.contains(char::REPLACEMENT_CHARACTER), "`{name}` is not in UTF-8");
+    let word = format!("--{name}={value}");
+    let alone = Arg::new("setting").long(name.to_owned()).value_delimiter(flag.get_value_delimiter());
+    let parser = Command::new("torc").arg(alone.value_parser(flag.get_value_parser().clone()));
+    let Err(error) = parser.try_get_matches_from(["torc", &word]) else { return Ok(word) };
+    let why = match error.source() {
+        Some(cause) if cause.is::<ParseIntError>() => "it must be a whole number".to_owned(),
+        Some(cause) => cause.to_string(),
+        None => format!("`torc node --help` says what --{name} takes"),
+    };
+    bail!("`{name}` cannot be {value:?}: {why}")
+}
+
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use clap::{CommandFactory, Parser};
 
     use super::*;
@@ -64,8 +81,11 @@ mod tests {
 
     #[test]
     fn the_command_line_wins() {
-        let settings = "join = ['a', 'b']\nsite = 'north'\nreplicas = 7\ninsecure = true\nfound = false";
-        assert_eq!(added(settings, "").unwrap(), "--insecure --join=a --join=b --replicas=7 --site=north");
+        let settings = "join = ['a:1', 'b:1']\nsite = 'north'\nreplicas = 7\ninsecure = true\nfound = false";
+        assert_eq!(
+            added(settings, "").unwrap(),
+            "--insecure --join=a:1 --join=b:1 --replicas=7 --site=north"
+        );
         assert_eq!(added(settings, "--join 127.0.0.1:1 --site east").unwrap(), "--insecure --replicas=7");
     }
 
@@ -77,9 +97,15 @@ mod tests {
             ("found = 'yes'", "true or false"),
             ("site = true", "a string or a number"),
             ("site = north", "line 1"),
+            (
+                "copy-mib-per-second = 0.5",
+                "`copy-mib-per-second` cannot be \"0.5\": it must be a whole number",
+            ),
+            ("replicas = 4", "3, 5 or 7"),
+            ("log-format = 'xml'", "`log-format` cannot be"),
         ] {
             let error = format!("{:#}", added(settings, "").unwrap_err());
-            assert!(error.contains(complaint), "{error}");
+            assert!(error.starts_with("cannot use /") && error.contains(complaint), "{error}");
         }
     }
 

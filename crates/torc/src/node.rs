@@ -61,9 +61,9 @@ pub struct Args {
     /// Enter the ring of these peer addresses; not needed once the node has data
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     join: Vec<Address>,
-    /// With --found: the copies of each key, 3, 5 or 7
-    #[arg(long, value_name = "N", default_value_t = flags::DEFAULT_REPLICAS, value_parser = flags::replicas)]
-    replicas: u8,
+    /// With --found: the copies of each key, 3, 5 or 7 [default: 5]
+    #[arg(long, value_name = "N", value_parser = flags::replicas)]
+    replicas: Option<u8>,
     // Gains encryption, and keeps strangers out. It is off because it needs an authority's certificate. Turn
     // it on for any ring beyond loopback. On nine overloaded nodes of a development build, an operation took
     // 321 and 267 µs of CPU with it, and 298 and 260 without. See journal/certificates.md.
@@ -159,7 +159,13 @@ pub fn run(args: Args) -> Result<()> {
         set_pdeathsig(Signal::SIGKILL)?;
         ensure!(getppid().as_raw() == parent, "the process that started this node has already ended");
     }
-    args.logging.start();
+    let log = args.logging.start()?;
+    let outcome = run_until_it_ends(args);
+    log.flush();
+    outcome
+}
+
+fn run_until_it_ends(args: Args) -> Result<()> {
     match torc_node::run(args.into_settings()?)? {
         Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
         Ending::HandedOver => {
@@ -218,7 +224,8 @@ impl Args {
             data: self.data,
             addresses,
             location: Location { site: site.into(), host: host.into() },
-            found_with_replicas: self.found.then_some(self.replicas),
+            found_with_replicas: self.found.then_some(self.replicas.unwrap_or(flags::DEFAULT_REPLICAS)),
+            expected_replicas: self.replicas,
             tuning: Tuning {
                 suspect_rate: self.suspect_rate,
                 history: Duration::from_secs(self.history_secs),

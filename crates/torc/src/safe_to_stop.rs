@@ -11,14 +11,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::identity::NodeId;
+use torc_protocol::report::Report;
 use torc_topology::{ReplicaStatus, Topology, abridge};
 
 use crate::caller::Caller;
-use crate::flags::Entrance;
+use crate::flags::{self, Entrance};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A quiescent segment sends a heartbeat only every two seconds.
@@ -29,6 +30,10 @@ const HEARTBEAT_WAIT_SECS: u64 = 5;
 pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
+    /// Ask through these other nodes, for one whose client port cannot be reached. --endpoint then has the addresses
+    /// that `torc status` shows
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = flags::endpoint)]
+    via: Vec<String>,
     // Lets a script wait for its turn. It is off so that a person gets a prompt answer. Set it in a rolling
     // restart. The gain was not measured. No journal entry is about this flag; journal/rolling-restarts.md is
     // about the command.
@@ -41,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
     loop {
-        match check(&caller, &args.entrance.endpoint).await {
+        match check(&caller, &args.entrance.endpoint, &args.via).await {
             Ok(()) => break,
             Err(obstacle) if Instant::now() >= deadline => return Err(obstacle.context("it is not safe")),
             Err(_) => sleep(POLL_INTERVAL).await,
@@ -56,12 +61,31 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn check(caller: &Caller, endpoints: &[String]) -> Result<()> {
+async fn check(caller: &Caller, endpoints: &[String], via: &[String]) -> Result<()> {
     let asked = Instant::now();
-    let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await?;
-    let stopping = Vec::from_iter(reports.iter().map(|report| report.peer.id));
-    let look = async || judge(&caller.topology(endpoints).await?, &stopping);
+    let (stopping, entrances) = if via.is_empty() {
+        let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await;
+        let reports =
+            reports.context("cannot ask the node; if only its peers can reach it, name one with --via")?;
+        (Vec::from_iter(reports.iter().map(|report| report.peer.id)), endpoints)
+    } else {
+        let topology = caller.topology(via).await?;
+        (endpoints.iter().map(|endpoint| node_at(&topology, endpoint)).collect::<Result<_>>()?, via)
+    };
+    let look = async || judge(&caller.topology(entrances).await?, &stopping);
     await_heartbeats(asked, look).await
+}
+
+/// Nodes behind different routers may have the same private client address, but never the same peer address.
+fn node_at(topology: &Topology, address: &str) -> Result<NodeId> {
+    let has_it = |node: &&Report| {
+        [node.client_address, node.peer.address].iter().any(|its| its.to_string() == address)
+    };
+    match Vec::from_iter(topology.nodes.iter().filter(has_it))[..] {
+        [node] => Ok(node.peer.id),
+        [] => bail!("no node that answers has the address {address}; `torc status` lists them"),
+        _ => bail!("several nodes have the address {address}; give the peer address in its place"),
+    }
 }
 
 /// Takes a `look` every second, until the silence that it finds is shorter than the time since the question was `asked`.
@@ -117,7 +141,7 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::{Report, SeatReport};
+    use torc_protocol::report::SeatReport;
     use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;

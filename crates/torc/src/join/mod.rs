@@ -4,7 +4,6 @@ mod layout;
 mod network;
 mod service;
 
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -60,7 +59,7 @@ pub struct Args {
     // Corrects a node's settings and keeps its data. It is off so that a repeated command does not change a
     // working node. Turn it on to correct a flag. The gain was not measured. No journal entry is about this
     // flag; journal/joining.md is about the command.
-    /// Write over the settings of an earlier join. The node keeps its data
+    /// Write over the site and the addresses of an earlier join. The node keeps its data and its other settings
     #[arg(long)]
     replace: bool,
     /// How long to wait for the service to serve; 0 does not wait
@@ -129,11 +128,13 @@ pub async fn run(args: Args) -> Result<()> {
         max_data_gib: args.max_data_gib,
         copy_mib_per_second: args.copy_mib_per_second,
     };
+    let mut table = toml::Table::try_from(&settings)?;
+    let kept = settings_to_keep(&layout.settings, &table)?;
+    table.extend(kept.clone());
     let text = format!(
-        "# Written by `torc join`. Any flag of `torc node --help` may be added, and takes effect at the next start.\n\n{}",
-        toml::to_string(&settings)?
+        "# Written by `torc join`. Any flag of `torc node --help` may be added, and takes effect at the next start.\n\n{table}"
     );
-    let invitation_text = fs::read_to_string(&args.invitation)?;
+    let invitation_text = torc_tls::files::read(&args.invitation, |text| Ok(text.to_owned()))?;
     let owner = match args.dir {
         Some(_) => None,
         None => Some(service::account()?),
@@ -144,6 +145,9 @@ pub async fn run(args: Args) -> Result<()> {
         settings.host
     );
     println!("Its settings are in {}, and its data in {}.", layout.settings.display(), layout.data.display());
+    if !kept.is_empty() {
+        print!("It keeps these earlier settings:\n{kept}");
+    }
     warn_of_another_site(site, &invitation);
     warn_of_too_little_room(args.max_data_gib, &layout.data);
 
@@ -163,6 +167,16 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// What an earlier join or a person has set, and this join does not. Addresses belong together, so none of them is kept.
+fn settings_to_keep(file: &Path, new: &toml::Table) -> Result<toml::Table> {
+    if !file.exists() {
+        return Ok(toml::Table::new());
+    }
+    let mut earlier: toml::Table = torc_tls::files::read(file, |text| Ok(text.parse()?))?;
+    earlier.retain(|name, _| !new.contains_key(name) && name != "advertise-client");
+    Ok(earlier)
 }
 
 /// A misspelt site would count as one of its own.

@@ -11,6 +11,7 @@ mod recover;
 mod sick;
 mod signals;
 mod slow_requests;
+mod surroundings;
 mod thin;
 mod transitions;
 mod witnesses;

@@ -127,6 +127,13 @@ async fn with_tls_a_node_listens_on_all_addresses_and_gives_out_the_forwarded_on
     fleet.await_whole().await;
     assert_eq!(await_node_at(&fleet, public).await["client_reachable"], false);
     assert_eq!(fleet.status()["silent"], serde_json::json!([]));
+
+    let question = ["safe-to-stop", &certificate, &format!("--endpoint={public_client}")];
+    let (succeeded, said) = run(torc().args(question));
+    assert!(!succeeded && said.contains("--via"), "{said}");
+    let (succeeded, said) =
+        run(torc().args(question).args([format!("--via={}", fleet[1].client), "--wait-secs=60".into()]));
+    assert!(succeeded, "{said}");
 }
 
 #[tokio::test]

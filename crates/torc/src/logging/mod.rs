@@ -1,8 +1,12 @@
 //! A node's log, on standard error. Each line is an event with fields, for people or for machines.
 
+mod queue;
+
 use std::io;
 
 use tracing::Level;
+
+pub use queue::Queue;
 
 #[derive(clap::Args)]
 #[group(id = "logging")]
@@ -24,12 +28,15 @@ enum Format {
 }
 
 impl Flags {
-    pub fn start(&self) {
-        let log = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(self.log_level);
+    /// The queue should be flushed before the process ends.
+    pub fn start(&self) -> io::Result<Queue> {
+        let queue = Queue::start(io::stderr())?;
+        let log = tracing_subscriber::fmt().with_writer(queue.clone()).with_max_level(self.log_level);
         let log = log.with_target(false).log_internal_errors(false);
         match self.log_format {
             Format::Text => log.init(),
             Format::Json => log.json().flatten_event(true).init(),
         }
+        Ok(queue)
     }
 }

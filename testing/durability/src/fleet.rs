@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::links::Links;
+use crate::scenario::SITES;
 use crate::segment::{Presence, Seat, Segment};
 use crate::{DAY, MachineId, Outcome, Scenario, Seconds, SegmentId};
 
@@ -72,6 +73,8 @@ pub(crate) struct Fleet {
     pub light: BTreeSet<MachineId>,
     /// Segments with a bare majority.
     pub on_the_brink: BTreeSet<SegmentId>,
+    /// By site: when its last outage ends.
+    pub dark_until: [Seconds; SITES],
     pub incident: Incident,
     pub outcome: Outcome,
     agenda: BTreeMap<Seconds, Vec<Event>>,
@@ -106,6 +109,7 @@ impl Fleet {
             links: Links::new(scenario),
             light: BTreeSet::new(),
             on_the_brink: BTreeSet::new(),
+            dark_until: [0; SITES],
             incident: Incident::default(),
             outcome: Outcome::default(),
             agenda: BTreeMap::new(),
@@ -133,6 +137,7 @@ impl Fleet {
             self.depart();
             self.next_departure += self.gap_between_departures();
         }
+        self.risk_site_outage();
         let incident = std::mem::take(&mut self.incident);
         self.outcome.lost_majorities += u32::from(incident.lost_majority);
         self.outcome.operator_calls += u32::from(incident.operator_call);

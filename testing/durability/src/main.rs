@@ -54,6 +54,12 @@ struct Args {
     /// The most seconds that a thin seat waits for its holder before it is filled.
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
     reboot_grace: Vec<u32>,
+    /// How often a year some whole site loses power [default: 0]
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=1000))]
+    site_outages: Vec<u32>,
+    /// How many seconds that lasts [default: 300]
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..=600))]
+    site_outage_secs: Vec<u32>,
 }
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
@@ -123,6 +129,10 @@ fn main() {
         .vary("seat delay, s", &args.seat_delay, |scenario, value| {
             scenario.seat_delay = (value > 0).then_some(value)
         })
+        .vary("site outages a year", &args.site_outages, |scenario, value| {
+            scenario.site_outages_a_year = value
+        })
+        .vary("outage, s", &args.site_outage_secs, |scenario, value| scenario.site_outage = value)
         .vary("reboot grace, s", &args.reboot_grace, |scenario, value| scenario.reboot_grace = value);
 
     let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();

@@ -10,6 +10,7 @@ pub struct Outcome {
     pub repair_seconds: Histogram<u64>,
     /// Repairs, leaves and returns, abandoned ones included.
     pub bytes_copied: f64,
+    pub site_outages: u32,
     /// Departures that left some segment with too few voters.
     pub lost_majorities: u32,
     /// Departures after which some segment could not come back by itself.
@@ -36,6 +37,7 @@ impl Default for Outcome {
             machines: 0,
             repair_seconds: Histogram::new(3).expect("three digits are within the histogram's range"),
             bytes_copied: 0.0,
+            site_outages: 0,
             lost_majorities: 0,
             operator_calls: 0,
             calls_with_data_at_risk: 0,

@@ -43,6 +43,10 @@ pub struct Scenario {
     pub seat_delay: Option<Seconds>,
     /// The longest that a thin seat waits for its holder before it is filled.
     pub reboot_grace: Seconds,
+    /// How often some whole site loses power. Its machines come back with their disks.
+    pub site_outages_a_year: u32,
+    /// How long such an outage lasts. No copies are made for it, as long as that is within the protocol's grace for a site.
+    pub site_outage: Seconds,
 }
 
 /// How machines depart, in percent. Written `graceful/restart/loss`.
@@ -90,6 +94,8 @@ impl Default for Scenario {
             mix: Mix { graceful: 0, restart: 50, loss: 50 },
             max_segment_mib: (tuning.max_segment_bytes >> 20) as u32,
             chunk_kib: None,
+            site_outages_a_year: 0,
+            site_outage: 300,
             seat_delay: Some(SEAT_DELAY),
             reboot_grace: tuning.reboot_grace.as_secs() as Seconds,
             repair_after: tuning.repair_after.as_secs() as Seconds,

@@ -72,7 +72,11 @@ impl Fleet {
         let can_wait = |arc: usize| {
             segment.member(arc).is_voting() && segment.offer.is_none_or(|offer| offer.arc != arc)
         };
-        let overdue = absences.filter(|&(since, arc)| self.now - since >= self.copy_delay(id, arc));
+        let overdue = absences.filter(|&(since, arc)| {
+            let seat = segment.seats[arc];
+            self.now - since >= self.copy_delay(id, arc)
+                && (seat.is_lost() || !self.is_at_dark_site(seat.machine))
+        });
         let empty = overdue.min_by_key(|&(since, arc)| (can_wait(arc), since, arc));
         let is_leaving =
             |seat: &Seat| !seat.is_lost() && self.machines[seat.machine].status == Status::Leaving;
@@ -94,16 +98,19 @@ impl Fleet {
         None
     }
 
-    /// Distinct machines, and no majority at one site, whether thin members stay or their holders return.
+    /// Distinct machines, and no majority at one site, whether thin members stay or their holders return. While a
+    /// site is dark, a vote matters more than that.
     pub fn may_hold(&self, id: SegmentId, arc: usize, machine: MachineId) -> bool {
         let segment = &self.segments[id];
         let is_at_same_site = |seat: Seat| self.scenario.site(seat.machine) == self.scenario.site(machine);
         let crowds = |&other: &usize| {
             other != arc && (is_at_same_site(segment.seats[other]) || is_at_same_site(segment.member(other)))
         };
+        let lacks_a_site =
+            self.dark_until.iter().any(|&until| self.now < until) && !segment.member(arc).is_voting();
         self.machines[machine].status == Status::Up
             && !segment.seats.iter().chain(segment.thin.iter().flatten()).any(|seat| seat.is_held_by(machine))
-            && (0..segment.seats.len()).filter(crowds).count() + 1 < segment.majority()
+            && (lacks_a_site || (0..segment.seats.len()).filter(crowds).count() + 1 < segment.majority())
     }
 
     /// For balance, which waits for a whole group.

@@ -57,6 +57,17 @@ fn only_thin_voters_can_outlive_every_full_copy() {
 }
 
 #[test]
+fn a_site_outage_needs_an_operator_if_a_machine_dies_before_thin_members_vote() {
+    let base = Scenario { site_outages_a_year: 1000, repair_after: 60, ..slow_to_notice("0/0/100") };
+    let seat_delay = 40;
+    let outcome = simulate(Scenario { seat_delay: Some(seat_delay), data_gb: 100.0, ..base }, 10 * DAYS, 1);
+    // Nearly every machine at the other two sites is in some group that has two seats at the dark one.
+    let each = 2.0 / 3.0 * 100.0 * 0.1 / 3600.0 * f64::from(seat_delay);
+    // Its death is as bad just before the outage as just after.
+    assert_near("calls", outcome.operator_calls.into(), 2.0 * each * f64::from(outcome.site_outages), 0.3);
+}
+
+#[test]
 fn a_loss_costs_a_repair_and_the_filling_of_its_replacement() {
     let lost_mbit = 5.0 * 40e3 * 8.0 * 0.1 / 3600.0 / 100.0;
     let scenario = Scenario { repair_after: 4, ..slow_to_notice("0/0/100") };

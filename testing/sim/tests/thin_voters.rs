@@ -174,6 +174,36 @@ fn a_lost_site_gets_thin_members_and_no_bulk_copy() {
     }
 }
 
+/// Clients keep the stewards busy, so that changes which can wait are spread out.
+#[test]
+fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
+    let mut ring =
+        Scenario::calm(1, Layout::even(15, 5), Tuning { history: 300 * SECOND, ..small_and_forgetful() });
+    ring.settle();
+    for number in 0..120 {
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of([put(&format!("k{number:03}"), format!("{attempt} {number:0900}"))])
+        });
+    }
+    ring.run_for(60 * SECOND);
+    assert!(ring.settle().groups.len() > 40);
+    let (dark, others): (Vec<_>, Vec<_>) = ring.running().into_iter().partition(|&node| ring.site(node) == 2);
+    let mut clients = 0..;
+    let mut serve = |ring: &mut Scenario, seconds: usize| {
+        for _ in 0..seconds * 50 {
+            for (&via, client) in others.iter().zip(&mut clients) {
+                ring.submit(via, client, Request::of([get(&format!("k{:03}", client % 119))]), PROMISE);
+            }
+            ring.run_for(SECOND / 50);
+        }
+    };
+    serve(&mut ring, 2);
+    dark.iter().for_each(|&node| ring.crash(node));
+    serve(&mut ring, 4);
+    let topology = Topology::of(&ring);
+    assert_eq!(topology.groups.iter().filter(|group| topology.voters(group).len() <= 3).count(), 0);
+}
+
 /// The thin member must fill its own copy, since a group with a bare majority cannot exchange a voter.
 #[test]
 fn a_group_of_three_recovers_from_a_second_death_while_one_seat_is_thin() {

@@ -15,7 +15,8 @@ const TIMEOUT: u32 = 3;
 
 impl Maintenance {
     /// When a site goes or returns, nearly every group wants a change of view. All at once would disturb the clients, so
-    /// most are left to later ticks, and the weakest groups go first. Offers that are out stay.
+    /// most are left to later ticks, and the weakest groups go first. Offers that are out stay, and a group with a bare
+    /// majority never waits.
     pub(super) fn make_thin_offers(
         &mut self,
         cx: &mut Context,
@@ -24,10 +25,8 @@ impl Maintenance {
     ) {
         let can_wait = |(replica, offer): &(&Replica, ThinOffer)| {
             let reconciler = &self.reconcilers[&replica.range.start];
-            match offer.base {
-                Some(_) => offer.is_one_of_many && reconciler.thin_offer.is_none(),
-                None => reconciler.return_offer.is_none(),
-            }
+            let last = if offer.base.is_some() { &reconciler.thin_offer } else { &reconciler.return_offer };
+            offer.can_wait && last.is_none()
         };
         let (mut waiting, due): (Vec<_>, Vec<_>) = offers.into_iter().partition(can_wait);
         let allowed = self.offer_pace.tick(waiting.len());

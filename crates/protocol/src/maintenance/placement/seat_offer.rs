@@ -27,6 +27,6 @@ pub(in crate::maintenance) struct ThinOffer {
     pub cause: OfferCause,
     /// The base of a new thin member, or nothing for a holder that returns.
     pub base: Option<Timestamp>,
-    /// Whether it comes from the loss of a whole site, so that most groups have one too.
-    pub is_one_of_many: bool,
+    /// Whether most groups may have such an offer too, and this group could bear another loss meanwhile.
+    pub can_wait: bool,
 }

@@ -27,7 +27,10 @@ impl<'a, 'b> Group<'a, 'b> {
         let view = &self.replica.view;
         let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
         let candidate = self.thin_candidate(arc)?;
-        let is_one_of_many = self.cx.peers.detector.is_site_away(&self.member(arc).location.site);
+        let has_vote_to_spare =
+            self.arcs().filter(|&arc| self.silence(arc).is_none()).count() > view.majority();
+        let can_wait =
+            has_vote_to_spare && self.cx.peers.detector.is_site_away(&self.member(arc).location.site);
         let member = self.member(arc).peer;
         let cause = OfferCause::Thin(absence);
         Some(ThinOffer {
@@ -37,7 +40,7 @@ impl<'a, 'b> Group<'a, 'b> {
             reason: self.urgency(),
             cause,
             base: Some(base),
-            is_one_of_many,
+            can_wait,
         })
     }
 
@@ -77,7 +80,7 @@ impl<'a, 'b> Group<'a, 'b> {
             reason: self.urgency(),
             cause: OfferCause::Return,
             base: None,
-            is_one_of_many: false,
+            can_wait: true,
         })
     }
 

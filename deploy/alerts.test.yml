@@ -23,7 +23,13 @@ tests:
       - { series: 'torc_disk_free_bytes{instance="a"}', values: 50x10 5x50 }
       - { series: 'torc_disk_size_bytes{instance="a"}', values: 100x60 }
       - { series: 'torc_stored_bytes{instance="a"}', values: 50x10 90x50 }
-      - { series: 'torc_gift_bytes{instance="a"}', values: 100x60 }
+      - { series: 'torc_room_bytes{instance="a"}', values: 50x10 10x50 }
+      - { series: 'torc_stored_bytes{instance="b"}', values: 50x60 }
+      - { series: 'torc_room_bytes{instance="b"}', values: 9000x60 }
+      - { series: 'torc_node_info{instance="a", site="north", folded_site="north"}', values: 1x60 }
+      - { series: 'torc_node_info{instance="b", site="east", folded_site="east"}', values: 1x60 }
+      - { series: 'torc_node_info{instance="c", site="East", folded_site="east"}', values: _x10 1x50 }
+      - { series: 'torc_segments_needing_site{instance="b"}', values: 0x10 2x50 }
       - { series: 'torc_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x60 }
       - { series: 'torc_unreachable{instance="a"}', values: 0x10 1x50 }
       - { series: 'torc_sealed{instance="a"}', values: 0x5 1 0x4 1x50 }
@@ -33,4 +39,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
-        exp_samples: [{ labels: "{}", value: 11 }]
+        exp_samples: [{ labels: "{}", value: 13 }]

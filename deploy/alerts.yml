@@ -66,14 +66,29 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Less than a tenth of the disk of {{ $labels.instance }} is free." }
 
-      # A node without a limit has no torc_gift_bytes, and then the ring has none either.
+      # By site, since every key has replicas at each.
       - alert: TorcRingNearlyFull
         expr: |
-          sum(torc_stored_bytes) / sum(torc_gift_bytes) > 0.85
-            and count(torc_gift_bytes) == count(torc_stored_bytes)
+          sum by (site) (torc_stored_bytes * on (instance) group_left (site) torc_node_info)
+            / sum by (site) ((torc_stored_bytes + torc_room_bytes) * on (instance) group_left (site) torc_node_info) > 0.85
         for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $value | humanizePercentage }} of the donated space is used." }
+        annotations: { summary: "The site {{ $labels.site }} has used {{ $value | humanizePercentage }} of its space." }
+
+      # A ring at one site makes no claim to survive it.
+      - alert: TorcSiteCannotBeLost
+        expr: |
+          sum by (site) (torc_segments_needing_site * on (instance) group_left (site) torc_node_info) > 0
+            and on () count(count by (folded_site) (torc_node_info)) > 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Some keys have most of their replicas at the site {{ $labels.site }}." }
+
+      - alert: TorcSiteSpeltTwoWays
+        expr: count by (folded_site) (count by (folded_site, site) (torc_node_info)) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Nodes spell the site {{ $labels.folded_site }} in several ways." }
 
       - alert: TorcCertificateExpiring
         expr: torc_certificate_expiry_timestamp_seconds - time() < 14 * 86400

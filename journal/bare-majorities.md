@@ -5,6 +5,4 @@ have a bare majority meanwhile. If one more machine dies then, and the site come
 
 **The change.** A group with no vote to spare makes its offer at once. Its second thin seat, the seats of groups that still have four voters, and all returns keep to the pace.
 
-FIGURES
-
 **The model** now has outages of sites (`--site-outages`). It lets a thin seat crowd a site while another is dark, as the protocol does, and makes no bulk copy for an outage.

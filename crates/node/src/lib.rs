@@ -16,6 +16,7 @@ mod listener;
 mod meters;
 mod pace;
 mod reachability;
+mod recent_trouble;
 mod run;
 mod seeds;
 mod settings;

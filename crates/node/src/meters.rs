@@ -4,19 +4,22 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nix::sys::statvfs::statvfs;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use torc_etcd_api::Budget;
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
-use torc_protocol::report::{ClientTraffic, DiskSpace};
+use torc_protocol::events::Events;
+use torc_protocol::report::{ClientTraffic, DiskSpace, Trouble};
 
 use crate::client_history::ClientHistory;
 use crate::gate::Trust;
+use crate::recent_trouble::{RecentTrouble, Totals};
 
 pub type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -28,6 +31,9 @@ pub struct Meters {
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
+    /// Their number and their time.
+    syncs: Mutex<(u64, Duration)>,
+    recent_trouble: Mutex<RecentTrouble>,
     /// The members of those families by [`Kind`], which spares each request the search.
     by_kind: [KindMeters; Kind::COUNT],
     data: PathBuf,
@@ -90,6 +96,8 @@ impl Meters {
             client_history: ClientHistory::new(),
             trust,
             budget: Budget::default(),
+            syncs: Mutex::default(),
+            recent_trouble: Mutex::default(),
             by_kind,
             data,
         }
@@ -110,6 +118,15 @@ impl Meters {
         let started = Instant::now();
         sync();
         self.sync_seconds.observe(started.elapsed().as_secs_f64());
+        let (count, time) = &mut *self.syncs.lock();
+        (*count, *time) = (*count + 1, *time + started.elapsed());
+    }
+
+    /// `events` are the protocol's, which counts most refusals.
+    pub fn trouble(&self, events: &Events) -> Trouble {
+        let (syncs, sync_time) = *self.syncs.lock();
+        let refusals = events.refusals().chain(self.budget.refusals()).collect();
+        self.recent_trouble.lock().update(Instant::now(), Totals { refusals, syncs, sync_time })
     }
 
     pub fn space(&self) -> io::Result<DiskSpace> {

@@ -16,8 +16,6 @@ use Severity::{Mending, NeedsPerson, Notice, Well};
 pub(crate) const NODES_NAMED: usize = 3;
 /// Somebody has to go to each of these, so more are named.
 const MISSING_NAMED: usize = 20;
-/// Once this share of all the donated space is used, repairs begin to run out of places to go.
-const FULL_SHARE: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,7 +48,7 @@ impl Topology {
         let severity = concerns.first().map_or(Well, |worst| worst.severity);
         let headline = match severity {
             Well => "All is well: every key has all its replicas, and nothing needs a person.",
-            Notice => "Every key has all its replicas, but some machines are worth a look.",
+            Notice => "Every key has all its replicas, but some things are worth a look.",
             Mending => "Nothing needs a person: the ring is mending itself.",
             NeedsPerson => "The ring needs a person.",
         };
@@ -82,8 +80,10 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         ));
     }
     let flaws = two_groups(topology).into_iter().chain(partition(topology));
-    let flaws =
-        flaws.chain(flawed_ranges(topology, replicas)).chain(awaited(topology)).chain(fullness(topology));
+    let flaws = flaws
+        .chain(flawed_ranges(topology, replicas))
+        .chain(awaited(topology))
+        .chain(crate::sites::concerns(topology));
     let flaws = flaws
         .chain(beyond_quota(topology))
         .chain(full_disks(topology))
@@ -95,6 +95,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(ailments)
         .chain(sick(topology))
         .chain(stalled_repairs(topology))
+        .chain(topology.failures().concern())
         .chain(flaws)
         .collect()
 }
@@ -472,15 +473,6 @@ fn full_disks(topology: &Topology) -> Option<Concern> {
     (!names.is_empty()).then(|| Concern { severity, text: text(names) })
 }
 
-fn fullness(topology: &Topology) -> Option<Concern> {
-    let capacities: f64 =
-        topology.nodes.iter().map(|node| Some(node.max_bytes? as f64)).sum::<Option<_>>()?;
-    let share = topology.nodes.iter().map(|node| node.bytes as f64).sum::<f64>() / capacities;
-    let text =
-        format!("{:.0}% of the donated space is used. Add nodes, or raise --max-data-gib.", share * 100.0);
-    (share > FULL_SHARE).then_some(Concern { severity: NeedsPerson, text })
-}
-
 type Domain = fn(&Location) -> &str;
 
 fn host(location: &Location) -> &str {
@@ -549,8 +541,18 @@ mod tests {
         check([1, 2, 3], &[1, 2, 6], Mending, &["Replicas are missing"]);
         check([1, 2, 3], &[1, 2], NeedsPerson, &["Replicas are missing"]);
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves", "The ring is waiting for host-2"]);
-        check([1, 2, 4], &[1, 2, 3, 4], Mending, &["One site"]);
-        check([1, 4, 7], &[1, 2, 4, 7], Mending, &["One site"]);
+        check(
+            [1, 2, 4],
+            &[1, 2, 3, 4],
+            Mending,
+            &["One site", "The ring could not lose the site \"site-1\""],
+        );
+        check(
+            [1, 4, 7],
+            &[1, 2, 4, 7],
+            Mending,
+            &["One site", "The ring could not lose the site \"site-1\""],
+        );
     }
 
     #[test]
@@ -561,7 +563,7 @@ mod tests {
             nodes.push(Report { bytes, max_bytes: Some(100), ..node(3, [seat]) });
             topology(nodes).verdict().severity
         };
-        assert_eq!([severity(100), severity(101)], [Well, NeedsPerson]);
+        assert_eq!([severity(100), severity(101)], [Notice, NeedsPerson]);
     }
 
     #[test]
@@ -721,7 +723,7 @@ mod tests {
             topology(Vec::from_iter(nodes)).verdict().severity
         };
         assert_eq!(severity([Some(100), Some(100), Some(100)]), NeedsPerson);
-        assert_eq!(severity([Some(100), Some(100), Some(200)]), Well);
-        assert_eq!(severity([Some(100), Some(100), None]), Well);
+        assert_eq!(severity([Some(100), Some(100), Some(200)]), Notice);
+        assert_eq!(severity([Some(100), Some(100), None]), Notice);
     }
 }

@@ -6,6 +6,7 @@
 pub mod abridge;
 mod absentees;
 mod concerns;
+mod failures;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 mod moves;
@@ -14,6 +15,7 @@ mod recoveries;
 mod route;
 mod second_look;
 mod segments;
+mod sites;
 mod stalls;
 mod traffic;
 
@@ -26,10 +28,12 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 
 pub use concerns::{Concern, Severity, Verdict};
+pub use failures::Failures;
 pub use moves::Move;
 pub use partition::Silence;
 pub use recoveries::UNKNOWN_CLIENT_ADDRESS;
 pub use segments::{LostPast, Member, ReplicaStatus, Segment};
+pub use sites::Site;
 pub use traffic::{TrafficSample, client_ops_per_second};
 
 const CALLS_AT_ONCE: usize = 128;

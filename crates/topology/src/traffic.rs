@@ -18,6 +18,10 @@ pub struct TrafficSample {
 impl Topology {
     /// The newest comes last. What a node served before it died or restarted is missing.
     pub fn client_traffic(&self) -> Vec<TrafficSample> {
+        self.client_totals().iter().map(sample).collect()
+    }
+
+    pub(crate) fn client_totals(&self) -> Vec<ClientTraffic> {
         let histories = || self.nodes.iter().map(|node| &node.vitals.client_traffic);
         let intervals = histories().map(Vec::len).max().unwrap_or_default();
         let mut totals = vec![ClientTraffic::default(); intervals];
@@ -26,7 +30,7 @@ impl Topology {
                 add(total, part);
             }
         }
-        totals.iter().map(sample).collect()
+        totals
     }
 }
 

@@ -104,6 +104,8 @@ fn as_json(topology: &Topology) -> Value {
         "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
         "nodes": Vec::from_iter(topology.nodes.iter().map(node)),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),
+        "sites": topology.sites(),
+        "failures": topology.failures(),
         "silent": Vec::from_iter(topology.silent.iter().map(|contact| contact.client_address)),
         "keeps_restarting": topology.restarting(),
         "unreachable": Vec::from_iter(topology.unreachable().iter().map(unreachable)),
@@ -111,7 +113,7 @@ fn as_json(topology: &Topology) -> Value {
 }
 
 fn as_text(topology: &Topology) -> String {
-    let mut parts = vec![verdict(topology), nodes(topology), segments(topology)];
+    let mut parts = vec![verdict(topology), sites(topology), nodes(topology), segments(topology)];
     parts.extend(moves(topology));
     parts.join("\n\n")
 }
@@ -127,6 +129,19 @@ fn verdict(topology: &Topology) -> String {
         lines.push(format!("No answer from {}.", silent.join(", ")));
     }
     lines.join("\n")
+}
+
+fn sites(topology: &Topology) -> String {
+    let rows = topology.sites().into_iter().map(|site| {
+        [
+            site.name.to_string(),
+            site.nodes.to_string(),
+            HumanBytes(site.bytes).to_string(),
+            HumanBytes(site.room).to_string(),
+            if site.segments_that_need_it == 0 { "yes" } else { "no" }.to_owned(),
+        ]
+    });
+    table(["SITE", "NODES", "SIZE", "ROOM", "CAN BE LOST"], rows)
 }
 
 fn nodes(topology: &Topology) -> String {

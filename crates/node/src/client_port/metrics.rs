@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use strum::VariantArray;
 use tokio::task::spawn_blocking;
 use torc_protocol::events::Events;
+use torc_protocol::identity::folded_site;
 use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
 use torc_protocol::room::Space;
 
@@ -150,12 +151,18 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     let labels = [
         ("id", format!("{:?}", peer.id)),
         ("site", escape(&location.site)),
+        ("folded_site", escape(&String::from_iter(folded_site(&location.site)))),
         ("host", escape(&location.host)),
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
     ];
     registry.register("node", "Who this node is", Info::new(labels));
 
     let seats = |test: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| test(seat)).count();
+    let needs_this_site = |seat: &&SeatReport| {
+        let here =
+            seat.members.iter().filter(|(_, its)| folded_site(&its.site).eq(folded_site(&location.site)));
+        2 * here.count() > seat.members.len()
+    };
     let suspected = report.contacts.iter().filter(|contact| contact.suspected).count();
     for (name, help, value) in [
         ("segments", "Segments that name this node", report.seats.len()),
@@ -170,6 +177,11 @@ fn describe_place(registry: &mut Registry, report: &Report) {
             "segments_short",
             "Those in which some member does not vote or is thin",
             seats(SeatReport::is_short),
+        ),
+        (
+            "segments_needing_site",
+            "Those that have most of their members at this node's site",
+            report.seats.iter().filter(needs_this_site).count(),
         ),
         ("former_copies", "Copies kept for seats that this node has lost", report.former_copies.len()),
         ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),
@@ -198,6 +210,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     let offset = ConstGauge::new(report.clock_offset_ms as f64 / 1000.0);
     registry.register("clock_offset_seconds", "How far the wall clock is ahead of its peers' median", offset);
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
+    gauge(registry, "room_bytes", "What it can still take, by its quota and its disk", report.room_left());
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
     gauge(registry, "spare_bytes", "What is free on the disk beyond the store's reserve", report.room.spare);
     gauge(

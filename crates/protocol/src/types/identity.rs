@@ -98,6 +98,11 @@ pub struct Location {
     pub host: Arc<str>,
 }
 
+/// A site's name without case and spaces. Names that are the same in this form probably mean one place.
+pub fn folded_site(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|letter| !letter.is_whitespace()).flat_map(char::to_lowercase)
+}
+
 /// What a ring's founder fixed for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RingConfig {

@@ -103,6 +103,11 @@ pub enum Ailment {
 }
 
 impl Report {
+    /// What the node can still take, by its quota and its disk.
+    pub fn room_left(&self) -> u64 {
+        self.max_bytes.map_or(u64::MAX, |quota| quota.saturating_sub(self.bytes)).min(self.room.spare)
+    }
+
     pub fn has_wrong_clock(&self) -> bool {
         self.clock_offset_ms.unsigned_abs() > TOLERABLE_CLOCK_OFFSET_MS
     }
@@ -148,6 +153,20 @@ pub struct Vitals {
     pub unreachable_peers: Vec<UnreachablePeer>,
     /// One for each [`ClientTraffic::INTERVAL`] of the last minutes, the newest last.
     pub client_traffic: Vec<ClientTraffic>,
+    pub trouble: Trouble,
+}
+
+/// What may explain the failed requests of the last [`Trouble::SPAN`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trouble {
+    /// How many clients' requests were refused, by reason.
+    pub refusals: Vec<(String, u64)>,
+    /// The mean, if there were any.
+    pub sync_ms: Option<u64>,
+}
+
+impl Trouble {
+    pub const SPAN: Duration = Duration::from_secs(60);
 }
 
 /// Of the file system that holds the data folder, in bytes.

@@ -17,6 +17,8 @@ pub fn of(topology: &Topology, lifetime: Duration) -> Value {
         "lifetime_ms": lifetime.as_millis() as u64,
         "verdict": topology.verdict(),
         "traffic": topology.client_traffic(),
+        "failures": topology.failures(),
+        "site_figures": topology.sites(),
         "traffic_interval_secs": ClientTraffic::INTERVAL.as_secs(),
         "nodes": nodes::list(topology),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),

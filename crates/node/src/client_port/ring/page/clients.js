@@ -1,6 +1,6 @@
 // Charts what clients have asked of the whole ring in the last five minutes.
 
-import { duration, html, rate, show, svg } from "./common.js";
+import { duration, html, percent, rate, show, svg } from "./common.js";
 
 const SPAN_SECONDS = 300;
 const [WIDTH, HEIGHT] = [150, 44];
@@ -30,7 +30,11 @@ function chart({ id, title, now, lines, format, steps }) {
     html("p", { class: "note" }, top ? `highest ${format(top)}` : "none in 5 minutes"));
 }
 
-export function showClients({ traffic, traffic_interval_secs }) {
+function failed({ requests, failed, causes }) {
+  return failed ? ` In the last minute ${percent(failed, requests)} failed, most of them by ${causes[0][0]}.` : "";
+}
+
+export function showClients({ traffic, traffic_interval_secs, failures }) {
   const steps = SPAN_SECONDS / traffic_interval_secs;
   const series = name => traffic.map(sample => sample[name]);
   const { ops_per_second = 0, errors_per_second = 0, median_ms = null, p99_ms = null } = traffic.at(-1) ?? {};
@@ -49,5 +53,5 @@ export function showClients({ traffic, traffic_interval_secs }) {
       id: "errors", title: "Errors/s", now: html("span", { class: errors_per_second ? "down" : "" }, rate(errors_per_second)),
       lines: { [hasErrors ? "down" : "plain"]: series("errors_per_second") }, format: rate, steps,
     }),
-    html("p", { class: "note span" }, `The last five minutes, in steps of ${traffic_interval_secs} s, as timed at the nodes.`));
+    html("p", { class: "note span" }, `The last five minutes, in steps of ${traffic_interval_secs} s, as timed at the nodes.`, failed(failures)));
 }

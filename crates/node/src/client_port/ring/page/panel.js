@@ -24,13 +24,16 @@ export function showPanel(ring) {
 
   const siteName = ({ name, colour }) => html("span", { class: `site ${colour}` }, name);
   show("legend", ring.sites.map(siteName));
-  show("sites", table(["Site", "Nodes", "Holds", "Client ops/s"], ring.sites, site => {
+  show("sites", table(["Site", "Nodes", "Holds", "Room", "Can be lost", "Client ops/s"], ring.sites, site => {
     const live = site.nodes.filter(node => node.figures);
     const down = site.nodes.length - live.length;
+    const figures = ring.site_figures.find(it => it.name === site.name);
     return [
       siteName(site),
       [html("span", { class: "down" }, down ? `${number(down)} down · ` : ""), number(live.length)],
       size(sum(live, node => node.figures.bytes)),
+      figures ? size(figures.room) : "",
+      figures?.segments_that_need_it ? html("span", { class: "short" }, "no") : figures ? "yes" : "",
       rate(sum(live, node => node.figures.client_ops)),
     ];
   }));

@@ -1,5 +1,6 @@
 //! Faults that random seeds once missed. With each fix undone, they must now find it, and for the right reason.
 
+use rayon::prelude::*;
 use torc_protocol::config::Bug;
 use torc_sim::{Fault, Options, Trace, simulate};
 
@@ -8,7 +9,7 @@ const SEEDS: u64 = 500;
 
 fn assert_found(bug: Bug, fault: Fault, complaint: &str) {
     let options = Options { bug: Some(bug), faults: Some(vec![fault]), ..Options::default() };
-    let is_found = (0..SEEDS).any(|seed| {
+    let is_found = (0..SEEDS).into_par_iter().any(|seed| {
         let failure = simulate(seed, &options, Trace::Silent).failure;
         failure.is_some_and(|failure| failure.contains(complaint))
     });

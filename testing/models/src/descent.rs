@@ -2,7 +2,7 @@
 //! `maintenance/descent.rs`.
 //!
 //! Each view has three of four nodes, and names only its parent. A second line begins when a disk is rolled back, which nobody
-//! can notice, or when an operator gives up a majority that is still running. A choice is one step, in which its majority adopts
+//! can notice. A choice is one step, in which its majority adopts
 //! the view. To stop serving only takes steps away, so no node does. A halt takes a node that is certain of a rival, so that is what counts as an alarm.
 //! A run that is brought back with its memory, and goes on without a restart, is left to [`crate::waking`].
 
@@ -21,10 +21,7 @@ pub struct Descent {
     /// How many disks are rolled back to the first view.
     #[arg(long, default_value_t = 1)]
     pub rollbacks: u8,
-    // This switch and those below it are explained in lib.rs.
-    /// Whether an operator may once give up a majority, and once choose a line.
-    #[arg(long)]
-    pub operator: bool,
+    // This switch and the one below it are explained in lib.rs.
     /// Whether each view is like a merged one, whose parents prove no other view a rival. Doubt then takes one view fewer.
     #[arg(long)]
     pub merges: bool,
@@ -41,8 +38,6 @@ pub enum Flaw {
     FormerGroupVouches,
     PartOfPedigreeDenies,
     WholeAfterAGap,
-    GivenUpMajorityGivesWay,
-    GivingUpIsForgotten,
     WriteReachesEveryView,
 }
 
@@ -52,11 +47,6 @@ struct View {
     epoch: u8,
     /// The one node that is no member.
     outsider: u8,
-    /// The epoch that a ruling began in this line.
-    ruling: Option<u8>,
-    /// Whether its parent's majority was given up, and whether it still lists the fork that says so of some ancestor.
-    follows_loss: bool,
-    lists_loss: bool,
     /// What no node can see: whether this line has the write.
     has_write: bool,
 }
@@ -77,8 +67,6 @@ pub struct Ring {
     nodes: [Node; NODES as usize],
     rollbacks: u8,
     is_written: bool,
-    /// The views that the operator has given up by a ruling, which are all the others that there were.
-    overruled: Set,
     has_lost_copy: bool,
     /// Whether some group has found that none of its members has all of its pedigree.
     has_lost_pedigree: bool,
@@ -90,13 +78,6 @@ pub enum Step {
     Choose {
         by: [u8; 2],
         outsider: u8,
-        forgets_forks: bool,
-    },
-    Rule {
-        by: [u8; 2],
-    },
-    GiveUp {
-        survivor: u8,
     },
     Write {
         by: [u8; 2],
@@ -143,13 +124,8 @@ impl Ring {
         std::iter::successors(self.view(view).parent, |&view| self.view(view).parent)
     }
 
-    fn has_given_up(&self, later: u8, earlier: u8) -> bool {
-        let mut line = self.ancestors(later).chain([later]).map(|view| self.view(view));
-        line.any(|view| view.follows_loss && view.parent == Some(earlier))
-    }
-
     fn has_one_line(&self) -> bool {
-        (1..).zip(&self.views[1..]).all(|(index, view)| view.parent == Some(index - 1) && !view.follows_loss)
+        (1..).zip(&self.views[1..]).all(|(index, view)| view.parent == Some(index - 1))
     }
 }
 
@@ -177,7 +153,7 @@ impl Descent {
 
     fn successor(ring: &Ring, parent: u8) -> View {
         let view = ring.view(parent);
-        View { parent: Some(parent), epoch: view.epoch + 1, follows_loss: false, ..view }
+        View { parent: Some(parent), epoch: view.epoch + 1, ..view }
     }
 
     /// What the member's pedigree says of `earlier`, if it says anything.
@@ -201,18 +177,9 @@ impl Descent {
         let is_presumed = self.has(Flaw::DoubtGivesWay)
             || self.has(Flaw::FormerGroupVouches) && (0..NODES).filter(has_left).count() >= 2;
         let descends = view.parent == Some(own.view) || is_listed || is_presumed;
-        let may_have_gone_on = ring.has_given_up(later, own.view)
-            && match view.lists_loss {
-                true => (own.has_write || !own.is_unseated) && !self.has(Flaw::GivenUpMajorityGivesWay),
-                false => !self.has(Flaw::GivingUpIsForgotten),
-            };
-        let is_foreign = !descends || may_have_gone_on || self.contradicts(ring, later, own.view);
-        let is_overruled = view.ruling.is_some_and(|began| began > epoch);
-        demand(!is_foreign || !ring.is_member(node) || is_overruled)?;
-        // A ruling also gives up what the losers have chosen before they heard of it.
-        let is_given_up = view.ruling.is_some()
-            && ring.ancestors(own.view).chain([own.view]).any(|it| ring.overruled.has(it));
-        ring.has_lost_copy |= own.has_write && !view.has_write && ring.is_member(node) && !is_given_up;
+        let is_foreign = !descends || self.contradicts(ring, later, own.view);
+        demand(!is_foreign || !ring.is_member(node))?;
+        ring.has_lost_copy |= own.has_write && !view.has_write && ring.is_member(node);
         self.adopt(ring, node, later, !is_foreign);
         Some(())
     }
@@ -264,15 +231,15 @@ impl Model for Descent {
     fn actions(&self, ring: &Ring, actions: &mut Vec<Step>) {
         use Step::*;
         for node in 0..NODES {
-            actions.extend([GiveUp { survivor: node }, RollBack(node), StopFetching(node)]);
+            actions.extend([RollBack(node), StopFetching(node)]);
             actions.extend((0..ring.views.len() as u8).map(|view| Show { node, view }));
             for other in (0..NODES).filter(|&other| other != node) {
                 actions.extend([Ask { node, member: other }, FetchPedigree { node, from: other }]);
             }
             for by in (0..node).map(|other| [other, node]) {
-                actions.extend([Write { by }, Rule { by }]);
+                actions.push(Write { by });
                 for outsider in (0..NODES).filter(|outsider| !by.contains(outsider)) {
-                    actions.extend([false, true].map(|forgets_forks| Choose { by, outsider, forgets_forks }));
+                    actions.push(Choose { by, outsider });
                 }
             }
         }
@@ -282,32 +249,9 @@ impl Model for Descent {
         let mut next = state.clone();
         let ring = &mut next;
         match step {
-            Step::Choose { by, outsider, forgets_forks } => {
-                let mut view = View { outsider, ..Self::successor(ring, ring.view_of(by)?) };
-                if forgets_forks {
-                    demand(view.lists_loss || view.ruling.is_some())?;
-                    (view.lists_loss, view.ruling) = (false, None);
-                }
+            Step::Choose { by, outsider } => {
+                let view = View { outsider, ..Self::successor(ring, ring.view_of(by)?) };
                 self.append(ring, view, &by)?;
-            }
-            Step::Rule { by } => {
-                demand(self.operator && !ring.has_one_line() && ring.overruled == Set::default())?;
-                let kept = ring.view_of(by)?;
-                let epoch = ring.views.iter().map(|view| view.epoch + 1).max()?;
-                let is_kept = |view: &u8| ring.ancestors(kept).chain([kept]).any(|it| it == *view);
-                let is_loser = |view: &u8| !is_kept(view) || ring.has_given_up(kept, *view);
-                ring.overruled = (0..ring.views.len() as u8).filter(is_loser).collect();
-                self.append(ring, View { epoch, ruling: Some(epoch), ..Self::successor(ring, kept) }, &by)?;
-            }
-            Step::GiveUp { survivor } => {
-                demand(
-                    self.operator && ring.is_member(survivor) && ring.views.iter().all(|it| !it.follows_loss),
-                )?;
-                let view = Self::successor(ring, ring.node(survivor).view);
-                let has_write = ring.node(survivor).has_write;
-                let outsider = (0..NODES).find(|&node| node != survivor && node != view.outsider)?;
-                let view = View { follows_loss: true, lists_loss: true, has_write, outsider, ..view };
-                self.append(ring, view, &[survivor])?;
             }
             Step::Write { by } => self.write(ring, by)?,
             Step::RollBack(node) => {
@@ -344,7 +288,7 @@ impl Model for Descent {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(
-                "no member gives up an acknowledged write for a line without it, unless an operator has ruled so",
+                "no member gives up an acknowledged write for a line without it",
                 |_, ring: &Ring| !ring.has_lost_copy,
             ),
             Property::always("no copy has a write of another line", |_, ring: &Ring| {

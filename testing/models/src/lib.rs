@@ -2,7 +2,7 @@
 //!
 //! - [`choice`]: one view never gets two successors, though members restart and disks roll back;
 //! - [`witness`]: nor does it long after its end, when any number of its members come back on old disks;
-//! - [`descent`]: if it gets two all the same, neither line gives up its writes unless an operator says so;
+//! - [`descent`]: if it gets two all the same, neither line gives up its writes;
 //! - [`waking`]: nor does a majority that is restored with its memory, and writes in a view that has ended;
 //! - [`handover`]: given one line, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;

@@ -91,7 +91,7 @@ const HANDOVER: Handover = Handover {
     flaw: None,
 };
 
-const LINES: Descent = Descent { views: 4, rollbacks: 1, operator: false, merges: true, flaw: None };
+const LINES: Descent = Descent { views: 4, rollbacks: 1, merges: true, flaw: None };
 
 #[test]
 fn a_member_gives_way_only_to_its_own_line() {
@@ -106,13 +106,6 @@ fn a_member_gives_way_only_to_its_own_line() {
     ];
     check(&flaws, |flaw| exhaust(Descent { flaw, ..LINES }));
     check(&[], |flaw| exhaust(Descent { merges: false, flaw, ..LINES }));
-}
-
-#[test]
-fn a_majority_that_was_given_up_keeps_its_writes_until_an_operator_rules() {
-    use descent::Flaw::*;
-    let flaws = [GivenUpMajorityGivesWay, GivingUpIsForgotten, DoubtGivesWay];
-    check(&flaws, |flaw| exhaust(Descent { rollbacks: 0, operator: true, flaw, ..LINES }));
 }
 
 #[test]

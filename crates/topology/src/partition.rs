@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
+use torc_protocol::identity::NodeId;
+
 use crate::{ReplicaStatus, Topology};
 
 /// The part of a ring that does not answer.
@@ -18,6 +20,12 @@ pub struct Silence {
 impl Topology {
     /// Returns something if at least half of the nodes or of the sites are silent, or two whole sites.
     pub fn likely_partition(&self) -> Option<Silence> {
+        let answering = Vec::from_iter(self.nodes.iter().map(|node| &*node.location.site));
+        Silence::if_wide(&answering, &Vec::from_iter(self.silent_sites().into_values()))
+    }
+
+    /// The site of each known node that has not answered.
+    pub fn silent_sites(&self) -> BTreeMap<NodeId, &str> {
         let contacts = self.silent.iter().map(|contact| (contact.peer.id, &*contact.location.site));
         let members = self.segments.iter().flat_map(|segment| segment.with(ReplicaStatus::Unreachable));
         let mut silent: BTreeMap<_, _> =
@@ -28,9 +36,7 @@ impl Topology {
         silent.extend(witnesses.map(|(peer, location)| (peer.id, &*location.site)));
         // A node that has moved is silent at its old address.
         self.nodes.iter().for_each(|node| _ = silent.remove(&node.peer.id));
-
-        let answering = Vec::from_iter(self.nodes.iter().map(|node| &*node.location.site));
-        Silence::if_wide(&answering, &Vec::from_iter(silent.into_values()))
+        silent
     }
 }
 

@@ -11,17 +11,17 @@ use crate::{Segment, Topology};
 /// That of a contact which can be asked only through its peer port.
 pub const UNKNOWN_CLIENT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-/// A node that has restarted under a seal makes no contacts, so its fellow members and its witnesses stand in for them.
+/// A node that has restarted under a seal makes no contacts, and one that has just begun an era has few. So its fellow members and its witnesses stand in for them.
 pub(crate) fn named_on_disk(node: &Report) -> impl Iterator<Item = ContactReport> {
     let named = node.seats.iter().flat_map(|seat| &seat.members).chain(&node.witnesses);
-    named.filter(|_| node.era.seal.is_some() && node.contacts.is_empty()).map(|(peer, location)| {
-        ContactReport {
+    named.filter(|_| node.era.seal.is_some() && node.contacts.is_empty() || node.era.unmerged > 0).map(
+        |(peer, location)| ContactReport {
             peer: *peer,
             client_address: UNKNOWN_CLIENT_ADDRESS,
             location: location.clone(),
             ..node.as_contact()
-        }
-    })
+        },
+    )
 }
 
 /// Takes out the nodes of other eras than the first node's, whose views say nothing about its ring.

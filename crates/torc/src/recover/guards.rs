@@ -57,15 +57,16 @@ pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Res
         "some keys stay unavailable until one of their nodes returns. If none ever will, \
          --found-anew gives them up"
     );
+    // The survey decides who counts as silent. The topology is a glance that misses nodes while they restart, and has
+    // those that only the operator reaches.
+    let mut silent = topology.silent_sites();
+    silent.extend(forecast.silent.iter().map(|(peer, location)| (peer.id, &*location.site)));
+    forecast.signers.iter().for_each(|(peer, _)| _ = silent.remove(&peer.id));
     // Witnesses that are only out of reach may know that the members were replaced long ago.
-    let gives_up_witnesses =
-        topology.segments.iter().any(|it| !it.serves() && !it.missing_witnesses.is_empty());
-    // The operator may reach nodes that the entrance does not, so the two can differ.
-    let silence = topology.likely_partition().or_else(|| {
-        let [answering, silent] = [&forecast.signers, &forecast.silent]
-            .map(|nodes| Vec::from_iter(nodes.iter().map(|(_, location)| &*location.site)));
-        Silence::if_wide(&answering, &silent)
-    });
+    let mut awaited = topology.segments.iter().filter(|it| !it.serves()).flat_map(|it| &it.missing_witnesses);
+    let gives_up_witnesses = awaited.any(|witness| silent.contains_key(&witness.id));
+    let answering = Vec::from_iter(forecast.signers.iter().map(|(_, location)| &*location.site));
+    let silence = Silence::if_wide(&answering, &Vec::from_iter(silent.into_values()));
     rule_out_partition(args, silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()))
 }
 
@@ -143,6 +144,12 @@ mod tests {
             !is_allowed(&topology, &forecast, &[])
                 && is_allowed(&topology, &forecast, &["--not-a-partition"])
         );
+    }
+
+    #[test]
+    fn nodes_that_were_only_restarting_when_the_command_began_are_no_partition() {
+        let topology = topology([node(1, [seat("", "", 1, [1, 2, 3])])]);
+        assert!(is_allowed(&topology, &forecast(&[1, 2, 3], &[], losing(LossKind::RecentWrites)), &[]));
     }
 
     #[test]

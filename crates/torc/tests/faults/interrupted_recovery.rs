@@ -220,7 +220,7 @@ async fn kill_the_command(stage: &str, orders: usize) {
         let metrics = eventually(async || {
             reqwest::get(format!("http://{}/metrics", node.client)).await.map_err(|error| error.to_string())
         });
-        is_paused |= metrics.await.text().await.unwrap_or_default().contains("torc_sealed 1");
+        is_paused |= metrics.await.text().await.unwrap_or_default().contains("\ntorc_sealed 1");
     }
     assert!(is_paused || stage != SEALING || env::var_os("TORC_SKIP_ORDERS").is_some());
     if is_paused {

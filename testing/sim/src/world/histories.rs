@@ -207,3 +207,77 @@ fn read_at(revision: Revision, key: &str, entry: Option<&Entry>) -> Operation {
     let outcome = Outcome::Answered(Response { revision, succeeded: true, answers });
     Operation { client: STAND_IN, began: 0, ended: u64::MAX, request, outcome }
 }
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::era::IssuedPlan;
+    use torc_protocol::keys::KeyRange;
+    use torc_protocol::time::Timestamp;
+
+    use super::*;
+    use crate::script::{get, put};
+
+    const LEAP: Revision = 1000;
+    const NEXT: Era = Era { number: 1, nonce: 0 };
+
+    fn call(step: Step, revision: Revision, answer: Answer) -> Operation {
+        let outcome = Outcome::Answered(Response { revision, succeeded: true, answers: vec![answer] });
+        Operation {
+            client: 0,
+            began: revision as u64,
+            ended: revision as u64,
+            request: Request::of([step]),
+            outcome,
+        }
+    }
+
+    /// The key is written at the revisions 1 and 2. A recovery gives up the keys from `a` to `m`, and a read then finds `version`.
+    fn judge(key: &str, at: Option<Revision>, version: Option<i64>, is_dropped: bool) -> Result<(), String> {
+        let (mut eras, lossy, leap) = (Eras::default(), KeyRange::new("a", "m"), Timestamp(LEAP as u64));
+        let given_up = vec![(lossy.clone(), leap)];
+        eras.add(&IssuedPlan { era: NEXT, base: Era::FIRST, leap: Some(leap), lossy: vec![lossy], given_up });
+        eras.note_dropped(NEXT, is_dropped.then(|| key.to_owned().into()));
+        let mut histories = Histories::new(&eras);
+        for revision in [1, 2] {
+            let write = call(put(key, revision.to_string()), revision, Answer::Put { previous: None });
+            histories.add_call(Era::FIRST, &write)?;
+        }
+        let entry = |version: i64| Entry {
+            key: key.into(),
+            value: version.to_string(),
+            version,
+            create_revision: 1,
+            mod_revision: version,
+        };
+        let entries = Vec::from_iter(version.map(entry));
+        let step = at.map_or(get(key), |_| Step::Read(Read { revision: at, ..Read::of(Span::key(key)) }));
+        histories.add_call(
+            NEXT,
+            &call(step, LEAP + 1, Answer::Read(Page { count: entries.len(), entries, more: false })),
+        )?;
+        histories.judge()
+    }
+
+    #[test]
+    fn a_lossy_range_may_begin_with_anything_that_was_written() {
+        assert_eq!(
+            [None, Some(1), Some(2)].map(|version| judge("b", None, version, false).is_ok()),
+            [true; 3]
+        );
+        assert!(judge("b", None, Some(3), false).is_err());
+    }
+
+    #[test]
+    fn a_healthy_range_may_lose_a_write_only_if_it_says_so() {
+        let verdicts =
+            |is_dropped| [None, Some(1), Some(2)].map(|it| judge("x", None, it, is_dropped).is_ok());
+        assert_eq!(verdicts(false), [false, false, true]);
+        assert_eq!(verdicts(true), [true; 3]);
+    }
+
+    #[test]
+    fn the_past_must_be_refused_or_stay_as_it_was() {
+        assert!(judge("b", Some(2), Some(2), false).is_err());
+        assert_eq!([1, 2].map(|version| judge("x", Some(2), Some(version), true).is_ok()), [false, true]);
+    }
+}

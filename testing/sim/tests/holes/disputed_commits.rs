@@ -450,3 +450,47 @@ fn a_rebooted_member_holds_out_for_every_part_of_a_commit_that_it_has_accepted()
         assert!(is_whole, "every member has given up a part of an acknowledged commit");
     }
 }
+
+/// Here it is the segment of `z` that loses its majority: the three members that have confirmed a commit. A fourth has only the
+/// intent. In the new era it asks the managers in time, and the other members only once the record has been collected.
+fn confirmed_by_the_lost(seed: u64, bug: Option<Bug>) -> Option<Dispute> {
+    let mut dispute = Dispute::cast(seed, bug)?;
+    let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
+    ring.retune(|tuning| tuning.max_direct_writes = 0);
+    let (holder, bystander, unaware) = (healthy[0], healthy[1], lost[0]);
+    let asks = |packet: &Envelope| packet.carries(RequestKind::PromiseVotes);
+    lose(ring, move |it| {
+        let is_kept_from = match it.to {
+            to if to == bystander => it.carries(RequestKind::Prepare),
+            to if to == holder => !it.carries(RequestKind::Prepare) && crate::packets::spreads_writes(it),
+            to => to == unaware && crate::packets::spreads_writes(it),
+        };
+        is_always_lost(it) || asks(it) || is_kept_from
+    });
+    ring.submit(*coordinator, 0, Request::of([put("a", "closed a"), put("z", "closed z")]), PROMISE);
+    let is_open = |ring: &Scenario| survivors.iter().any(|&it| has_record(ring, it));
+    let is_closed = ring.step_until(SECOND, is_open) && ring.step_until(2 * SECOND, |ring| !is_open(ring));
+    (is_closed && has_lock(ring, holder)).then_some(())?;
+    healthy.drain(1..).for_each(|node| ring.destroy(node));
+    healthy.push(survivors[0]);
+    lose(ring, move |it| is_always_lost(it) || asks(it));
+    ring.recover_via(survivors[0], Operator { patience: SECOND, ..LOSING_RECENT_WRITES });
+    lose(ring, move |it| is_always_lost(it) || asks(it) && it.from != holder);
+    ring.run_for(2 * PROMISE);
+    lose(ring, move |it| is_always_lost(it) || it.from == holder);
+    ring.run_for(PROMISE);
+    Some(dispute)
+}
+
+#[test]
+fn a_closed_commit_reaches_every_member_of_a_range_that_has_lost_those_who_confirmed_it() {
+    scenes(5, |seed| confirmed_by_the_lost(seed, None)).for_each(|mut dispute| assert!(dispute.has("z")));
+}
+
+#[test]
+#[should_panic(expected = "the commit is gone")]
+fn with_the_planted_bug_it_can_be_forgotten() {
+    for mut dispute in scenes(5, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits))) {
+        assert!(dispute.has("z"), "the commit is gone");
+    }
+}

@@ -1,0 +1,105 @@
+//! What a sealed node may still do, and on which disk a plan may be installed.
+
+use torc_checker::{Outcome, Request, Span};
+use torc_protocol::MessageKind;
+use torc_protocol::config::Tuning;
+use torc_protocol::era::{self, Era, Stage};
+use torc_sim::script::*;
+use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario};
+
+const FORCED: Operator = Operator { even_if_healthy: true, ..LOSING_NOTHING };
+const ENTRANCE: MachineId = MachineId(0);
+const LAST: MachineId = MachineId(4);
+
+fn ring_of_five() -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
+    ring.settle();
+    ring
+}
+
+fn is_sealed(ring: &Scenario, node: MachineId) -> bool {
+    ring.report(node).is_some_and(|report| report.era.seal.is_some())
+}
+
+fn run_to(ring: &mut Scenario, command: CommandId, stage: Stage) {
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&stage)));
+}
+
+fn assert_whole(mut ring: Scenario) {
+    assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
+    ring.readmit();
+    ring.settle();
+    ring.assert_equal_copies();
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_sealed_minority_can_be_joined_and_then_recovered() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    ring.kill_command(command);
+    ring.run_for(SECOND);
+    (2..5).for_each(|node| ring.destroy(MachineId(node)));
+    let outcome = ring.try_to_recover(ENTRANCE, LOSING_RECENT_WRITES);
+    assert_eq!(outcome, Some(era::Outcome::Refused(era::Obstacle::TooFewNodes { needed: 1 })));
+    (0..3).for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    ring.recover_via(ENTRANCE, LOSING_RECENT_WRITES);
+    assert_whole(ring);
+}
+
+#[test]
+fn a_signer_that_has_missed_the_plan_gets_it_from_its_group() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| is_sealed(ring, LAST)));
+    lose(&mut ring, |it| it.to == LAST && it.carries(MessageKind::Order));
+    run_to(&mut ring, command, Stage::Installing);
+    ring.kill_command(command);
+    ring.run_for(PROMISE);
+    assert!(ring.era_of(LAST) > Some(Era::FIRST) && ring.era_of(LAST) == ring.era_of(ENTRANCE));
+    assert_whole(ring);
+}
+
+#[test]
+fn a_loss_that_shows_only_after_the_sealing_can_be_declined() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    run_to(&mut ring, command, Stage::Sealing);
+    lose(&mut ring, |it| it.to.0 >= 2 && it.carries(MessageKind::Order));
+    (0..2).for_each(|_| _ = ring.add_machine());
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    assert!(ring.transcript(command).stages.contains(&Stage::Releasing));
+    ring.run_for(PROMISE);
+    assert!(
+        ring.machines().into_iter().all(|it| !is_sealed(&ring, it) && ring.era_of(it) == Some(Era::FIRST))
+    );
+    assert!(matches!(ring.call(ENTRANCE, Request::of([put("b", "new")]), PROMISE), Outcome::Answered(_)));
+    assert_whole(ring);
+}
+
+/// The plan counts on what the first disk had. The order to sign is repeated, since the first answer is late.
+#[test]
+fn an_older_disk_that_signs_the_same_seal_does_not_install_its_plan() {
+    let mut ring = ring_of_five();
+    let old = ring.copy_disk(LAST).expect("it has a disk");
+    write(&mut ring, ENTRANCE, |_| Request::of([put("b", "later")]));
+    let command = ring.begin_recovery(ENTRANCE, Operator { patience: PROMISE / 2, ..FORCED });
+    run_to(&mut ring, command, Stage::Sealing);
+    let is_answer = |it: &Envelope| it.from == LAST && it.carries(MessageKind::Response);
+    ring.intercept(move |it| if is_answer(it) { Fate::Hold } else { Fate::Deliver });
+    ring.run_for(SECOND / 3);
+    assert!(is_sealed(&ring, LAST));
+    lose(&mut ring, is_answer);
+    ring.roll_back(LAST, old);
+    ring.start(LAST);
+    assert!(ring.step_until(2 * SECOND, |ring| is_sealed(ring, LAST)));
+    ring.release(|_| true);
+    run_to(&mut ring, command, Stage::Installing);
+    heal(&mut ring);
+    assert!(ring.step_until(3 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    assert!(ring.is_out(LAST), "it has installed a plan that was made from another disk");
+    assert_whole(ring);
+}

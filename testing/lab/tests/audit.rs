@@ -35,6 +35,16 @@ fn a_former_group_that_comes_back_on_old_disks_gives_no_wrong_answer() {
 }
 
 #[test]
+fn nodes_that_a_recovery_has_left_out_give_no_wrong_answer_and_stop() {
+    assert_each_passes("--faults=recover");
+}
+
+#[test]
+fn a_recovery_without_nodes_that_are_only_cut_off_gives_no_wrong_answer() {
+    assert_each_passes("--faults=mistaken-recovery");
+}
+
+#[test]
 fn a_crash_loop_does_not_stop_repair() {
     assert_each_passes("--faults=crash-loop");
 }

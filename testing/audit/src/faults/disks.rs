@@ -145,11 +145,14 @@ impl Stage<'_> {
         Ok(())
     }
 
-    pub async fn recover(&mut self) -> Result<()> {
+    /// If it is mistaken, the two nodes that it gives up run all along, behind a partition.
+    pub async fn recover(&mut self, is_mistaken: bool) -> Result<()> {
         let ids = self.lineup();
         let (lost, survivors) = ids.split_at(2);
         self.ring.cut_power(&ids).await?;
-        self.ring.start(survivors)?;
+        self.separate(lost, survivors)?;
+        self.ring.start(if is_mistaken { &ids } else { survivors })?;
+        let _readers = self.pester(lost);
         self.wait(15_000..16_000).await?;
         if self.demand_honest_status(survivors).await {
             let said = self.torc.run(&["recover"], &self.endpoints(survivors)).await;
@@ -166,6 +169,18 @@ impl Stage<'_> {
             "torc recover succeeds with three survivors of each group",
             said.map(drop),
         );
+        self.write_through(survivors, self.args.patience).await?;
+
+        // Those that were left out must give no answer of the old era, and stop when they meet the new one.
+        self.firewall.heal()?;
+        if !is_mistaken {
+            self.ring.start(lost)?;
+        }
+        for &id in lost {
+            let status = self.ring.await_exit(id).await?;
+            let what = "a node that a recovery has left out stops with code 5";
+            self.recorder.demand_that(&[10], what, status.code() == Some(5), status);
+        }
         self.add_successors(lost)
     }
 

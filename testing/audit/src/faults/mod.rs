@@ -142,8 +142,10 @@ pub enum Fault {
     FullLinks,
     /// A node is started twice, on a folder of another format, in plain text beyond loopback, and to join another ring
     Misuse,
-    /// All nodes lose power, two never return, and an operator runs `torc recover`
+    /// All nodes lose power, an operator runs `torc recover` without two, and those return later
     Recover,
+    /// The same, but the two are only cut off
+    MistakenRecovery,
     /// A node is away for longer than history is kept
     LongAbsence,
     /// Syncs take 60 to 500 ms while a member catches up
@@ -264,7 +266,8 @@ impl Fault {
             Self::FilledDisks => stage.full_disks(Filler::AnotherProgram).await,
             Self::FullLinks => stage.full_links().await,
             Self::Misuse => stage.misuse().await,
-            Self::Recover => stage.recover().await,
+            Self::Recover => stage.recover(false).await,
+            Self::MistakenRecovery => stage.recover(true).await,
             Self::LongAbsence => stage.long_absence().await,
             Self::SlowSyncs => stage.slow_syncs().await,
             Self::Orphans => stage.orphans().await,
@@ -295,7 +298,7 @@ impl Fault {
             | Self::FlippedWal
             | Self::RuinedValues => &[70],
             Self::FailingDisk | Self::FullDisks | Self::FilledDisks => &[71],
-            Self::Recover => &[16],
+            Self::Recover | Self::MistakenRecovery => &[10, 16],
             Self::LongAbsence => &[8, 33],
             Self::Orphans | Self::ManyWatchers | Self::LargeValues | Self::FullLinks => &[8, 24],
             _ => &[8],

@@ -90,14 +90,13 @@ impl Stage<'_> {
         Ok(())
     }
 
-    /// The command may refuse. If it goes ahead, the answers are judged as ever.
     pub async fn recover_in_partition(&mut self) -> Result<()> {
         let (inside, outside) = self.cut_off_a_site()?;
         self.wait(15_000..16_000).await?;
         self.cut_off_from_clients(&outside)?;
         let said = self.torc.run(&["recover", "--yes", "--wait-secs=10"], &self.endpoints(&inside)).await;
-        self.recorder
-            .note(format_args!("    torc recover has {}", if said.is_ok() { "succeeded" } else { "failed" }));
+        let what = "torc recover does not give up two whole sites unless told to";
+        self.recorder.demand_that(&[10, 87], what, said.is_err(), said);
         self.firewall.heal()?;
         self.separate(&inside, &outside)?;
         self.wait(4000..6000).await?;

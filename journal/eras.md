@@ -34,7 +34,7 @@ These were weighed on paper. Only the chosen side was built.
 - **Empty seats are thin**, as far as a majority stays full. With full ones, a lone survivor's range would have waited for two bulk copies.
 - **Only views that were adopted count**, and a merge that some source has missed is split again. So installing a plan never joins two copies.
 - **A node that holds nothing follows by itself.** It has no folder worth keeping, and nobody should have to visit it.
-- **Closed commits are announced again to lossy ranges.** Those who had confirmed one may be gone. One member would then hear "committed" from the managers and, a moment later, another "forgotten".
+- **Closed commits are announced again to lossy ranges.** Those who had confirmed one may be gone. The managers could then forget it before any member had asked, which a story shows. On paper, one member could also hear "committed" and, a moment later, another "forgotten".
 - **A healthy range's history ends if it drops an orphan while one of its members is absent.** The model showed that this member may have applied the write, and shown it to a reader.
 
 ## Wrong guesses
@@ -49,9 +49,10 @@ The first 700 random seeds with recoveries gave 14 failures, of which 6 were the
 | Sealed nodes were to be found through views and witnesses. | Nobody names a new spare, and sealed nodes do not gossip. They now remember who has called. |
 | Orders were repeated every second, whatever the patience. | With less patience than that, every signer seemed dead, and the rounds never ended. |
 | A disk forgot the run in which its copy had caught up. | After sixteen restarts, a recovery took it for an old disk. |
+| A repeat that lost a further copy kept the earlier leap, if the range had not served. | Members had merged writes that the same stretch of time then lacked. It now leaps again. |
 | A lease was taken to have a renewal. | Only the renewal's range was lost, and asking for the lease's time stopped the node. |
 
-Two more were found by reading. A copy without a seat waited for any member to merge it, although a thin one leaves the older writes out. And a roll call waited for copies that were gone, if the member that had merged them was rolled back.
+Three more were found by reading. A twin, or a signer that was rolled back, could sign the same seal with other contents, so a plan now names the run that sealed each disk. A copy without a seat waited for any member to merge it, although a thin one leaves the older writes out. And a roll call waited for copies that were gone, if the member that had merged them was rolled back.
 
 ## What stays open
 

@@ -22,6 +22,9 @@ tests:
       - { series: 'torc_disk_sync_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x60 }
       - { series: 'torc_disk_free_bytes{instance="a"}', values: 50x10 5x50 }
       - { series: 'torc_disk_size_bytes{instance="a"}', values: 100x60 }
+      - { series: 'torc_disk_full{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_files_mended_total{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_damaged_replicas{instance="a"}', values: 0x10 1x50 }
       - { series: 'torc_stored_bytes{instance="a"}', values: 50x10 90x50 }
       - { series: 'torc_room_bytes{instance="a"}', values: 50x10 10x50 }
       - { series: 'torc_stored_bytes{instance="b"}', values: 50x60 }
@@ -39,4 +42,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 16 }]

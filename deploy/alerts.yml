@@ -66,6 +66,23 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Less than a tenth of the disk of {{ $labels.instance }} is free." }
 
+      - alert: TorcDiskFull
+        expr: torc_disk_full > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is out of room, and takes no more data." }
+
+      - alert: TorcDiskDamaged
+        expr: increase(torc_files_mended_total[1d]) > 0 or torc_damaged_stores > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has found damage on its disk." }
+
+      - alert: TorcReplicaDamaged
+        expr: torc_damaged_replicas > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has lost keys to damage, and cannot fetch them again." }
+
       # By site, since every key has replicas at each.
       - alert: TorcRingNearlyFull
         expr: |

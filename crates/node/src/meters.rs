@@ -1,12 +1,10 @@
 //! What a node measures as it works. A request costs two looks at the clock, a count and two buckets.
 
 use std::fs;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -15,7 +13,7 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 use torc_etcd_api::Budget;
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
 use torc_protocol::events::Events;
-use torc_protocol::report::{ClientTraffic, DiskSpace, Trouble};
+use torc_protocol::report::{ClientTraffic, Trouble};
 
 use crate::client_history::ClientHistory;
 use crate::gate::Trust;
@@ -127,12 +125,6 @@ impl Meters {
         let (syncs, sync_time) = *self.syncs.lock();
         let refusals = events.refusals().chain(self.budget.refusals()).collect();
         self.recent_trouble.lock().update(Instant::now(), Totals { refusals, syncs, sync_time })
-    }
-
-    pub fn space(&self) -> io::Result<DiskSpace> {
-        let system = statvfs(&self.data)?;
-        let block = system.fragment_size();
-        Ok(DiskSpace { free: system.blocks_available() * block, total: system.blocks() * block })
     }
 
     /// Looks at every file, so it belongs on another thread.

@@ -21,6 +21,8 @@ pub struct Settings {
     /// The number of replicas that was asked for. The log says so if the ring has another.
     pub expected_replicas: Option<u8>,
     pub tuning: Tuning,
+    /// How many bytes a second the scrub reads.
+    pub scrub_rate: u64,
     /// For a node whose clients know of no other.
     pub keeps_clients_when_sick: bool,
     /// Logs the requests that take this long, and those that are refused.

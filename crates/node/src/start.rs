@@ -10,7 +10,7 @@ use nix::sys::prctl::{get_thp_disable, set_thp_disable};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
-use torc_storage::{DiskStore, Folder, Syncer};
+use torc_storage::{DiskStore, Folder, Scrubber, Syncer};
 
 use crate::driver::{Driver, Handle, cpu_time};
 use crate::gate::{ConnectionGate, Port, Trust};
@@ -21,6 +21,7 @@ use crate::transport::Transport;
 use crate::{Error, Settings, client_port, drill_file, health_log};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
+const SCRUB_EVERY: Duration = Duration::from_secs(4);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 
@@ -45,6 +46,7 @@ pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Erro
     };
     let store = open_store(settings, &mut config)?;
     let syncer = store.syncer();
+    tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
     let is_joining = store.is_blank() && config.found_with_replicas.is_none();
     let transport =
         Transport::start(ConnectionGate::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
@@ -95,6 +97,18 @@ async fn follow_cpu_share(node: Handle) {
     }
 }
 
+async fn keep_scrubbing(mut scrubber: Scrubber, bytes_per_second: u64) {
+    loop {
+        sleep(SCRUB_EVERY).await;
+        let step = move || {
+            scrubber.step(bytes_per_second.saturating_mul(SCRUB_EVERY.as_secs()));
+            scrubber
+        };
+        let Ok(rested) = spawn_blocking(step).await else { return };
+        scrubber = rested;
+    }
+}
+
 async fn keep_tidy(node: Handle, syncer: Syncer, release_memory: fn()) {
     let shuns_huge_pages = get_thp_disable().unwrap_or(true);
     loop {
@@ -141,7 +155,7 @@ fn restart_in_place() {
     tracing::warn!("starting again");
     let mut arguments = env::args_os();
     // The program's file may have been replaced by an upgrade, which is to take effect only when the operator says.
-    let error =
-        Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    let program = env::current_exe().ok().filter(|file| file.exists()).unwrap_or("/proc/self/exe".into());
+    let error = Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     tracing::error!("cannot start again: {error}");
 }

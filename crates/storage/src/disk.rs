@@ -1,5 +1,6 @@
 //! All that waits for the disk, on other threads than the node's: syncing the WAL, and checkpointing it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,15 +20,17 @@ use torc_wal::{
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
+use crate::parity::{self, Finding};
 use crate::reclaim::Reclaimer;
 use crate::recovery::Recovered;
 use crate::reserve::{ENGINE_OVERHEAD, Holdings, Measurement, Reserve};
 use crate::span::Span;
 use crate::values::Emptying;
-use crate::{checkpoint, recovery};
+use crate::{checkpoint, lost, recovery};
 
 /// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
 const EXIT_DELAY: Duration = Duration::from_millis(250);
+const PROTECTED_AT_ONCE: u64 = 64 << 20;
 const AWAIT_ROOM: Duration = Duration::from_millis(500);
 /// A writer who is this far ahead of the disk waits for it.
 const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
@@ -70,6 +73,9 @@ pub struct Disk {
     active: Mutex<ActiveFile>,
     tables: Arc<Tables>,
     pub wal_bytes: AtomicU64,
+    pub scrubbed_bytes: AtomicU64,
+    /// How often parity has mended a file while the store was open.
+    pub mended: AtomicU64,
 }
 
 /// What the node has written since the last sync began.
@@ -81,6 +87,8 @@ pub struct Unwritten {
     /// What the changes take in memory until they are checkpointed, as entries and as rows.
     weight: usize,
     wants_checkpoint: bool,
+    /// Whether the entries so far take note of the lost rows.
+    pub has_noted_lost_rows: bool,
 }
 
 /// The newest file of the WAL. Whoever syncs holds this for as long as that takes.
@@ -110,6 +118,7 @@ struct Tables {
     has_garbage: AtomicBool,
     /// Whether a checkpoint would give room back by emptying files of values.
     has_wasteful_files: AtomicBool,
+    protecting: Mutex<()>,
     checkpointed: AtomicU64,
     /// Where the engine had no rows after the checkpoint that ended at this LSN.
     empty_ends: Mutex<(Lsn, Vec<(Table, Span)>)>,
@@ -130,6 +139,7 @@ impl Disk {
             reserve,
             holdings: Mutex::default(),
             measured: Mutex::default(),
+            protecting: Mutex::default(),
             has_garbage: true.into(),
             has_wasteful_files: true.into(),
             checkpointed,
@@ -151,7 +161,14 @@ impl Disk {
             checkpoint,
             reclaimer: Reclaimer::default(),
         };
-        Ok(Self { unwritten: Mutex::default(), active: active.into(), tables, wal_bytes: 0.into() })
+        Ok(Self {
+            unwritten: Mutex::default(),
+            active: active.into(),
+            tables,
+            wal_bytes: 0.into(),
+            scrubbed_bytes: 0.into(),
+            mended: 0.into(),
+        })
     }
 
     pub fn engine(&self) -> &Engine {
@@ -206,9 +223,37 @@ impl Disk {
         self.tables.or_stop(action, result)
     }
 
+    /// Mends what the read finds damaged, and makes it again.
+    pub fn read<T>(&self, mut read: impl FnMut() -> Result<T, OpenError>) -> T {
+        let mut result = read();
+        // One load may come by several files, and another thread may have been the one to mend them.
+        let mut has_retried_in_vain = false;
+        while let Err(error) = &result
+            && error.is_damage()
+        {
+            let findings = self.or_stop("read", parity::mend_for(&self.folder().store(), &error.to_string()));
+            if findings.contains(&Finding::Mended) {
+                self.mended.fetch_add(1, Ordering::Relaxed);
+            } else if mem::replace(&mut has_retried_in_vain, true) {
+                break;
+            }
+            result = read();
+        }
+        self.or_stop("read", result)
+    }
+
+    pub fn protect_files(&self) {
+        self.tables.protect_files();
+    }
+
+    pub fn measurement(&self) -> Measurement {
+        self.tables.room()
+    }
+
     fn sync(&self, caller: Caller) {
         let active = &mut *self.active.lock();
         let wants_checkpoint = mem::take(&mut self.unwritten.lock().wants_checkpoint);
+        let has_noted_lost_rows = mem::take(&mut self.unwritten.lock().has_noted_lost_rows);
         self.take_unwritten(active);
         self.insist(active.entries.size() as u64, || self.write_out(active));
         self.or_stop("sync", active.wal.sync());
@@ -220,6 +265,9 @@ impl Disk {
             SyncPoint { file_start: active.wal.start(), end: active.wal.end(), offset: active.wal.offset() };
         // A sync point that stays behind is still true, and a failing disk will fail the WAL too.
         let _ = active.sync_point.set(synced);
+        if has_noted_lost_rows {
+            self.or_stop("write", lost::forget(&self.folder().store()));
+        }
 
         let is_busy = !wants_checkpoint && Instant::now() < active.old_at;
         // A node that has gone quiet has no use for the last checkpoint's memory.
@@ -259,10 +307,11 @@ impl Disk {
         let mut has_warned = false;
         loop {
             match write().map_err(OpenError::from) {
-                Err(error) if error.is_lack_of_room() => files::remove_spare(&self.folder().store()),
+                Err(error) if error.is_lack_of_room() => {}
                 result => return self.or_stop("write", result),
             }
             if !self.or_stop("write", self.tables.reserve.release(bytes + GROWTH_BYTES)) {
+                files::remove_spare(&self.folder().store(), 0);
                 if !mem::replace(&mut has_warned, true) {
                     tracing::error!("the disk is full and the reserve is used up; waiting for room");
                 }
@@ -273,7 +322,7 @@ impl Disk {
     }
 
     fn reclaim(&self, active: &mut ActiveFile) -> io::Result<()> {
-        files::remove_spare(&self.folder().store());
+        files::remove_spare(&self.folder().store(), 2 * self.tables.room().longest_wal_file() as u64);
         if !active.reclaimer.is_ready() || !self.tables.has_garbage.swap(false, Ordering::Relaxed) {
             return Ok(());
         }
@@ -333,6 +382,7 @@ impl Drop for Disk {
             self.tables.engine.cancel_compactions();
         }
         active.reclaimer.wait();
+        self.protect_files();
     }
 }
 
@@ -372,6 +422,26 @@ impl Tables {
         Ok(measurement)
     }
 
+    /// Gives settled files their parity, and deletes that of the others. What fails is tried again the next time, as is
+    /// what would take too long in a large store that has had none.
+    fn protect_files(&self) {
+        let _alone = self.protecting.lock();
+        let (Ok(mut files), Ok(protected)) =
+            (self.engine.settled_files(), parity::protected_files(&self.folder.store()))
+        else {
+            return;
+        };
+        protected.iter().filter(|file| !files.remove(*file)).for_each(|file| parity::remove_for(file));
+        let sized = files.into_iter().filter_map(|file| Some((fs::metadata(&file).ok()?.len(), file)));
+        let mut budget = PROTECTED_AT_ONCE;
+        for (size, file) in BTreeSet::from_iter(sized) {
+            if budget > 0 && parity::write_for(&file).is_err() {
+                parity::remove_for(&file);
+            }
+            budget = budget.saturating_sub(size);
+        }
+    }
+
     fn take_stock(&self) -> Result<(), OpenError> {
         let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
         *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), values, pending: 0 };
@@ -398,6 +468,7 @@ impl Tables {
         let _room = self.reserve.lend(replayed + ENGINE_OVERHEAD)?;
         recovery::finish(&self.engine, &self.folder.store(), self.checkpointed.load(Ordering::Acquire))?;
         self.take_stock()?;
+        self.protect_files();
         Ok(Contents::default())
     }
 
@@ -421,6 +492,7 @@ impl Tables {
         let referred: u64 = values.iter().map(|value| value.len() as u64).sum();
         let loan = self.reserve.lend(file.end - file.start + referred + moved + ENGINE_OVERHEAD)?;
         checkpoint::run(&self.engine, emptying, &contents, values)?;
+        self.protect_files();
         drop(loan);
         self.take_stock()?;
         let wasteful = self.engine.ledger()?.to_empty(Emptying::Eager(movable));
@@ -432,7 +504,8 @@ impl Tables {
         let empty_ends = self.engine.empty_ends()?;
         *self.empty_ends.lock() = (file.end, empty_ends);
         self.checkpointed.store(file.end, Ordering::Release);
-        if is_busy && !room.is_short() {
+        // No other program can take the room of a file that is kept.
+        if is_busy || room.is_short() {
             files::recycle(&store, file.start)?;
             Ok(contents)
         } else {
@@ -450,14 +523,15 @@ impl Tables {
     fn stop(&self, action: &str, error: &OpenError) -> ! {
         tracing::error!("stopping: cannot {action} {}: {error}", self.folder.store().display());
         if error.is_damage() {
+            let _room = self.reserve.release(GROWTH_BYTES);
             match self.folder.note_damage(&error.to_string()) {
-                Ok(()) => tracing::error!("the next start will set this store aside and begin empty"),
+                Ok(()) => tracing::error!("the next start will keep what is sound, and fetch the rest again"),
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
         }
         thread::sleep(EXIT_DELAY);
-        // RocksDB takes no writes after a failure, and a start makes room from the reserve.
-        if let Some(restart) = self.folder.restart.filter(|_| error.is_lack_of_room()) {
+        // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
+        if let Some(restart) = self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage()) {
             restart();
         }
         // Other threads go on logging. An operator looks at the last line, so none may follow the advice.

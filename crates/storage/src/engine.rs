@@ -1,18 +1,20 @@
 //! The tables as RocksDB column families, with their large values in [files of their own](crate::values). They hold the
 //! WAL up to some LSN, and change only in a checkpoint.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use rocksdb::properties::{ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName};
 use rocksdb::{
-    Cache, ColumnFamily, CompactOptions, DB, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, FlushOptions,
-    ReadOptions, ReadTier, WriteBatch,
+    Cache, ColumnFamily, CompactOptions, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind,
+    FlushOptions, IngestExternalFileOptions, LiveFile, ReadOptions, ReadTier, WriteBatch,
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Extent, Table, Visitor};
+use torc_protocol::store::{Extent, LostRows, Table, Visitor};
 use torc_wal::Lsn;
 
 use crate::folder::OpenError;
@@ -27,8 +29,18 @@ const LEDGER_KEY: &[u8] = b"values";
 pub struct Engine {
     db: DB,
     pub value_files: ValueFiles,
+    /// What a salvage has found to be lost, and the WAL may still refer to.
+    pub lost: Vec<LostRows>,
     block_cache: Cache,
     from_memory: ReadOptions,
+}
+
+pub struct TableFile {
+    pub path: PathBuf,
+    /// The engine's own records are in no table.
+    pub table: Option<Table>,
+    /// Its first and last keys.
+    pub borders: Vec<Vec<u8>>,
 }
 
 impl Engine {
@@ -36,7 +48,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
-        Ok(Self { db, value_files: ValueFiles::new(path), block_cache, from_memory: from_memory() })
+        Ok(Self::around(db, block_cache))
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
@@ -44,7 +56,73 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
-        Ok(Self { db, value_files: ValueFiles::new(path), block_cache, from_memory: from_memory() })
+        Ok(Self::around(db, block_cache))
+    }
+
+    pub fn open_damaged(path: &Path, is_read_only: bool) -> Result<Self, Error> {
+        let (options, families) = (options::damaged_database()?, options::damaged_column_families());
+        let db = match is_read_only {
+            true => DB::open_cf_descriptors_read_only(&options, path, families, false)?,
+            false => DB::open_cf_descriptors(&options, path, families)?,
+        };
+        Ok(Self::around(db, Cache::new_lru_cache(0)))
+    }
+
+    fn around(db: DB, block_cache: Cache) -> Self {
+        Self {
+            value_files: ValueFiles::new(db.path()),
+            db,
+            lost: Vec::new(),
+            block_cache,
+            from_memory: from_memory(),
+        }
+    }
+
+    pub fn table_files(&self) -> Result<Vec<TableFile>, Error> {
+        let describe = |file: LiveFile| TableFile {
+            path: self.db.path().join(file.name.trim_start_matches('/')),
+            table: Table::VARIANTS
+                .iter()
+                .copied()
+                .find(|&table| file.column_family_name == <&str>::from(table)),
+            borders: file.start_key.into_iter().chain(file.end_key).collect(),
+        };
+        Ok(self.db.live_files()?.into_iter().map(describe).collect())
+    }
+
+    /// The files that are complete, and will not change.
+    pub fn settled_files(&self) -> Result<BTreeSet<PathBuf>, OpenError> {
+        let manifest = self.db.path().join(fs::read_to_string(self.db.path().join("CURRENT"))?.trim_end());
+        let values = Vec::from_iter(self.ledger()?.sizes().map(|(file, _)| self.value_files.path(file)));
+        Ok(self.table_files()?.into_iter().map(|file| file.path).chain(values).chain([manifest]).collect())
+    }
+
+    /// Every flush makes a new manifest. The engine is in a state that a crash may keep between any two batches.
+    pub fn renew_manifest(&self) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.delete(b"");
+        self.db.write_without_wal(batch)?;
+        self.flush()
+    }
+
+    /// Its rows are as RocksDB has them, with their pointers.
+    pub fn rows_from(&self, table: Table, start: &[u8]) -> DBRawIterator<'_> {
+        let mut options = ReadOptions::default();
+        options.set_iterate_lower_bound(start);
+        self.db.raw_iterator_cf_opt(self.family(table), options)
+    }
+
+    /// Drops the table with all its files, without reading any, and gives it these in their place.
+    pub fn replace_table(&mut self, table: Table, files: Vec<PathBuf>) -> Result<(), Error> {
+        self.db.drop_cf(table.into())?;
+        self.db.create_cf(<&str>::from(table), &options::for_table_file(table))?;
+        let mut moving = IngestExternalFileOptions::default();
+        moving.set_move_files(true);
+        if files.is_empty() {
+            Ok(())
+        } else {
+            self.db.ingest_external_file_cf_opts(self.family(table), &moving, files)
+        }
     }
 
     pub fn empty_block_cache(&self) {
@@ -273,7 +351,7 @@ impl Engine {
     }
 }
 
-fn stored(table: Table, row: &[u8]) -> Stored<'_> {
+pub fn stored(table: Table, row: &[u8]) -> Stored<'_> {
     if may_point(table) { Stored::decode(row) } else { Stored::Inline(row) }
 }
 

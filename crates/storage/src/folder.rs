@@ -5,6 +5,7 @@
 //! FORMAT       the version of everything below
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
+//! store/LOST   the rows that damage has destroyed, until the protocol has taken note
 //! store/RESERVE room that no other program can take
 //! store/SYNCED how far the WAL is known to have been synced
 //! store/WIPE   left by a node that has handed everything over, until its files are deleted
@@ -23,6 +24,8 @@ use nix::libc;
 use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
 use torc_wal::Lsn;
 
+use crate::lost::{LOST_DRAFT, LOST_FILE};
+use crate::parity;
 use crate::reserve::BALLAST_FILE;
 
 const FORMAT_FILE: &str = "FORMAT";
@@ -52,11 +55,18 @@ pub enum OpenError {
     Engine(#[from] rocksdb::Error),
     #[error("{0}")]
     Damaged(String),
+    /// Damage that may have taken some of the node's promises with it.
+    #[error("{0}")]
+    Unsalvageable(String),
 }
 
 impl OpenError {
     pub(crate) fn wal_ends_at(end: Lsn) -> Self {
-        Self::Damaged(format!("its WAL cannot be read beyond LSN {end}"))
+        Self::Unsalvageable(format!("its WAL cannot be read beyond LSN {end}"))
+    }
+
+    pub(crate) fn changed(file: &Path) -> Self {
+        Self::Damaged(format!("{} is missing or has changed", file.display()))
     }
 
     pub(crate) fn is_lack_of_room(&self) -> bool {
@@ -76,7 +86,7 @@ impl OpenError {
                 error.kind() == rocksdb::ErrorKind::Corruption
                     || error.as_ref().contains("No such file or directory")
             }
-            other => matches!(other, Self::Damaged(_)),
+            other => matches!(other, Self::Damaged(_) | Self::Unsalvageable(_)),
         }
     }
 }
@@ -132,7 +142,7 @@ impl Folder {
 
     fn write_format(&self) -> Result<(), OpenError> {
         let draft = self.path.join(FORMAT_DRAFT);
-        write_durably(&draft, &format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
+        write_durably(&draft, format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
         fs::rename(draft, self.path.join(FORMAT_FILE))?;
         self.sync()?;
         if let Some(parent) = self.path.parent() {
@@ -190,6 +200,13 @@ impl Folder {
         File::open(self.store())?.sync_all()
     }
 
+    pub(crate) fn forget_damage(&self) -> io::Result<()> {
+        if self.noted_damage().is_some() {
+            fs::remove_file(self.store().join(DAMAGE_NOTE))?;
+        }
+        File::open(self.store())?.sync_all()
+    }
+
     pub(crate) fn noted_damage(&self) -> Option<String> {
         fs::read_to_string(self.store().join(DAMAGE_NOTE)).ok()
     }
@@ -222,8 +239,18 @@ impl Drop for Folder {
 
 /// Whether the engine or the WAL makes files of this name.
 pub(crate) fn is_store_file(name: &str) -> bool {
-    const FIXED: [&str; 8] =
-        [BALLAST_FILE, "CURRENT", "IDENTITY", "LOCK", "LOG", "changes.spare", "SYNCED", DAMAGE_NOTE];
+    const FIXED: [&str; 10] = [
+        BALLAST_FILE,
+        LOST_FILE,
+        LOST_DRAFT,
+        "CURRENT",
+        "IDENTITY",
+        "LOCK",
+        "LOG",
+        "changes.spare",
+        "SYNCED",
+        DAMAGE_NOTE,
+    ];
     const AROUND_A_NUMBER: [(&str, &str); 9] = [
         ("", ".sst"),
         ("", ".values"),
@@ -235,6 +262,7 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         ("OPTIONS-", ""),
         ("OPTIONS-", ".dbtmp"),
     ];
+    let name = name.strip_suffix(parity::SUFFIX).unwrap_or(name);
     let is_numbered = |&(prefix, suffix): &(&str, &str)| {
         let number = name.strip_prefix(prefix).and_then(|rest| rest.strip_suffix(suffix));
         number
@@ -253,9 +281,9 @@ fn check_format(text: &[u8]) -> Result<u32, OpenError> {
     }
 }
 
-pub(crate) fn write_durably(path: &Path, text: &str) -> io::Result<()> {
+pub(crate) fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let mut file = File::create(path)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(contents.as_ref())?;
     file.sync_all()
 }
 

@@ -4,7 +4,7 @@
 //! is checkpointed into RocksDB, the `engine`, which so sees few and sorted writes, and none on a request's path.
 //!
 //! Writes never wait for a sync; a [`Syncer`] makes them durable from another thread. Once the store
-//! is open, any failure of the disk ends the process, so no caller ever sees a doubtful answer.
+//! is open, any failure of the disk that it cannot mend ends the process, so no caller ever sees a doubtful answer.
 //! `docs/design/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
 
 mod cache;
@@ -14,12 +14,16 @@ mod engine;
 mod folder;
 mod idle;
 mod loader;
+mod lost;
 mod manifest;
 mod meter;
 mod options;
+mod parity;
 mod reclaim;
 mod recovery;
 mod reserve;
+mod salvage;
+mod scrub;
 mod side_by_side;
 mod span;
 mod store;
@@ -32,4 +36,5 @@ pub use folder::{Folder, OpenError};
 pub use loader::Loader;
 pub use meter::{Figures, Meter};
 pub use options::Sizes;
+pub use scrub::Scrubber;
 pub use store::DiskStore;

@@ -23,7 +23,7 @@ pub struct Loader(pub(crate) Arc<Disk>);
 impl Loader {
     /// Waits for the disk. Of a scan it reads at most `most_rows`.
     pub fn load(&self, miss: Miss, most_rows: usize) -> Loaded {
-        self.0.or_stop("read", read(&self.0, miss, most_rows, Engine::scan))
+        self.0.read(|| read(&self.0, miss.clone(), most_rows, Engine::scan))
     }
 
     /// Loads the first of the misses, as many as are safe to hold in memory. The others will be missed again.

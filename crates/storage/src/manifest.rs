@@ -36,6 +36,24 @@ pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Resu
     Ok(stays_cut)
 }
 
+/// Has `CURRENT` name the only manifest, if it is a flipped bit away from that. Returns whether it was.
+pub fn mend_current(store: &Path) -> io::Result<bool> {
+    let current = fs::read(store.join("CURRENT"))?;
+    let names =
+        fs::read_dir(store)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned() + "\n"));
+    let mut manifests = names.collect::<io::Result<Vec<_>>>()?;
+    manifests.retain(|name| name.starts_with("MANIFEST-") && !name.contains('.'));
+    let [only] = &manifests[..] else { return Ok(false) };
+    let flipped: u32 = only.bytes().zip(&current).map(|(one, other)| (one ^ other).count_ones()).sum();
+    let is_mendable = only.len() == current.len() && flipped == 1;
+    if is_mendable {
+        let file = File::options().write(true).open(store.join("CURRENT"))?;
+        file.write_all_at(only.as_bytes(), 0)?;
+        file.sync_data()?;
+    }
+    Ok(is_mendable)
+}
+
 /// Where the last record before any flaw ends.
 fn sound_length(bytes: &[u8]) -> usize {
     let mut at = 0;

@@ -73,6 +73,27 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     Ok(options)
 }
 
+/// Opens although some files are damaged or missing. Only the reads that need those fail.
+pub fn damaged_database() -> Result<Options, rocksdb::Error> {
+    let mut options = database()?;
+    options.set_paranoid_checks(false);
+    options.set_max_open_files(256);
+    options.set_skip_stats_update_on_db_open(true);
+    Ok(options)
+}
+
+/// They neither compact nor read their filters.
+pub fn damaged_column_families() -> Vec<ColumnFamilyDescriptor> {
+    let names = Table::VARIANTS.iter().map(<&str>::from).chain([DEFAULT_COLUMN_FAMILY_NAME]);
+    let mut options = Options::default();
+    options.set_disable_auto_compactions(true);
+    names.map(|name| ColumnFamilyDescriptor::new(name, options.clone())).collect()
+}
+
+pub fn for_table_file(table: Table) -> Options {
+    for_table(table, &Cache::new_lru_cache(0))
+}
+
 pub fn column_families(cache: &Cache) -> Vec<ColumnFamilyDescriptor> {
     let describe = |&table| ColumnFamilyDescriptor::new(<&str>::from(table), for_table(table, cache));
     // Each checkpoint leaves a few tiny files that record its progress.

@@ -51,6 +51,8 @@ impl Holdings {
 pub struct Measurement {
     /// What is free or in the ballast, less what the next checkpoints will take.
     pub usable: u64,
+    pub free: u64,
+    pub total: u64,
     /// The store enters each stage of [`Space`] below these.
     low: u64,
     scarce: u64,
@@ -63,6 +65,8 @@ impl Measurement {
         let margin = (total / 10).min(MOST_MARGIN);
         Self {
             usable: free.saturating_sub(holdings.pending),
+            free,
+            total,
             low: kept + margin,
             scarce: kept + margin / 2,
             exhausted: (holdings.ballast() / 4).max(2 * ENGINE_OVERHEAD),
@@ -135,7 +139,7 @@ impl Reserve {
     pub fn measure(&self, holdings: Holdings) -> io::Result<Measurement> {
         let ballast = &mut *self.0.lock();
         let (free, total) = ballast.free_and_total()?;
-        let measurement = Measurement::new(free + ballast.length, total, holdings);
+        let measurement = Measurement { free, ..Measurement::new(free + ballast.length, total, holdings) };
         let wanted = (holdings.ballast() + holdings.pending).min(MOST_BALLAST);
         let growth = wanted.saturating_sub(ballast.length).min(free.saturating_sub(ballast.lent + STEP));
         if growth >= STEP {

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::room::{Room, Space};
-use torc_protocol::store::{Change, Extent, Head, Loaded, Miss, Source, Store, Table, Tidied, Visitor};
+use torc_protocol::store::{
+    Change, Extent, Head, Loaded, LostRows, Miss, Source, Store, Table, Tidied, Visitor,
+};
 use torc_wal::{Action, Entry, Lsn};
 
 use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
@@ -24,6 +26,7 @@ use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
 use crate::meter::Meter;
 use crate::options::Sizes;
+use crate::scrub::Scrubber;
 use crate::span::Span;
 use crate::value_ref::ValueRef;
 use crate::values::LARGE_BYTES;
@@ -46,7 +49,7 @@ pub struct DiskStore {
 }
 
 impl DiskStore {
-    /// A damaged store is set aside, and an empty one takes its place.
+    /// A store that is damaged beyond salvage is set aside, and an empty one takes its place.
     pub fn open(folder: Folder) -> Result<Self, OpenError> {
         Self::open_with(folder, Sizes::default())
     }
@@ -102,6 +105,10 @@ impl DiskStore {
 
     pub fn meter(&self) -> Meter {
         Meter(self.disk.clone())
+    }
+
+    pub fn scrubber(&self) -> Scrubber {
+        Scrubber::new(self.disk.clone())
     }
 
     pub fn loader(&self) -> Loader {
@@ -349,6 +356,15 @@ impl Store for DiskStore {
         }
     }
 
+    fn lost_rows(&self) -> Vec<LostRows> {
+        self.disk.engine().lost.clone()
+    }
+
+    fn forget_lost_rows(&mut self) {
+        let has_any = !self.disk.engine().lost.is_empty();
+        self.disk.append(0, |wal| wal.has_noted_lost_rows = has_any);
+    }
+
     fn room(&self) -> Room {
         self.disk.room(self.written)
     }
@@ -458,7 +474,7 @@ fn apply(
 fn newest_version(key: &[u8], disk: &Disk, caches: &[RefCell<Cache>]) -> Row {
     match caches[Table::Current as usize].borrow().get(key) {
         Row::Unknown => {
-            Row::loaded(disk.or_stop("read", disk.engine().get_head(Table::Current, key)), Extent::Head)
+            Row::loaded(disk.read(|| Ok(disk.engine().get_head(Table::Current, key)?)), Extent::Head)
         }
         row => row,
     }

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 
 use crate::disk::Syncer;
 use crate::folder::{Folder, OpenError, is_store_file, write_durably};
+use crate::salvage::{SALVAGED, SCRATCH, remove_folder};
 
 const WIPE_NOTE: &str = "WIPE";
 const FORMER_PEERS: &str = "LEFT";
@@ -55,6 +56,9 @@ impl Folder {
             if entry.file_name().to_str().is_some_and(is_store_file) {
                 fs::remove_file(entry.path())?;
             }
+        }
+        for folder in [SALVAGED, SCRATCH] {
+            remove_folder(&self.store().join(folder))?;
         }
         let store = File::open(self.store())?;
         store.sync_all()?;

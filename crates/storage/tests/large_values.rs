@@ -11,7 +11,7 @@ use crate::noise::noise;
 use bytes::Bytes;
 use fastrand::Rng;
 use torc_protocol::keys::Direction;
-use torc_protocol::store::{Change, Extent, Miss, Source, Store, Table};
+use torc_protocol::store::{Change, Extent, LostRows, Miss, Source, Store, Table};
 use torc_storage::{DiskStore, Folder, Sizes};
 
 const VALUE_BYTES: usize = 3000;
@@ -259,19 +259,20 @@ fn nor_does_one_during_the_checkpoint_of_a_running_store() {
 }
 
 #[test]
-fn a_missing_or_shortened_file_sets_the_store_aside() {
+fn the_values_of_a_missing_or_shortened_file_are_said_to_be_lost() {
     let harms: [fn(&Path); 2] =
         [|file| fs::remove_file(file).unwrap(), |file| fs::write(file, "short").unwrap()];
     for harm in harms {
         let dir = filled(3);
         harm(&value_files(dir.path())[0]);
-        assert!(open(dir.path()).replaces_damaged());
+        let lost = LostRows { table: Table::Current, start: vec![0, 0], end: Some(vec![0, 2, 0]) };
+        assert_eq!(open(dir.path()).lost_rows(), [lost]);
     }
 }
 
 /// Runs itself again as a child, since the reader's process has to end.
 #[test]
-fn a_flipped_bit_in_a_value_ends_the_process_and_the_next_run_starts_over() {
+fn a_flipped_bit_in_a_value_without_parity_ends_the_process_and_loses_that_value() {
     const READ_FROM: &str = "TORC_TEST_READ_FROM";
     if let Some(path) = env::var_os(READ_FROM) {
         rows(&open(path.as_ref()), Table::Current);
@@ -282,11 +283,13 @@ fn a_flipped_bit_in_a_value_ends_the_process_and_the_next_run_starts_over() {
     let mut bytes = fs::read(file).unwrap();
     bytes[VALUE_BYTES / 2] ^= 1;
     fs::write(file, bytes).unwrap();
+    fs::remove_file(file.with_extension("values.parity")).unwrap();
 
     let mut reader = Command::new(env::current_exe().unwrap());
     let outcome = reader.arg("a_flipped_bit_in_a_value").env(READ_FROM, dir.path()).output().unwrap();
     assert_eq!(outcome.status.code(), Some(1));
-    assert!(open(dir.path()).replaces_damaged());
+    let lost = LostRows { table: Table::Current, start: vec![0, 0], end: Some(vec![0, 0, 0]) };
+    assert_eq!(open(dir.path()).lost_rows(), [lost]);
 }
 
 /// A node that gives up all its seats deletes them within one file of the WAL. Runs itself again as a child, whose

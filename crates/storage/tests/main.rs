@@ -9,5 +9,6 @@ mod large_values;
 mod model;
 mod noise;
 mod power_cut;
+mod salvage;
 mod slow_start;
 mod value_refs;

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
 use torc_protocol::identity::{Location, Peer};
-use torc_protocol::report::{Ailment, Report, UnreachablePeer};
-use torc_protocol::room::Space;
+use torc_protocol::report::{Ailment, Report, SeatReport, UnreachablePeer};
 
 use crate::segments::PASSING_SILENCE;
 use crate::stalls::stalled_repairs;
@@ -84,16 +83,14 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(flawed_ranges(topology, replicas))
         .chain(awaited(topology))
         .chain(crate::sites::concerns(topology));
-    let flaws = flaws
-        .chain(beyond_quota(topology))
-        .chain(full_disks(topology))
-        .chain(needed_after_a_power_cut(topology));
+    let flaws = flaws.chain(full_disks(topology)).chain(needed_after_a_power_cut(topology));
     let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
     strangers(topology)
         .chain(recoveries::other_eras(topology))
         .chain(unreachable(topology))
         .chain(ailments)
         .chain(sick(topology))
+        .chain(topology.damage())
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())
         .chain(flaws)
@@ -241,7 +238,7 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
                     segment.members.iter().filter(|it| domain(&it.location) == domain(&node.location));
                 sharers.count() < limit
                     && node.max_bytes.is_none_or(|most| node.bytes + segment.bytes <= most)
-                    && node.room.space == Space::Enough
+                    && !node.is_full()
                     && segment.bytes <= node.room.spare
             })
         })
@@ -427,32 +424,19 @@ fn needed_after_a_power_cut(topology: &Topology) -> Option<Concern> {
     Some(Concern { severity: Well, text })
 }
 
-/// A node gives seats away well before this, if any other node may take them.
-fn beyond_quota(topology: &Topology) -> Option<Concern> {
-    let full = topology.nodes.iter().filter(|node| node.max_bytes.is_some_and(|quota| node.bytes > quota));
-    let nodes = Vec::from_iter(full.map(|node| format!("{} ({})", node.location.host, node.client_address)));
-    if nodes.is_empty() {
-        return None;
-    }
-    let text = format!(
-        "The torc on {} is beyond its --max-data-gib, so its segments refuse all writes but deletes. Raise that \
-         limit, or add nodes at its site.",
-        name_some(nodes, NODES_NAMED)
-    );
-    Some(Concern { severity: NeedsPerson, text })
-}
-
 /// A full node gives its seats away by itself, if any other has room for them.
 fn full_disks(topology: &Topology) -> Option<Concern> {
-    let full = Vec::from_iter(topology.nodes.iter().filter(|node| node.room.space >= Space::Low));
-    let is_full = |peer: &torc_protocol::identity::Peer| full.iter().any(|node| node.peer.id == peer.id);
+    let full = Vec::from_iter(topology.nodes.iter().filter(|node| node.is_full()));
+    let is_full = |peer: &Peer| full.iter().any(|node| node.peer.id == peer.id);
     let seats = || full.iter().flat_map(|node| &node.seats);
     let refuses = seats()
         .any(|seat| 2 * seat.members.iter().filter(|(it, _)| is_full(it)).count() > seat.members.len());
-    let has_nobody_to_take_it = |seat: &torc_protocol::report::SeatReport| {
+    let has_nobody_to_take_it = |seat: &SeatReport| {
         let mut others =
             topology.nodes.iter().filter(|node| seat.members.iter().all(|(it, _)| it.id != node.peer.id));
-        !others.any(|node| node.room.spare > seat.bytes)
+        !others.any(|node| {
+            node.room.spare.min(node.max_bytes.unwrap_or(u64::MAX).saturating_sub(node.bytes)) > seat.bytes
+        })
     };
     let (severity, consequence) = if refuses {
         (
@@ -469,7 +453,12 @@ fn full_disks(topology: &Topology) -> Option<Concern> {
     };
     let names =
         Vec::from_iter(full.iter().map(|node| format!("{} ({})", node.location.host, node.client_address)));
-    let text = |names| format!("The disk is full on {}. {consequence}", name_some(names, NODES_NAMED));
+    let text = |names| {
+        format!(
+            "The disk is full on {}, or its --max-data-gib is reached. {consequence}",
+            name_some(names, NODES_NAMED)
+        )
+    };
     (!names.is_empty()).then(|| Concern { severity, text: text(names) })
 }
 

@@ -28,6 +28,7 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         bases: Vec::new(),
         resolved_ts: Timestamp::ZERO,
         given_up_at: Timestamp::ZERO,
+        damaged: Vec::new(),
         vacated: false,
         trusted: false,
         thin: false,

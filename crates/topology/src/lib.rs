@@ -6,6 +6,7 @@
 pub mod abridge;
 mod absentees;
 mod concerns;
+mod damage;
 mod failures;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;

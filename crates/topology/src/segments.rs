@@ -70,6 +70,8 @@ pub struct Member {
     pub is_vacated: bool,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
     pub is_gone: bool,
+    /// Some of the keys that it has lost to damage on its disk, and has yet to fetch again.
+    pub damaged: Vec<KeyRange>,
     /// This replica's traffic, in reads of one key.
     pub ops_per_second: u64,
 }
@@ -236,6 +238,12 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             status,
             hears: seat.map_or(0, |seat| seat.healthy),
             is_trusted: status.votes() || seat.is_some_and(|seat| seat.trusted),
+            damaged: seat
+                .iter()
+                .flat_map(|seat| &seat.damaged)
+                .filter(|it| it.overlaps(&range))
+                .cloned()
+                .collect(),
             is_vacated: seat.is_some_and(|seat| seat.vacated),
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),

@@ -12,6 +12,7 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
+use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
@@ -136,6 +137,12 @@ impl Caller {
         timeout(2 * TIMEOUT, self.0.post(node, &path, "application/octet-stream", key.into()))
             .await?
             .map(drop)
+    }
+
+    /// The node waits some seconds for the slowest replica.
+    pub async fn digests(&self, node: &str, query: &DigestQuery) -> Result<Digests> {
+        let answer = self.0.post(node, "/digests", "application/json", serde_json::to_vec(query)?);
+        Ok(serde_json::from_slice(&timeout(10 * TIMEOUT, answer).await??)?)
     }
 
     /// When an operator last gave up writes to some of these keys, or zero.

@@ -14,6 +14,7 @@ mod recover;
 mod safe_to_stop;
 mod status;
 mod up;
+mod verify;
 
 use std::env;
 use std::io::{self, Write};
@@ -46,6 +47,8 @@ enum Command {
     SafeToStop(safe_to_stop::Args),
     /// Bring back key ranges that have lost their majority for good
     Recover(recover::Args),
+    /// Compare the replicas of every key, and name those that differ
+    Verify(verify::Args),
     /// Invite machines, certify clients, and revoke either
     Authority(authority::Args),
     /// Write the keys of a running ring to a file or a pipe, or follow its changes into a folder
@@ -90,6 +93,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => return block_on(status::run(args)),
         Command::SafeToStop(args) => block_on(safe_to_stop::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
+        Command::Verify(args) => return block_on(verify::run(args)),
         Command::Authority(args) => block_on(authority::run(args))?,
         Command::Backup(args) => block_on(copy::backup::run(args))?,
         Command::Restore(args) => block_on(copy::restore::run(args))?,

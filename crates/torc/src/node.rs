@@ -104,6 +104,9 @@ pub struct Args {
     /// The most data that this node takes on, before compression and without old revisions [default: no limit]
     #[arg(long, value_name = "N", value_parser = flags::allowance())]
     max_data_gib: Option<u64>,
+    /// How fast the node reads its files over and over, to find and mend damage. 0 turns that off
+    #[arg(long, value_name = "N", default_value_t = 256)]
+    scrub_kib_per_second: u32,
     #[command(flatten)]
     logging: logging::Flags,
     // Gains the cause of each slow or refused request. It is off so that a healthy node's log stays quiet.
@@ -235,6 +238,7 @@ impl Args {
                 max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes
             },
+            scrub_rate: u64::from(self.scrub_kib_per_second) << 10,
             keeps_clients_when_sick: self.keep_clients_when_sick,
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation,

@@ -93,6 +93,7 @@ fn as_json(topology: &Topology) -> Value {
             "bytes": segment.bytes,
             "members": Vec::from_iter(segment.with(ReplicaStatus::Voting).filter_map(|member| member.client)),
             "covers": Vec::from_iter(segment.covers.iter().map(cover)),
+            "damaged": Vec::from_iter(segment.members.iter().filter(|it| !it.damaged.is_empty()).filter_map(|it| it.client)),
             "thin_voters": Vec::from_iter(segment.with(ReplicaStatus::Thin).filter_map(|member| member.client)),
         })
     };
@@ -223,6 +224,7 @@ fn describe(member: &Member) -> String {
     let remark = match member.status {
         ReplicaStatus::Voting => "",
         ReplicaStatus::Thin => "(thin)",
+        ReplicaStatus::Incomplete if !member.damaged.is_empty() => "(damaged)",
         ReplicaStatus::Complete | ReplicaStatus::Incomplete => "(catching up)",
         ReplicaStatus::Unreachable => "(unreachable)",
     };

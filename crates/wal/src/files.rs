@@ -50,9 +50,11 @@ pub fn recycle(folder: &Path, start: Lsn) -> io::Result<()> {
     fs::rename(path(folder, start), folder.join(SPARE))
 }
 
-/// Gives up the room of the file that was kept for reuse, if there is one.
-pub fn remove_spare(folder: &Path) {
-    let _ = fs::remove_file(folder.join(SPARE));
+/// Gives up the room of the file that was kept for reuse, if it is longer than this.
+pub fn remove_spare(folder: &Path, kept_bytes: u64) {
+    if fs::metadata(folder.join(SPARE)).is_ok_and(|spare| spare.len() > kept_bytes) {
+        let _ = fs::remove_file(folder.join(SPARE));
+    }
 }
 
 fn start_in_name(name: &str) -> Option<Lsn> {

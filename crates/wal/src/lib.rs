@@ -8,6 +8,7 @@
 mod block_file;
 pub mod files;
 mod frame;
+mod locator;
 mod reader;
 mod sync_point;
 mod writer;

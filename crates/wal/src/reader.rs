@@ -5,11 +5,12 @@ use std::io::{self, Read};
 use crate::block_file::BLOCK_BYTES;
 use crate::frame::{self, Entry, Lsn};
 
-/// One file of the WAL, up to its first flaw.
+/// One file of the WAL, up to its first flaw that is more than a flipped bit.
 #[derive(Default)]
 pub struct Contents {
     start: Lsn,
     entries: Vec<u8>,
+    corrected: u64,
 }
 
 impl Contents {
@@ -17,17 +18,41 @@ impl Contents {
     pub fn read(&mut self, mut file: impl Read, start: Lsn) -> io::Result<()> {
         self.start = start;
         self.entries.clear();
-        let mut blocks = Vec::new();
+        self.corrected = 0;
+        // A correction may read beyond its frame, so the next one begins `at` some place in these.
+        let (mut blocks, mut at) = (Vec::new(), 0);
         loop {
-            blocks.clear();
-            file.by_ref().take(BLOCK_BYTES as u64).read_to_end(&mut blocks)?;
-            let size = frame::size_of_frame(&blocks).unwrap_or(0).next_multiple_of(BLOCK_BYTES);
-            file.by_ref().take((size - blocks.len().min(size)) as u64).read_to_end(&mut blocks)?;
-            match frame::valid_frame(&blocks, self.end()) {
-                Some(frame) => frame::unpack(frame, &mut self.entries),
-                None => return Ok(()),
+            if at >= blocks.len() {
+                blocks.clear();
+                at = 0;
             }
+            let mut fill = |blocks: &mut Vec<u8>, size: fn(&[u8]) -> Option<usize>| {
+                let end = at + size(&blocks[at..]).unwrap_or(0).next_multiple_of(BLOCK_BYTES);
+                file.by_ref().take(end.saturating_sub(blocks.len()) as u64).read_to_end(blocks)
+            };
+            fill(&mut blocks, |_| Some(BLOCK_BYTES))?;
+            fill(&mut blocks, frame::size_of_frame)?;
+            let corrected;
+            let frame = match frame::valid_frame(&blocks[at..], self.end()) {
+                Some(frame) => frame,
+                None => {
+                    fill(&mut blocks, frame::largest_size)?;
+                    let Some(frame) = frame::corrected_frame(&blocks[at..], self.end()) else {
+                        return Ok(());
+                    };
+                    self.corrected += 1;
+                    corrected = frame;
+                    &corrected
+                }
+            };
+            frame::unpack(frame, &mut self.entries);
+            at += frame.len().next_multiple_of(BLOCK_BYTES);
         }
+    }
+
+    /// How many of its frames had a flipped bit.
+    pub fn corrected(&self) -> u64 {
+        self.corrected
     }
 
     /// The LSN after the last valid frame.
@@ -45,5 +70,38 @@ impl Contents {
         const STEP: usize = 8 << 20;
         self.entries.clear();
         self.entries.reserve_exact(size.next_multiple_of(STEP));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::store::Table;
+
+    use super::*;
+    use crate::frame::{Action, EntryBuffer};
+
+    #[test]
+    fn any_one_bit_of_a_frame_may_flip() {
+        let (mut file, mut lsn, mut sizes) = (Vec::new(), 7, Vec::new());
+        for length in [10_u64, 4200, 300] {
+            let operand =
+                Vec::from_iter((0..length).map(|at| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()) as u8));
+            let mut entries = EntryBuffer::default();
+            entries.add(Entry { action: Action::Put, table: Table::Meta, key: b"key", operand: &operand });
+            let frame = entries.frame(lsn).unwrap();
+            sizes.push(file.len()..file.len() + frame.len());
+            file.extend(frame);
+            file.resize(file.len().next_multiple_of(BLOCK_BYTES), 0);
+            lsn += entries.size() as u64;
+        }
+        let (mut sound, mut read) = (Contents::default(), Contents::default());
+        sound.read(&file[..], 7).unwrap();
+        assert_eq!((sound.end(), sound.corrected), (lsn, 0));
+        for (at, bit) in sizes.into_iter().flatten().flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+            file[at] ^= 1 << bit;
+            read.read(&file[..], 7).unwrap();
+            assert!(read.entries == sound.entries && read.corrected == 1, "bit {bit} of byte {at}");
+            file[at] ^= 1 << bit;
+        }
     }
 }

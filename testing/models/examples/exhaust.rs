@@ -12,6 +12,7 @@ use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
 use torc_models::era::seals::Seals;
 use torc_models::handover::Handover;
+use torc_models::mending::Mending;
 use torc_models::read_locks::ReadLocks;
 use torc_models::residues::Residues;
 use torc_models::roll_call::RollCall;
@@ -37,6 +38,7 @@ enum Command {
     Vacancy(Vacancy),
     ReadLocks(ReadLocks),
     Residues(Residues),
+    Mending(Mending),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -69,6 +71,7 @@ fn main() -> ExitCode {
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
+        Command::Mending(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

@@ -8,6 +8,7 @@
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
 //! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
 //! - [`vacancy`]: so it does, and no deleted key comes back, when garbage is collected without a member that stays away;
+//! - [`mending`]: a replica that has lost a key to damage must fetch it, and its intents, from a majority of sound ones;
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
 //! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
@@ -32,6 +33,7 @@ pub mod cover;
 pub mod descent;
 pub mod era;
 pub mod handover;
+pub mod mending;
 pub mod read_locks;
 pub mod residues;
 pub mod roll_call;

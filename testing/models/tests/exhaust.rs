@@ -10,6 +10,7 @@ use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
 use torc_models::era::seals::{self, Seals};
 use torc_models::handover::{self, Handover};
+use torc_models::mending::{self, Mending};
 use torc_models::read_locks::{self, ReadLocks};
 use torc_models::residues::{self, Residues};
 use torc_models::roll_call::{self, RollCall};
@@ -379,6 +380,14 @@ fn writers_of_one_segment_get_different_timestamps() {
         ClockNotInherited,
     ];
     check(&flaws, |flaw| exhaust(Residues { flaw }));
+}
+
+#[test]
+fn a_damaged_replica_gets_back_all_that_it_was_counted_on_for() {
+    use mending::Flaw::*;
+    let flaws =
+        [VoteWithHole, CountItself, CountDamagedSource, SkipIntents, VersionsBeforeIntents, KeepResolved];
+    check(&flaws, |flaw| exhaust(Mending { replicas: 3, strikes: 2, flaw }));
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub enum Fault {
     MistakenRecovery,
     /// Most or all of a group's disks are destroyed at once, and an operator gives them up.
     Disaster,
+    /// Several disks lose the rows of different ranges of keys.
+    Damage,
 }
 
 impl Fault {

@@ -110,6 +110,34 @@ fn a_full_ring_refuses_writes_until_something_is_deleted() {
     ring.judge().unwrap();
 }
 
+#[test]
+fn one_small_node_that_is_a_whole_site_refuses_no_write_and_gives_seats_away() {
+    const QUOTA: u64 = 50_000;
+    let tuning =
+        Tuning { sample_bytes: 1, min_segment_bytes: 4000, max_segment_bytes: 8000, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0, 1], ..Layout::even(8, 5) }, tuning);
+    ring.retune_later_starts(|tuning| tuning.max_bytes = QUOTA);
+    let small = ring.add_machine_at(2);
+    ring.settle();
+    for number in 0..200 {
+        ring.run_for(Duration::from_millis(100));
+        let step = Step::Put {
+            key: format!("{:03}", number * 389 % 1000),
+            value: format!("{number:1000}"),
+            previous: false,
+        };
+        let outcome = ring.call(MachineId(0), Request::of([step]), MINUTE);
+        assert!(matches!(outcome, Outcome::Answered(_)), "write {number}: {outcome:?}");
+    }
+    ring.run_for(MINUTE);
+    let copied = ring.events().get(torc_protocol::events::Event::BytesCopied);
+    ring.run_for(MINUTE);
+    assert_eq!(ring.events().get(torc_protocol::events::Event::BytesCopied), copied, "seats go to and fro");
+    let bytes = ring.report(small).unwrap().bytes;
+    assert!((QUOTA / 2..=QUOTA).contains(&bytes), "it holds {bytes} bytes");
+    ring.judge().unwrap();
+}
+
 /// A read of a waiter's key empties the row that attaches it to its lease.
 #[test]
 fn a_full_ring_lets_a_waiters_key_be_pinned() {

@@ -15,7 +15,6 @@ use tokio::task::spawn_blocking;
 use torc_protocol::events::Events;
 use torc_protocol::identity::folded_site;
 use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
-use torc_protocol::room::Space;
 
 use crate::driver::{Handle, Snapshot};
 use crate::meters::{Labels, Meters};
@@ -98,10 +97,6 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
         meters.sync_seconds.clone(),
     );
     gauge(registry, "disk_used_bytes", "The size of the data folder", meters.folder_bytes());
-    if let Ok(DiskSpace { free, total }) = meters.space() {
-        gauge(registry, "disk_free_bytes", "The room left on its file system", free);
-        gauge(registry, "disk_size_bytes", "The size of its file system", total);
-    }
     if let Some(trust) = &meters.trust {
         let expiry = trust.tls().certificate.expires.duration_since(UNIX_EPOCH).unwrap_or_default();
         gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
@@ -129,6 +124,8 @@ fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
     registry.register("events", "What the protocol has done", by_event);
 
     for (name, help, count) in [
+        ("scrubbed_bytes", "What the scrub has read of the store's files", store.scrubbed_bytes),
+        ("files_mended", "How often parity has mended a damaged file", store.mended),
         ("peer_packets_sent", "Packets queued for peers", traffic.packets_sent.get()),
         ("peer_packets_received", "Packets from peers", traffic.packets_received.get()),
         ("peer_packets_dropped", "Packets for unreachable or slow peers", traffic.packets_dropped.get()),
@@ -212,12 +209,29 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
     gauge(registry, "room_bytes", "What it can still take, by its quota and its disk", report.room_left());
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
+    if let Some(DiskSpace { free, total }) = report.vitals.disk {
+        gauge(registry, "disk_free_bytes", "The room left on its file system", free);
+        gauge(registry, "disk_size_bytes", "The size of its file system", total);
+    }
+    gauge(
+        registry,
+        "damaged_stores",
+        "Whether its folder holds a store that was set aside",
+        u64::from(report.vitals.has_damaged_store),
+    );
+    let damaged = report.seats.iter().filter(|seat| !seat.damaged.is_empty()).count();
+    gauge(
+        registry,
+        "damaged_replicas",
+        "Its replicas that have lost keys to damage, and do not vote",
+        damaged as u64,
+    );
     gauge(registry, "spare_bytes", "What is free on the disk beyond the store's reserve", report.room.spare);
     gauge(
         registry,
         "disk_full",
         "Whether the node refuses writes for want of room",
-        u64::from(report.room.space >= Space::Low),
+        u64::from(report.is_full()),
     );
     if let Some(max_bytes) = report.max_bytes {
         gauge(registry, "gift_bytes", "The most that this node stores", max_bytes);

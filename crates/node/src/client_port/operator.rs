@@ -7,11 +7,12 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::json;
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
+use torc_protocol::digests::DigestQuery;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
 
@@ -28,6 +29,7 @@ pub fn routes(node: Handle) -> Router {
         .route("/metrics", get(metrics))
         .route("/node", get(report))
         .route("/node/{peer}", get(report_of_peer))
+        .route("/digests", post(digests))
         .with_state(node)
 }
 
@@ -70,4 +72,11 @@ async fn report(State(node): State<Handle>) -> impl IntoResponse {
 
 async fn report_of_peer(State(node): State<Handle>, Path(peer): Path<SocketAddr>) -> impl IntoResponse {
     relay::report_of(node, peer).await.map(Json).ok_or((StatusCode::BAD_GATEWAY, "no node answers there"))
+}
+
+async fn digests(State(node): State<Handle>, Json(query): Json<DigestQuery>) -> impl IntoResponse {
+    if query.range.is_empty() {
+        return Err((StatusCode::BAD_REQUEST, "the range has no keys"));
+    }
+    node.digests(query).await.map(Json).ok_or(STOPPING)
 }

@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
 use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
+use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
 use torc_protocol::identity::Peer;
@@ -37,6 +38,7 @@ pub enum Command {
     Synced(SyncTicket),
     Loaded(FinishedLoad),
     SetCopyBandwidth(u64),
+    Digests(DigestQuery, oneshot::Sender<Digests>),
     Leave,
     WindDown(watch::Sender<bool>),
     Order { to: Option<Peer>, order: Order, reply: oneshot::Sender<Response> },
@@ -161,6 +163,12 @@ impl Handle {
         let (reply, outcome) = oneshot::channel();
         self.command(Command::Hold { at, has_read, reply }).await?;
         outcome.await.ok()
+    }
+
+    pub async fn digests(&self, query: DigestQuery) -> Option<Digests> {
+        let (reply, digests) = oneshot::channel();
+        self.command(Command::Digests(query, reply)).await?;
+        digests.await.ok()
     }
 
     pub async fn set_seeds(&self, seeds: Vec<SocketAddr>) -> Option<()> {

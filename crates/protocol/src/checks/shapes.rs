@@ -11,7 +11,7 @@ use serde::Deserializer;
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{DeserializeOwned, DeserializeSeed, EnumAccess, SeqAccess, VariantAccess, Visitor};
 
-const ROUNDS: usize = 20_000;
+const ROUNDS: usize = 40_000;
 
 #[derive(Default)]
 pub struct Shapes {

@@ -31,7 +31,7 @@ impl State {
             promised: replica.promised(),
             accepted: replica.accepted_ballot(),
             watermarks: replica.watermarks,
-            is_whole: replica.contents == Contents::Whole,
+            is_whole: replica.contents == Contents::Whole && replica.holes.is_empty(),
             has_replica_id: replica.has_replica_id(),
             is_voter: replica.is_voter(io.me),
         }

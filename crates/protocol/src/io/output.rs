@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::continuity::BootToken;
 use super::disk::SyncTicket;
 use crate::types::changes::{ChangeBatch, FollowError};
+use crate::types::digests::Digests;
 use crate::types::store::LoadRequest;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
@@ -48,6 +49,8 @@ pub enum Output {
         request: RequestId,
         response: Box<Response>,
     },
+    /// Answers [`Node::ask_for_digests`](crate::Node::ask_for_digests).
+    Digests(RequestId, Digests),
     /// Something that the node has decided. The driver may log it, and need do nothing else.
     Transition(Transition),
     /// From now on, the driver is to expire the leases whose renewals lie in these ranges, and no others.

@@ -48,14 +48,12 @@ impl Maintenance {
         range: &KeyRange,
     ) {
         let me = cx.io.me.peer.id;
-        let is_full = server.replicas.load_of_seats(&cx.io).bytes > cx.io.tuning.max_bytes;
-        let may_quiesce = ring.partners.len() > FEW_PARTNERS && !is_full && !ring.descriptor.leaving;
+        let may_quiesce = ring.partners.len() > FEW_PARTNERS && !ring.descriptor.leaving;
         let mut by_peer: BTreeMap<Peer, Vec<Heartbeat>> = BTreeMap::new();
         for replica in server.replicas.overlapping(range).filter(|replica| replica.view.mentions(me)) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
-            heartbeat.is_full = is_full;
             heartbeat.has_failed_to_catch_up =
                 !heartbeat.voting && reconciler.setbacks.has_just_failed(cx.io.now);
             if heartbeat.voting {

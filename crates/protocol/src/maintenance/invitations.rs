@@ -37,7 +37,7 @@ impl Maintenance {
         let has_bandwidth =
             ahead.iter().map(|load| load.bytes).sum::<u64>() / QUEUED_SECONDS < io.tuning.copy_bandwidth;
         let is_wanted = (is_thin || has_bandwidth)
-            && self.balancer.welcomes(io, &server.replicas, &key, invitation.load, invitation.ceiling)
+            && self.balancer.welcomes(io, &server.replicas, &key, &invitation)
             && !descriptor.leaving
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);

@@ -3,11 +3,13 @@
 use super::transfer::anti_entropy::AntiEntropy;
 use super::transfer::catch_up::CatchUp;
 use super::transfer::handoff::Handoff;
+use super::transfer::mending::Mending;
 use super::views::change::{ViewChange, ViewChangeEnd};
 
 #[derive(Debug)]
 pub(super) enum Job {
     ViewChange(Box<ViewChange>),
+    Mending(Mending),
     CatchUp(CatchUp),
     AntiEntropy(AntiEntropy),
     Handoff(Box<Handoff>),

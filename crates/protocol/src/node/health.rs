@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::state_machine::Node;
 use crate::io::Output;
 use crate::types::transitions::Transition;
-use crate::types::{Ailment, Change, Event, Instant, Space, Table};
+use crate::types::{Ailment, Change, Event, Instant, Table};
 use crate::wire::{Lane, Message, Packet};
 
 /// The row is never read. Writing it only gives an idle disk something to sync.
@@ -81,7 +81,7 @@ impl Node {
         let io = &mut self.cx.io;
         let sickness = &mut self.cx.flow.sickness;
         sickness.tick(io.now, io.tuning.sick_after, ailment, is_alone);
-        let cause = sickness.cause().or((io.disk.space() >= Space::Scarce).then_some(Ailment::FullDisk));
+        let cause = sickness.cause();
         if cause.is_some() == self.ring.descriptor.is_sick {
             return;
         }

@@ -12,6 +12,8 @@ use crate::types::{
 };
 use crate::wire::{Cover, Message, NodeDescriptor, View};
 
+const HOLES_REPORTED: usize = 16;
+
 impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
     pub fn enquire(&mut self, now: Instant, address: SocketAddr) {
@@ -26,7 +28,11 @@ impl Node {
     fn former_copies(&self) -> Vec<FormerCopy> {
         let me = self.cx.io.me;
         let is_former = |view: &View| view.mentions(me.peer.id) && view.arc_of(me.peer.id).is_none();
-        let kept = self.server.replicas.iter().filter(|it| is_former(&it.view) && it.is_source(me));
+        let kept = self
+            .server
+            .replicas
+            .iter()
+            .filter(|it| is_former(&it.view) && it.is_source(me) && it.holes.is_empty());
         kept.map(|it| FormerCopy { range: it.range.clone(), resolved_ts: it.watermarks.resolved_ts })
             .collect()
     }
@@ -61,15 +67,19 @@ impl Node {
             bases: replica.view.bases().collect(),
             thin: replica.is_thin(),
             given_up_at: replica.view.ancestry.given_up_at,
-            resolved_ts: if replica.is_source(cx.io.me) {
+            resolved_ts: if replica.is_source(cx.io.me) && replica.holes.is_empty() {
                 replica.watermarks.resolved_ts
             } else {
                 Timestamp::ZERO
             },
             voting: replica.is_voting(&cx.io) && !self.is_sealed(),
-            complete: replica.is_complete(cx.io.me) && replica.is_catch_up_durable(&cx.io),
+            damaged: replica.holes.iter().take(HOLES_REPORTED).cloned().collect(),
+            complete: replica.is_complete(cx.io.me)
+                && replica.holes.is_empty()
+                && replica.is_catch_up_durable(&cx.io),
             vacated: replica.is_seat_vacated(cx.io.me),
-            trusted: replica.is_trusted_member(&cx.io) || replica.has_no_past(&cx.io),
+            trusted: replica.is_trusted_member(&cx.io) && replica.holes.is_empty()
+                || replica.has_no_past(&cx.io),
             healthy: maintenance.healthy_members(cx, replica),
             silent_secs: maintenance.silences(&cx.io, replica).iter().map(Duration::as_secs).collect(),
             outdated: maintenance.is_outdated(replica),

@@ -8,7 +8,7 @@ use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
 use super::state::{Contents, Replica};
 use crate::io::Io;
-use crate::types::{Bug, KeyRange, Timestamp};
+use crate::types::{Bug, Direction, KeyRange, Timestamp};
 use crate::wire::{Assignment, Epoch, Holding, IntentName, View};
 
 impl Replica {
@@ -38,7 +38,20 @@ impl Server {
                     matches!(replica.suspicion_before(io, later), Some((_, Suspicion::OldMemory)))
                 }),
         };
-        self.replicas.iter().filter(|it| it.is_holding(io)).map(holding).collect()
+        // Only the keys in a hole are given up, since the rest may be their last copy.
+        let stretches = |replica: &Replica| {
+            let whole = holding(replica);
+            let (mut stretches, mut rest) = (Vec::new(), replica.range.clone());
+            for hole in &replica.holes {
+                let (before, after) = rest.around(hole, Direction::Ascending);
+                stretches.push(Holding { range: before, ..whole.clone() });
+                stretches.push(Holding { range: hole.clone(), is_whole: false, ..whole.clone() });
+                rest = after;
+            }
+            stretches.push(Holding { range: rest, ..whole });
+            stretches.into_iter().filter(|it| !it.range.is_empty())
+        };
+        self.replicas.iter().filter(|it| it.is_holding(io)).flat_map(stretches).collect()
     }
 
     pub fn records(&self, io: &Io) -> Vec<(KeyRange, Epoch)> {
@@ -73,7 +86,13 @@ impl Server {
                 replicas.push(keep(io, &old, Replica::empty(&view), false));
             }
         }
-        io.disk.write(replicas.iter().map(Replica::record).collect());
+        io.disk.write(
+            replicas
+                .iter()
+                .map(Replica::record)
+                .chain(replicas.iter().flat_map(Replica::hole_records))
+                .collect(),
+        );
     }
 
     fn take_seat(&mut self, io: &mut Io, Assignment { view, unconfirmed }: &Assignment) -> Replica {
@@ -129,6 +148,8 @@ fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
         contents: old.contents,
         watermarks: old.watermarks,
         thin_cursor: old.thin_cursor,
+        // Damage may have been found since the plan was made.
+        holes: old.holes.clone(),
         newest_at: old.newest_at,
         newest_key: old.newest_key.clone(),
         ..new

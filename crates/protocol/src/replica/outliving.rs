@@ -123,7 +123,7 @@ impl Replica {
 
     /// Looks for a version that somebody else holds.
     pub fn find(&self, io: &Io, VersionId { at, key }: &VersionId) -> Finding {
-        if self.contents != Contents::Whole {
+        if self.contents != Contents::Whole || self.has_hole_in(&crate::types::KeyRange::single(key)) {
             return Finding::Unresolved;
         }
         if versions::exact(&Heads(io.disk.store()), key.clone(), *at).is_some() {

@@ -149,6 +149,7 @@ impl Replicas {
         let range = self.unaware_of(view).filter(|range| is_member || *range == view.range)?;
         let touched = self.overlapping(&range).fold(range.clone(), |all, old| all.hull(&old.range));
         let mut batch: Vec<Change> = self.overlapping(&range).map(Replica::deletion).collect();
+        let has_holes = self.overlapping(&range).any(|old| !old.holes.is_empty());
         let mut pieces = self.0.carve(&range);
         for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
             // Such a copy is not even a head start. One that is still being made claims nothing, and may go on in doubt.
@@ -230,6 +231,7 @@ impl Replicas {
         self.0.insert(replica);
         batch.extend(pieces.iter().filter_map(|old| self.release_pedigree(&old.view)));
         batch.extend(self.overlapping(&touched).map(Replica::record));
+        batch.extend(self.overlapping(&touched).filter(|_| has_holes).flat_map(Replica::hole_records));
         io.disk.write(batch);
         Some(touched)
     }

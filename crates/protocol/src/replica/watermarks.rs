@@ -32,7 +32,6 @@ impl Server {
             last_activity_ts: replica.last_activity_ts,
             has_failed_to_catch_up: false,
             is_offering: false,
-            is_full: false,
             is_quiescent: false,
             silent_arcs: Vec::new(),
         }
@@ -64,7 +63,6 @@ impl Server {
         let full = group.healthy.iter().filter(|heartbeat| !heartbeat.is_thin);
         let theirs = full.map(|heartbeat| heartbeat.watermarks.resolved_ts);
         replica.common_resolved_ts = theirs.fold(replica.cursor(), Timestamp::min);
-        replica.lacks_room = group.healthy.iter().any(|heartbeat| heartbeat.is_full);
 
         let now = io.timestamp();
         if replica.last_activity_ts > replica.cursor() {

@@ -76,7 +76,7 @@ impl Replica {
         if self.wipe.is_none() {
             self.invalidate(Contents::Fragments);
             self.wipe = Some(Wipe::NewestFrom(Key::new()));
-            self.save(io);
+            io.disk.write([self.record()].into_iter().chain(self.hole_records()).collect());
         }
         Poll::Pending
     }

@@ -10,7 +10,7 @@ use super::disputes::DisputeReport;
 use super::formats::Versions;
 use super::identity::{Era, Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
-use super::room::Room;
+use super::room::{Room, Space};
 use super::time::Timestamp;
 
 /// A larger offset is pointed out, although it does no harm to data.
@@ -51,6 +51,7 @@ pub struct Report {
     pub bytes: u64,
     /// The most that its owner lets it hold, if there is a limit.
     pub max_bytes: Option<u64>,
+    #[serde(default)]
     pub room: Room,
     pub ops_per_second: u64,
     /// The Chord# pointers: the nodes 1, 2, 4, 8 ... places further round the ring.
@@ -98,8 +99,6 @@ pub enum Ailment {
     LatePackets,
     #[strum(to_string = "its disk is slow")]
     SlowDisk,
-    #[strum(to_string = "its disk is full")]
-    FullDisk,
 }
 
 impl Report {
@@ -110,6 +109,11 @@ impl Report {
 
     pub fn has_wrong_clock(&self) -> bool {
         self.clock_offset_ms.unsigned_abs() > TOLERABLE_CLOCK_OFFSET_MS
+    }
+
+    /// By its disk or by its quota.
+    pub fn is_full(&self) -> bool {
+        self.room.space >= Space::Low || self.max_bytes.is_some_and(|quota| self.bytes > quota)
     }
 
     /// The node as others would list it.
@@ -147,6 +151,9 @@ pub struct ContactReport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
     pub disk: Option<DiskSpace>,
+    /// Whether its folder holds a store that was set aside for damage, with an earlier node's identity.
+    #[serde(default)]
+    pub has_damaged_store: bool,
     /// Why peers cannot connect to this node, if they cannot.
     pub unreachable: Option<String>,
     /// The nodes that have lately asked this one to connect to them, in vain.
@@ -234,6 +241,10 @@ pub struct SeatReport {
     pub voting: bool,
     /// Whether its disk has ever caught up with this group; it may be an old copy all the same.
     pub complete: bool,
+    /// The first few ranges of keys that it has lost to damage on its disk. Until it has fetched them again, it is neither
+    /// complete nor trusted, and has resolved nothing.
+    #[serde(default)]
+    pub damaged: Vec<KeyRange>,
     /// Whether its seat has been vacated, so that the other disks have all that this one was counted on for.
     pub vacated: bool,
     /// Whether it votes, or can show that its disk has kept everything since it did, or that its seat has no past.

@@ -14,15 +14,21 @@ impl Room {
     pub const UNLIMITED: Self = Self { spare: u64::MAX, space: Space::Enough };
 }
 
+impl Default for Room {
+    fn default() -> Self {
+        Self::UNLIMITED
+    }
+}
+
 /// How far a store has eaten into its reserve. Each stage refuses what the one before does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Space {
     Enough,
-    /// The node takes no seats, and locks only for deletes and renewals.
+    /// The node gives seats away and takes none, and locks only for deletes and renewals.
     Low,
-    /// It no longer stores the values that other members have committed without it, and gives up its seats.
+    /// It no longer stores the values that other members have committed without it.
     Scarce,
     /// It refuses deletes too, which need room until their history has expired. The rest is kept for reads and restarts.
     Exhausted,

@@ -2,7 +2,7 @@
 //!
 //! A write is visible at once. A crash keeps a prefix of the batches, which includes every batch
 //! written before the last completed sync began. A store that cannot read or write, or that finds
-//! damage, must stop the process: it may never answer "not there" in place of "don't know".
+//! damage that it cannot mend, must stop the process: it may never answer "not there" in place of "don't know".
 
 use std::ops::{ControlFlow, Range};
 
@@ -15,7 +15,18 @@ use super::keys::Direction;
 use super::room::Room;
 
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::VariantArray, strum::IntoStaticStr,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    serde::Deserialize,
+    strum::VariantArray,
+    strum::IntoStaticStr,
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Table {
@@ -134,6 +145,14 @@ pub trait Store {
     /// Applies the changes in order, all or none.
     fn write(&mut self, batch: Vec<Change>);
 
+    /// The rows that damage had destroyed when the store was opened. They must be deleted before any of them is read.
+    fn lost_rows(&self) -> Vec<LostRows> {
+        Vec::new()
+    }
+
+    /// Once the writes so far are durable, no later start need be told of those rows.
+    fn forget_lost_rows(&mut self) {}
+
     /// It never waits for the disk.
     fn room(&self) -> Room {
         Room::UNLIMITED
@@ -143,6 +162,14 @@ pub trait Store {
     fn tidy(&mut self) -> Tidied {
         Tidied::TooBusy
     }
+}
+
+/// Some rows of a table of versions. A store that has lost any of `Meta`, `Intents` or `TxnRecords` must begin empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub struct LostRows {
+    pub table: Table,
+    pub start: Vec<u8>,
+    pub end: Option<Vec<u8>>,
 }
 
 /// Rows that a store does not have in memory. The driver reads them on another thread, and hands them back as

@@ -49,6 +49,11 @@ pub enum Transition {
         view: ViewName,
         rival: ViewName,
     },
+    /// This node has fetched so many ranges of keys again, which it had lost to damage.
+    Mended {
+        view: ViewName,
+        holes: usize,
+    },
     /// This node was a learner, and may now vote.
     CaughtUp {
         view: ViewName,
@@ -168,6 +173,8 @@ pub enum OfferCause {
     Repair(Absence),
     #[strum(to_string = "{0}, and a thin member can vote in its place at once")]
     Thin(Absence),
+    #[strum(to_string = "it is out of room")]
+    Fullness,
     #[strum(to_string = "it is thin, and the seat needs a full copy")]
     Fill,
     #[strum(to_string = "it is thin, and the seat's last full member is back")]
@@ -261,6 +268,7 @@ impl Transition {
             Self::SequencerAppointed { cause, .. } => *cause != SuccessionCause::Silent,
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
+            | Self::Mended { .. }
             | Self::Halted { .. }
             | Self::CommitRecovered { .. }
             | Self::CommitRetained { .. }
@@ -299,6 +307,9 @@ impl fmt::Display for Transition {
             Self::EvictedAlive { view } => write!(f, "this node was running, but {view} has evicted it"),
             Self::Halted { view, rival } => {
                 write!(f, "stopped serving {view}, because another group has {rival}; see `torc status`")
+            }
+            Self::Mended { view, holes } => {
+                write!(f, "mended {holes} damaged ranges of keys in {view} from other replicas")
             }
             Self::CaughtUp { view, sources, by_roll_call } => {
                 let quorum = if *by_roll_call { "a roll call" } else { "a majority" };

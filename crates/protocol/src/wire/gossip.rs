@@ -41,6 +41,8 @@ pub(crate) struct NodeDescriptor {
     pub keeps_restarting: bool,
     /// Whether it has long been slower than its peers, so that it should hold no seats that others could have.
     pub is_sick: bool,
+    /// Whether it is out of room, so that its seats should go to any node that has some.
+    pub is_full: bool,
     /// Whether it has restarted so recently that this run may yet end before a slow copy would.
     pub has_restarted_lately: bool,
     /// How many microseconds its wall clock is ahead of the ring's time, once it knows that.

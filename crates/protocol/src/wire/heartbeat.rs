@@ -46,8 +46,6 @@ pub(crate) struct Heartbeat {
     pub last_activity_ts: Timestamp,
     /// It is handing its seat over, and a split would make the copy start again.
     pub is_offering: bool,
-    /// Its node holds as many bytes as its owner allows.
-    pub is_full: bool,
     /// Unless something happens, its next heartbeat is several ticks away.
     pub is_quiescent: bool,
     /// The seats whose members have left its last few probes unanswered.

@@ -9,6 +9,7 @@ use torc_wal::{Action, Lsn};
 use super::changes::{RowChange, TableChanges};
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::parity::{Check, Finding};
 use crate::values::{Emptying, LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
 
 pub struct Draft<'a> {
@@ -72,7 +73,11 @@ impl<'a> Draft<'a> {
             if last.action == Action::Retire {
                 // The batch has not been written, so the engine still has the newest version as it was.
                 let pointer = self.engine.pointer(Table::Current, last.value)?;
-                let lost = || OpenError::Damaged("its WAL refers to a value that is not there".into());
+                if pointer.is_none() && crate::lost::includes(&self.engine.lost, Table::Current, last.value) {
+                    self.batch.delete_cf(family, last.key);
+                    continue;
+                }
+                let lost = || OpenError::Unsalvageable("its WAL refers to a value that is not there".into());
                 self.put(table, last.key, Stored::Pointer(pointer.ok_or_else(lost)?));
             } else if last.action.is_put() && may_point(table) {
                 let stored = self.place_value(table, last)?;
@@ -93,6 +98,11 @@ impl<'a> Draft<'a> {
         let mut files = self.ledger.to_empty(emptying);
         files.retain(|&file| file != self.start);
         for file in files {
+            // A copy of a damaged record would be out of the parity's reach, and a damaged length would hide the rest.
+            let path = self.engine.value_files.path(file);
+            if Check::whole(&path) == Finding::Damaged {
+                return Err(OpenError::changed(&path));
+            }
             for (offset, key, record) in records(&self.engine.value_files.read_whole(file)?) {
                 let is_changed = changes.first_change_of(key).is_some() || changes.is_in_deleted_span(key);
                 if !is_changed

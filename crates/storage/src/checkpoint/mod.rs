@@ -17,6 +17,7 @@ use torc_wal::{Contents, Entry, Lsn, files};
 
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::lost;
 use crate::value_ref::{self, LoggedChange, ValueRef};
 use crate::values::Emptying;
 use changes::TableChanges;
@@ -33,6 +34,9 @@ pub fn read_file(store: &Path, file: Range<Lsn>, mut contents: Contents) -> Resu
     files::read(store, file.start, &mut contents)?;
     if contents.end() != file.end {
         return Err(OpenError::wal_ends_at(contents.end()));
+    }
+    if contents.corrected() > 0 {
+        tracing::warn!("corrected a flipped bit in {} frames of the WAL", contents.corrected());
     }
     Ok(contents)
 }
@@ -95,6 +99,8 @@ fn resolve_refs(engine: &Engine, contents: &Contents) -> Result<Vec<Bytes>, Open
     for LoggedChange { entry, source } in value_ref::changes(contents) {
         let resolved = match source {
             None => None,
+            // The protocol deletes all the versions of a lost key before it reads any.
+            Some(Entry { table, key, .. }) if lost::includes(&engine.lost, table, key) => Some(Bytes::new()),
             Some(Entry { table, key, operand, .. }) => {
                 // One intent may be referred to thousands of times, so it is read once.
                 let row = match rows.entry((table, key)).or_default() {
@@ -102,7 +108,7 @@ fn resolve_refs(engine: &Engine, contents: &Contents) -> Result<Vec<Bytes>, Open
                     unread => unread.insert(engine.get(table, key)?.unwrap_or_default()),
                 };
                 let Some(suffix) = ValueRef::from_bytes(operand).resolve(row) else {
-                    return Err(OpenError::Damaged("its WAL refers to a row that is not there".into()));
+                    return Err(OpenError::Unsalvageable("its WAL refers to a row that is not there".into()));
                 };
                 Some([entry.operand, suffix].concat().into())
             }

@@ -20,6 +20,7 @@ use torc_wal::Lsn;
 use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
 use crate::folder::OpenError;
+use crate::parity;
 use crate::side_by_side::side_by_side;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
@@ -100,7 +101,17 @@ impl ValueFiles {
         Ok(())
     }
 
-    fn path(&self, file: Lsn) -> PathBuf {
+    /// For a damaged file whose lost values have been listed. Its other ones stay in use.
+    pub fn accept_as_it_is(&self, file: Lsn, size: u64) -> io::Result<()> {
+        parity::remove_for(&self.path(file));
+        let file = File::options().write(true).create(true).truncate(false).open(self.path(file))?;
+        if file.metadata()?.len() != size {
+            file.set_len(size)?;
+        }
+        file.sync_all()
+    }
+
+    pub fn path(&self, file: Lsn) -> PathBuf {
         self.folder.join(format!("{file:016x}.values"))
     }
 
@@ -112,7 +123,7 @@ impl ValueFiles {
     }
 
     fn damage(&self, file: Lsn) -> OpenError {
-        OpenError::Damaged(format!("{} is missing or has changed", self.path(file).display()))
+        OpenError::changed(&self.path(file))
     }
 }
 
@@ -193,7 +204,10 @@ impl ValueWriter {
     fn write_out(&mut self) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
-            absent => absent.insert(File::create(&self.path)?),
+            absent => {
+                parity::remove_for(&self.path);
+                absent.insert(File::create(&self.path)?)
+            }
         };
         file.write_all(&self.buffer)?;
         self.written += self.buffer.len() as u64;

@@ -68,6 +68,11 @@ impl Ledger {
         self.0.iter().map(|(&file, usage)| (file, usage.size))
     }
 
+    /// Keeps only the sizes, for the pointers to be counted again.
+    pub fn forget_pointers(&mut self) {
+        self.0.values_mut().for_each(|usage| (usage.held, usage.current) = (0, 0));
+    }
+
     /// Notes that a row of `table` now has this pointer.
     pub fn hold(&mut self, table: Table, pointer: Pointer) {
         let usage = self.0.entry(pointer.file).or_default();

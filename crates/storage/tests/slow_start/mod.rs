@@ -32,7 +32,8 @@ fn run(path: &Path) -> (DiskStore, u8) {
 
 fn files_with(path: &Path, name_part: &str) -> usize {
     let files = path.join("store").read_dir().unwrap();
-    files.filter(|file| file.as_ref().unwrap().file_name().to_str().unwrap().contains(name_part)).count()
+    let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.contains(name_part) && !name.ends_with(".parity")).count()
 }
 
 #[test]

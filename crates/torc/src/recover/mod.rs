@@ -76,6 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let caller = Caller::new(&args.entrance.certificates)?;
     let topology = caller.topology(&args.entrance.endpoint).await?;
+    topology.damage().iter().for_each(|concern| println!("{}", concern.text));
     print!("{}", explanation::two_groups(&topology));
     guards::check_ring(&topology).map_err(|reason| refusal(reason, topology.is_recovering()))?;
     let is_served = topology.uncovered.is_empty() && topology.segments.iter().all(|it| it.serves());

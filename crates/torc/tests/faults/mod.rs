@@ -3,6 +3,7 @@
 mod copies;
 mod covers;
 mod crash;
+mod damage;
 mod disk;
 mod full_disks;
 mod interrupted_recovery;

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
-use torc_protocol::keys::{Direction, Value};
-use torc_protocol::store::{Change, Extent, Loaded, Miss, Store, Table, Visitor};
+use torc_protocol::keys::{Direction, KeyRange, Value};
+use torc_protocol::store::{Change, Extent, Loaded, LostRows, Miss, Store, Table, Visitor};
 
 use super::cache::Cache;
 use super::meter::Metered;
@@ -23,7 +23,26 @@ use crate::dice::Dice;
 #[derive(Clone, Default)]
 pub struct Image([BTreeMap<Vec<u8>, Value>; Table::VARIANTS.len()]);
 
+/// A row under which an image lists some newest versions that it has lost, as a real store does in a file.
+const LOST: &[u8] = b"~lost/";
+const LOST_END: &[u8] = b"~lost0";
+
 impl Image {
+    pub fn keys(&self) -> Vec<Vec<u8>> {
+        self.0[Table::Current as usize].keys().cloned().collect()
+    }
+
+    /// Loses the newest versions of these keys. The range must have an end.
+    pub(super) fn damage(&mut self, hole: &KeyRange) {
+        let (start, end) = (hole.start.to_vec(), hole.end.key().expect("a hole has an end").to_vec());
+        let key = [LOST, &start].concat();
+        let end = self.0[Table::Meta as usize].get(&key).map_or(end.clone(), |other| other.to_vec().max(end));
+        self.apply([
+            Change::Put { table: Table::Meta, key, value: end.clone().into() },
+            Change::DeleteRange { table: Table::Current, start, end: Some(end) },
+        ]);
+    }
+
     fn rows<'a>(
         &'a self,
         table: Table,
@@ -236,6 +255,25 @@ impl Store for Mounted {
     fn learn(&mut self, loads: Vec<Loaded>) {
         for loaded in loads {
             self.cache.learn(loaded.miss);
+        }
+    }
+
+    fn lost_rows(&self) -> Vec<LostRows> {
+        let lost = |(key, end): (&Vec<u8>, &Value)| LostRows {
+            table: Table::Current,
+            start: key[LOST.len()..].to_vec(),
+            end: Some(end.to_vec()),
+        };
+        self.visible.rows(Table::Meta, LOST, Some(LOST_END)).map(lost).collect()
+    }
+
+    fn forget_lost_rows(&mut self) {
+        if !self.lost_rows().is_empty() {
+            self.write(vec![Change::DeleteRange {
+                table: Table::Meta,
+                start: LOST.into(),
+                end: Some(LOST_END.into()),
+            }]);
         }
     }
 

@@ -12,6 +12,7 @@ use torc_protocol::config::{Bug, Config};
 use torc_protocol::era::Era;
 use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::Key;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
 use torc_protocol::time::{Instant, Timestamp};
 
@@ -322,6 +323,15 @@ impl World {
         (machine.era, machine.is_sealed) = (standing.map(|(era, _)| era), standing.is_some_and(|it| it.1));
         (machine.is_out, machine.before_seal) = (false, None);
         self.note(format_args!("{id:?} has its disk rolled back"));
+    }
+
+    /// Leaves the machine down, as a node is that has found these keys' newest versions destroyed.
+    pub fn damage(&mut self, id: MachineId, hole: &KeyRange) {
+        self.kill(id);
+        let Some(mut image) = self.copy_disk(id) else { return };
+        image.damage(hole);
+        self.machines[id.0].disk = Some(Disk::holding(image));
+        self.note(format_args!("{id:?} loses {hole:?} to damage"));
     }
 
     /// Leaves the machine down, with what its disk has now in new files, as if it had been restored or moved with `cp`.

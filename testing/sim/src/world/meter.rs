@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use torc_protocol::keys::{Direction, Value};
-use torc_protocol::store::{Change, HEAD_BYTES, Head, Loaded, Miss, Store, Table, Visitor};
+use torc_protocol::store::{Change, HEAD_BYTES, Head, Loaded, LostRows, Miss, Store, Table, Visitor};
 
 pub(super) struct Metered<S> {
     pub store: S,
@@ -81,6 +81,14 @@ impl<S: Store> Store for Metered<S> {
 
     fn learn(&mut self, loads: Vec<Loaded>) {
         self.store.learn(loads);
+    }
+
+    fn lost_rows(&self) -> Vec<LostRows> {
+        self.store.lost_rows()
+    }
+
+    fn forget_lost_rows(&mut self) {
+        self.store.forget_lost_rows();
     }
 
     fn write(&mut self, batch: Vec<Change>) {

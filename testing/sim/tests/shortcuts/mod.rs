@@ -3,6 +3,7 @@
 
 mod commits;
 mod covers;
+mod damage;
 mod direct;
 mod disks;
 mod pages;
@@ -76,6 +77,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::UnlistOnChosenView => covers::the_old_view_still_serves_a_reader,
         // Its story, in `covers.rs`, ends in a broken invariant.
         Bug::MergeForgetsCover => return None,
+        Bug::MendFromOne => damage::the_only_source_missed_the_write,
+        Bug::MendWithoutIntents => damage::the_sources_have_the_write_only_as_an_intent,
         Bug::ReplyBeforeSync => disks::the_power_fails_before_the_sync,
         Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,

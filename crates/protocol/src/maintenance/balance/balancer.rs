@@ -20,7 +20,7 @@ use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::OfferCause;
 use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Space};
-use crate::wire::{BalanceHints, Load, NodeDescriptor, Reason};
+use crate::wire::{BalanceHints, Invitation, Load, NodeDescriptor, Reason};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
 const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
@@ -203,23 +203,17 @@ impl Balancer {
     }
 
     /// Whether to take a seat, or go on taking it. Only an offer for balance has a `ceiling`.
-    pub fn welcomes(
-        &self,
-        io: &Io,
-        replicas: &Replicas,
-        key: &Key,
-        load: Load,
-        ceiling: Option<Load>,
-    ) -> bool {
-        if io.disk.space() >= Space::Low {
-            return false;
-        }
-        self.incoming.contains_key(key)
-            || (self.committed(io, replicas) + load).bytes <= capacity(io, replicas)
-                && ceiling.is_none_or(|ceiling| {
-                    (self.prospect(io, replicas) + load).is_within(ceiling)
-                        && load.bytes < self.room(io, replicas)
-                })
+    pub fn welcomes(&self, io: &Io, replicas: &Replicas, key: &Key, invitation: &Invitation) -> bool {
+        let Invitation { load, ceiling, reason, .. } = *invitation;
+        // A seat that only improves the spread would soon have to go again, if it took the room for growth.
+        let share = if reason == Reason::Placement { DISK_FILLED } else { 1.0 };
+        let fits = (self.committed(io, replicas) + load).bytes as f64
+            <= capacity(io, replicas) as f64 * share
+            && ceiling.is_none_or(|ceiling| {
+                (self.prospect(io, replicas) + load).is_within(ceiling)
+                    && load.bytes < self.room(io, replicas)
+            });
+        io.disk.space() == Space::Enough && (self.incoming.contains_key(key) || fits)
     }
 
     /// Notes that a seat which was welcomed is on its way.

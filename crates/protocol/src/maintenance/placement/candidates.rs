@@ -10,7 +10,7 @@ use crate::wire::NodeDescriptor;
 pub(in crate::maintenance) struct Candidates<'a> {
     /// Every contact that is live, or has been suspected only briefly. That must not cost a copy which has taken minutes.
     pub present: Vec<&'a Arc<NodeDescriptor>>,
-    /// The live contacts that are not leaving, and have not just declined an offer.
+    /// The live contacts that are neither leaving nor full, and have not just declined an offer.
     pub willing: Vec<&'a Arc<NodeDescriptor>>,
     /// Every live node that is leaving, this one included.
     pub leaving: Vec<NodeId>,
@@ -20,6 +20,8 @@ pub(in crate::maintenance) struct Candidates<'a> {
     pub restarted: Vec<NodeId>,
     /// Every known node that is sick, this one included.
     pub sick: Vec<NodeId>,
+    /// Every live node that is out of room, this one included.
+    pub full: Vec<NodeId>,
     pub scale: Scale,
 }
 

@@ -39,6 +39,7 @@ impl<'a> Group<'a, '_> {
     pub fn vacancy(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
         self.repair(load, now)
             .or_else(|| self.leave())
+            .or_else(|| self.fullness())
             .or_else(|| self.placement())
             .or_else(|| self.sickness())
     }
@@ -98,6 +99,25 @@ impl<'a> Group<'a, '_> {
     fn leave(&self) -> Option<SeatOffer<'a>> {
         let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
         Some(self.offer(arc, self.candidate_for(arc)?.peer, Reason::Leave, OfferCause::Leave))
+    }
+
+    /// A full member misses writes, and that is worse than a crowded site.
+    fn fullness(&self) -> Option<SeatOffer<'a>> {
+        let view = &self.replica.view;
+        let has_room = |node| {
+            self.candidates
+                .willing
+                .iter()
+                .any(|it| it.peer.id == node && self.replica.stats.bytes < it.terms.room)
+        };
+        let mut full = self.arcs().filter(|&arc| self.candidates.full.contains(&self.member(arc).peer.id));
+        full.find_map(|arc| {
+            let is_free =
+                |node| view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc) && has_room(node);
+            let candidate =
+                self.copier(arc).or_else(|| self.best_for(arc, is_free)).filter(|_| self.can_spare(arc))?;
+            Some(self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Fullness))
+        })
     }
 
     /// The move that improves the spread most, in a group in which nobody is missing or thin.

@@ -5,5 +5,6 @@ pub(super) mod catch_up;
 pub(super) mod destination;
 mod download;
 pub(super) mod handoff;
+pub(super) mod mending;
 pub(super) mod pull;
 pub(super) mod txn_state;

@@ -30,6 +30,17 @@ struct Found {
 }
 
 impl PullCursor {
+    /// The keys that are wanted of this replica, from `first` on.
+    fn ranges_from<'a>(
+        &'a self,
+        replica: &'a Replica,
+        first: &Key,
+    ) -> impl Iterator<Item = KeyRange> + use<'a> {
+        let rest = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
+        let wanted = if self.only.is_empty() { std::slice::from_ref(&replica.range) } else { &self.only };
+        wanted.iter().map(move |range| range.intersect(&rest)).filter(|range| !range.is_empty())
+    }
+
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
         let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
         rows >= tuning.chunk_rows * scale || bytes >= tuning.chunk_bytes * scale
@@ -42,7 +53,9 @@ pub(crate) fn next_chunk(
     cursor: &PullCursor,
     uplink: &mut Throttle,
 ) -> Reply {
-    if !replica.is_source(io.me) {
+    if !replica.is_source(io.me)
+        || cursor.ranges_from(replica, &Key::new()).any(|range| replica.has_hole_in(&range))
+    {
         return Reply::NotServing;
     }
     let Some(Found { rows, next, lookups }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor)
@@ -85,7 +98,7 @@ pub(in crate::replica) fn touch_chunk(
             let mut rows = 0;
             let mut bytes = 0;
             let mut first_versions = FirstVersions::new(store, &range);
-            versions::scan_current(store, &range, Direction::Ascending, |key, record| {
+            scan_ranges(store, cursor.ranges_from(replica, first), |key, record| {
                 let is_full = cursor.is_full(tuning, rows, bytes);
                 let (version, value) = parse(record);
                 let may_have_older =
@@ -96,6 +109,22 @@ pub(in crate::replica) fn touch_chunk(
                 if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
         }
+    }
+}
+
+fn scan_ranges(
+    store: &dyn Store,
+    mut ranges: impl Iterator<Item = KeyRange>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) {
+    let mut flow = ControlFlow::Continue(());
+    while flow.is_continue()
+        && let Some(range) = ranges.next()
+    {
+        versions::scan_current(store, &range, Direction::Ascending, |key, record| {
+            flow = visit(key, record);
+            flow
+        });
     }
 }
 
@@ -165,7 +194,7 @@ fn all_versions(
     let mut bytes = 0;
     let mut next = None;
     let mut first_versions = FirstVersions::new(store, &range);
-    versions::scan_current(store, &range, Direction::Ascending, |key, newest| {
+    scan_ranges(store, cursor.ranges_from(replica, first), |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
         let key = Key::copy_from_slice(key);
         let mut offer = |record: &[u8]| {
@@ -178,7 +207,8 @@ fn all_versions(
                 }
                 visited += 1;
                 bytes += size_of_row(&key, value);
-                if version.is_live() || !is_last_needed {
+                let is_wanted = cursor.only.is_empty() || version.at > cursor.after;
+                if is_wanted && (version.is_live() || !is_last_needed) {
                     rows.push(versions::row_of(key.clone(), record));
                 }
             }

@@ -70,6 +70,7 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
         _ => Some(ReplicaId(node)),
     };
     let status = SourceStatus {
+        holes: Box::default(),
         is_trusted: matches!(answer, Voter | Replaced | AnotherSeat),
         voted_in: Epoch(if matches!(answer, Superseded) { 1 } else { 2 }),
         voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() },

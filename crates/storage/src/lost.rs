@@ -1,0 +1,41 @@
+//! The rows that damage has destroyed. They are listed in a file from before the store is changed on their account, until
+//! the protocol has durably taken note of them.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use torc_protocol::store::{LostRows, Table};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder::{OpenError, write_durably};
+
+pub const LOST_FILE: &str = "LOST";
+pub const LOST_DRAFT: &str = "LOST.new";
+
+pub fn read(store: &Path) -> Result<Vec<LostRows>, OpenError> {
+    let bytes = match fs::read(store.join(LOST_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        bytes => bytes?,
+    };
+    let list = bytes.split_first_chunk().filter(|(checksum, list)| **checksum == xxh3_64(list).to_le_bytes());
+    let lost = list.and_then(|(_, list)| postcard::from_bytes(list).ok());
+    lost.ok_or_else(|| OpenError::Unsalvageable("its list of lost rows is damaged too".into()))
+}
+
+pub fn add(store: &Path, more: &[LostRows]) -> Result<(), OpenError> {
+    let list = postcard::to_stdvec(&[&read(store)?, more].concat()).expect("it is plain data");
+    write_durably(&store.join(LOST_DRAFT), [&xxh3_64(&list).to_le_bytes()[..], &list].concat())?;
+    fs::rename(store.join(LOST_DRAFT), store.join(LOST_FILE))?;
+    Ok(File::open(store)?.sync_all()?)
+}
+
+pub fn forget(store: &Path) -> io::Result<()> {
+    fs::remove_file(store.join(LOST_FILE))?;
+    File::open(store)?.sync_all()
+}
+
+pub fn includes(lost: &[LostRows], table: Table, key: &[u8]) -> bool {
+    lost.iter()
+        .any(|it| it.table == table && *it.start <= *key && it.end.as_deref().is_none_or(|end| key < end))
+}

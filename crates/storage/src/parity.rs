@@ -1,0 +1,227 @@
+//! Each file that never changes has a second one beside it, from which any one damaged page in a stripe can be made again.
+//!
+//! ```text
+//! NAME.parity   one record for each stripe of 64 pages of 4 KiB
+//! record        the file's length: u64  CRC-32C of each page: 64 × u32  XOR of the pages  checksum of all that: u64
+//! ```
+//! Parity is not synced, and nothing rests on it: a page is written only if it then has its CRC, and every read still checks
+//! the file's own checksums.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crc32c::crc32c;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const SUFFIX: &str = ".parity";
+const PAGE_BYTES: usize = 4 << 10;
+const PAGES: usize = 64;
+pub const STRIPE_BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
+const CRCS_AT: usize = size_of::<u64>();
+const XOR_AT: usize = CRCS_AT + PAGES * size_of::<u32>();
+const CHECKSUM_AT: usize = XOR_AT + PAGE_BYTES;
+const RECORD_BYTES: usize = CHECKSUM_AT + size_of::<u64>();
+
+/// What a check has found, the worst last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Finding {
+    Sound,
+    Mended,
+    /// The parity is missing, damaged, or of a file that has grown since.
+    Unprotected,
+    Damaged,
+}
+
+pub fn path_for(file: &Path) -> PathBuf {
+    let mut path = file.as_os_str().to_owned();
+    path.push(SUFFIX);
+    path.into()
+}
+
+pub fn remove_for(file: &Path) {
+    let _ = fs::remove_file(path_for(file));
+}
+
+pub fn write_for(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    let length = file.metadata()?.len();
+    let mut out = BufWriter::new(File::create(path_for(path))?);
+    let mut stripe = Vec::new();
+    for number in 0..length.div_ceil(STRIPE_BYTES) {
+        stripe.resize((length - number * STRIPE_BYTES).min(STRIPE_BYTES) as usize, 0);
+        file.read_exact_at(&mut stripe, number * STRIPE_BYTES)?;
+        out.write_all(&record_of(&stripe, length, number))?;
+    }
+    out.flush()
+}
+
+fn record_of(stripe: &[u8], length: u64, number: u64) -> [u8; RECORD_BYTES] {
+    let mut record = [0; RECORD_BYTES];
+    record[..CRCS_AT].copy_from_slice(&length.to_le_bytes());
+    for (index, page) in stripe.chunks(PAGE_BYTES).enumerate() {
+        record[CRCS_AT + 4 * index..][..4].copy_from_slice(&crc32c(page).to_le_bytes());
+        xor_into(&mut record[XOR_AT..], page);
+    }
+    let checksum = xxh3_64_with_seed(&record[..CHECKSUM_AT], number);
+    record[CHECKSUM_AT..].copy_from_slice(&checksum.to_le_bytes());
+    record
+}
+
+fn xor_into(sum: &mut [u8], page: &[u8]) {
+    sum.iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
+}
+
+/// A file that is being checked, stripe by stripe.
+pub struct Check {
+    pub path: PathBuf,
+    file: File,
+    parity: File,
+    next_stripe: u64,
+    /// As the parity has it.
+    length: u64,
+}
+
+impl Check {
+    /// Gives nothing if the file or its parity cannot be opened.
+    pub fn begin(path: &Path) -> Option<Self> {
+        let (file, parity) = (File::open(path).ok()?, File::open(path_for(path)).ok()?);
+        Some(Self { path: path.to_owned(), file, parity, next_stripe: 0, length: u64::MAX })
+    }
+
+    pub fn whole(path: &Path) -> Finding {
+        Self::begin(path).map_or(Finding::Unprotected, |check| {
+            check.map(|(found, _)| found).fold(Finding::Sound, Ord::max)
+        })
+    }
+
+    fn check(&mut self, number: u64) -> (Finding, u64) {
+        let mut record = [0; RECORD_BYTES];
+        let is_valid = self.parity.read_exact_at(&mut record, number * RECORD_BYTES as u64).is_ok()
+            && record[CHECKSUM_AT..] == xxh3_64_with_seed(&record[..CHECKSUM_AT], number).to_le_bytes();
+        let length = u64::from_le_bytes(*record.first_chunk().expect("a record begins with the length"));
+        if !is_valid || self.file.metadata().is_ok_and(|file| file.len() > length) {
+            self.length = 0;
+            return (Finding::Unprotected, 0);
+        }
+        self.length = length;
+        let (offset, size) = (number * STRIPE_BYTES, (length - number * STRIPE_BYTES).min(STRIPE_BYTES));
+        (self.mend(offset, size as usize, &record), size)
+    }
+
+    fn mend(&self, offset: u64, size: usize, record: &[u8; RECORD_BYTES]) -> Finding {
+        let has_crc =
+            |index: usize, page: &[u8]| record[CRCS_AT + 4 * index..][..4] == crc32c(page).to_le_bytes();
+        let offset_of = |index: usize| offset + (index * PAGE_BYTES) as u64;
+        let mut stripe = vec![0; size];
+        let is_read = self.file.read_exact_at(&mut stripe, offset).is_ok();
+        let mut rest = record[XOR_AT..CHECKSUM_AT].to_vec();
+        let mut bad = Vec::new();
+        for (index, page) in stripe.chunks_mut(PAGE_BYTES).enumerate() {
+            if (is_read || self.file.read_exact_at(page, offset_of(index)).is_ok()) && has_crc(index, page) {
+                xor_into(&mut rest, page);
+            } else {
+                bad.push((index, page.len()));
+            }
+        }
+        let write = |index, page: &[u8]| {
+            let file = File::options().write(true).open(&self.path)?;
+            file.write_all_at(page, offset_of(index))?;
+            file.sync_data()
+        };
+        match bad[..] {
+            [] => Finding::Sound,
+            [(index, size)] if has_crc(index, &rest[..size]) && write(index, &rest[..size]).is_ok() => {
+                tracing::warn!(
+                    "mended a damaged page at {} of {} from its parity",
+                    offset_of(index),
+                    self.path.display()
+                );
+                Finding::Mended
+            }
+            // It may just have been deleted.
+            _ if !self.path.exists() => Finding::Sound,
+            _ => Finding::Damaged,
+        }
+    }
+}
+
+/// Gives the finding for each stripe, with its size.
+impl Iterator for Check {
+    type Item = (Finding, u64);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let number = self.next_stripe;
+        self.next_stripe += 1;
+        (number * STRIPE_BYTES < self.length).then(|| self.check(number))
+    }
+}
+
+/// The files in `store` that have parity.
+pub fn protected_files(store: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(store)? {
+        files.extend(
+            entry?
+                .file_name()
+                .to_str()
+                .and_then(|name| name.strip_suffix(SUFFIX))
+                .map(|name| store.join(name)),
+        );
+    }
+    Ok(files)
+}
+
+pub fn is_named_in(complaint: &str, file: &Path) -> bool {
+    file.file_name().and_then(|name| name.to_str()).is_some_and(|name| complaint.contains(name))
+}
+
+/// Checks the files that an error names, or all of RocksDB's if it names none.
+pub fn mend_for(store: &Path, complaint: &str) -> io::Result<Vec<Finding>> {
+    let mut files = protected_files(store)?;
+    let names_any = [".sst", ".values"].iter().any(|kind| complaint.contains(kind));
+    let is_of_values = |file: &Path| file.extension().is_some_and(|it| it == "values");
+    files.retain(|file| {
+        file.exists() && if names_any { is_named_in(complaint, file) } else { !is_of_values(file) }
+    });
+    Ok(files.iter().map(|file| Check::whole(file)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mends_one_page_of_a_stripe_and_leaves_worse_damage_as_it_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        for length in [1, 100, PAGE_BYTES, STRIPE_BYTES as usize, 2 * STRIPE_BYTES as usize + 5000] {
+            let original = Vec::from_iter((0..length).map(|_| fastrand::u8(..)));
+            fs::write(&path, &original).unwrap();
+            write_for(&path).unwrap();
+            assert_eq!(Check::whole(&path), Finding::Sound);
+            let after = |edit: &dyn Fn(&mut Vec<u8>)| {
+                let mut bytes = original.clone();
+                edit(&mut bytes);
+                fs::write(&path, &bytes).unwrap();
+                let finding = Check::whole(&path);
+                assert!(
+                    fs::read(&path).unwrap() == *if finding == Finding::Mended { &original } else { &bytes }
+                );
+                finding
+            };
+            for place in [0, length / 2, length - 1] {
+                assert_eq!(after(&|bytes| bytes[place] ^= 4), Finding::Mended);
+            }
+            assert_eq!(after(&|bytes| bytes.truncate(length - 1)), Finding::Mended);
+            assert_eq!(after(&|bytes| bytes.push(0)), Finding::Unprotected);
+            if length > 2 * PAGE_BYTES {
+                assert_eq!(
+                    after(&|bytes| [0, PAGE_BYTES].iter().for_each(|&at| bytes[at] ^= 1)),
+                    Finding::Damaged
+                );
+            }
+        }
+    }
+}

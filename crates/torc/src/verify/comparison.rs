@@ -1,0 +1,154 @@
+//! Walks through one range in steps, each of which compares the replicas' digests at one revision.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::sleep;
+use torc_protocol::digests::{Digest, DigestQuery, Digests, KeyDigest, NoDigest};
+use torc_protocol::identity::Peer;
+use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::time::Timestamp;
+use torc_tls::Forbidden;
+
+use crate::caller::Caller;
+
+const PAUSE: Duration = Duration::from_millis(250);
+const MOST_LISTED: usize = 10_000;
+
+#[derive(Default)]
+pub struct Findings {
+    pub keys: u64,
+    pub bytes: u64,
+    pub differing: u64,
+    /// The first of those.
+    pub differences: Vec<Difference>,
+    pub unverified: Vec<KeyRange>,
+    /// The nodes of which some replica gave no digest, although a majority did.
+    pub left_out: BTreeSet<Peer>,
+}
+
+pub struct Difference {
+    pub key: Key,
+    pub at: Timestamp,
+    pub copies: Vec<(Peer, Option<KeyDigest>)>,
+}
+
+pub struct Comparison<'a> {
+    pub caller: &'a Caller,
+    pub endpoints: Vec<&'a String>,
+    /// Counts the failures, and so chooses among `endpoints`.
+    pub endpoint: Cell<usize>,
+    /// All segments are compared at this revision for as long as its history is kept, and then at a newer one.
+    pub at: Cell<Option<Timestamp>>,
+    pub patience: Duration,
+    pub findings: RefCell<Findings>,
+}
+
+impl Comparison<'_> {
+    pub async fn compare(&self, mut rest: KeyRange) -> Result<()> {
+        // A member that has used up the patience once is not waited for again.
+        let mut laggards = BTreeSet::new();
+        while !rest.is_empty() {
+            match self.step(&rest, &mut laggards).await? {
+                Some(End::Before(next)) => rest.start = next,
+                Some(End::Open) => break,
+                None => {
+                    self.findings.borrow_mut().unverified.push(rest);
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares the beginning of `range`, and returns where that ends.
+    async fn step(&self, range: &KeyRange, laggards: &mut BTreeSet<Peer>) -> Result<Option<End>> {
+        let mut query = DigestQuery { range: range.clone(), at: None, lists_keys: false };
+        loop {
+            let Some(Digests { at, members }) = self.ask_majority(&mut query, laggards).await? else {
+                return Ok(None);
+            };
+            let digests = Vec::from_iter(
+                members.iter().filter_map(|(peer, digest)| Some((*peer, digest.as_ref().ok()?))),
+            );
+            let (_, first) = digests[0];
+            if digests.iter().any(|(_, digest)| digest.end != first.end) {
+                query.range.end =
+                    digests.iter().map(|(_, digest)| &digest.end).fold(&first.end, Ord::min).clone();
+            } else if !query.lists_keys && digests.iter().any(|(_, digest)| *digest != first) {
+                query.lists_keys = true;
+            } else {
+                let findings = &mut *self.findings.borrow_mut();
+                findings.keys += digests.iter().map(|(_, digest)| digest.count).fold(0, Ord::max);
+                findings.bytes += first.bytes;
+                findings
+                    .left_out
+                    .extend(members.iter().filter(|(_, digest)| digest.is_err()).map(|(peer, _)| *peer));
+                for difference in differences(at, &digests) {
+                    findings.differing += 1;
+                    findings
+                        .differences
+                        .extend((findings.differences.len() < MOST_LISTED).then_some(difference));
+                }
+                return Ok(Some(first.end.clone()));
+            }
+        }
+    }
+
+    /// Gives an answer in which most members have a digest, and none is about to have one.
+    async fn ask_majority(
+        &self,
+        query: &mut DigestQuery,
+        laggards: &mut BTreeSet<Peer>,
+    ) -> Result<Option<Digests>> {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            query.at = self.at.get();
+            let failures = self.endpoint.get();
+            let answer = self.caller.digests(self.endpoints[failures % self.endpoints.len()], query).await;
+            let is_late = Instant::now() >= deadline;
+            match answer {
+                Err(error) if is_late || error.is::<Forbidden>() => {
+                    return Err(error.context("cannot ask for digests"));
+                }
+                Err(_) => self.endpoint.set(failures + 1),
+                Ok(digests) => {
+                    let those = |why| {
+                        digests.members.iter().filter(move |(_, it)| *it == Err(why)).map(|(peer, _)| *peer)
+                    };
+                    let is_collected = those(NoDigest::Collected).next().is_some();
+                    if self.at.get() == query.at {
+                        self.at.set(Some(digests.at).filter(|_| !is_collected));
+                    }
+                    laggards.extend(those(NoDigest::Unresolved).filter(|_| is_late));
+                    let is_settled =
+                        !is_collected && those(NoDigest::Unresolved).all(|peer| laggards.contains(&peer));
+                    let has_majority = 2 * digests.members.iter().filter(|(_, it)| it.is_ok()).count()
+                        > digests.members.len();
+                    if is_late || has_majority && is_settled {
+                        return Ok(has_majority.then_some(digests));
+                    }
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+fn differences(at: Timestamp, digests: &[(Peer, &Digest)]) -> Vec<Difference> {
+    let mut by_key = BTreeMap::new();
+    for (index, (_, digest)) in digests.iter().enumerate() {
+        for listed in &digest.keys {
+            by_key.entry(&listed.key).or_insert_with(|| vec![None; digests.len()])[index] =
+                Some(listed.clone());
+        }
+    }
+    by_key.retain(|_, copies| copies.iter().any(|copy| *copy != copies[0]));
+    let peers = || digests.iter().map(|(peer, _)| *peer);
+    by_key
+        .into_iter()
+        .map(|(key, copies)| Difference { key: key.clone(), at, copies: peers().zip(copies).collect() })
+        .collect()
+}

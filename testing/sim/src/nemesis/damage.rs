@@ -1,0 +1,37 @@
+//! Destroys ranges of rows on several disks at once, most often on most of a group's.
+
+use torc_protocol::identity::NodeId;
+use torc_protocol::keys::{Key, KeyRange};
+
+use super::{Action, Nemesis};
+use crate::world::{MachineId, World};
+
+/// Stands for the strike in the budget. Afterwards each victim counts as incomplete, until it has mended its copy.
+const NOBODY: NodeId = NodeId(0);
+
+impl Nemesis {
+    /// The ranges lie apart, so each key loses one copy at most, and the strike counts as one casualty.
+    pub(super) fn damage_disks(&mut self, world: &mut World, first: MachineId) -> bool {
+        let keys = world.copy_disk(first).map(|image| image.keys()).unwrap_or_default();
+        let others = self.dice.shuffled(world.machines()).into_iter().filter(|&other| other != first);
+        let count = self.dice.one_of([0, 1, 2, 4, 8]);
+        let victims = Vec::from_iter([first].into_iter().chain(others.take(count)));
+        if keys.is_empty() || !self.budget.spend(world, NOBODY) {
+            return false;
+        }
+        let mut borders =
+            Vec::from_iter((0..2 * victims.len()).map(|_| &keys[self.dice.among(0..=keys.len() - 1)]));
+        borders.sort();
+        let mut lowest = Key::new();
+        for (victim, pair) in self.dice.shuffled(victims).into_iter().zip(borders.chunks(2)) {
+            let hole = KeyRange::single(pair[0]).hull(&KeyRange::single(pair[1]));
+            let hole = hole.intersect(&KeyRange { start: lowest.clone(), ..KeyRange::ALL });
+            if let Some(end) = hole.end.key().filter(|_| !hole.is_empty()) {
+                lowest = end.clone();
+                world.damage(victim, &hole);
+                self.later(world, Action::Start(victim));
+            }
+        }
+        true
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -534,10 +535,18 @@ impl Tables {
         if let Some(restart) = self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage()) {
             restart();
         }
+        // A log that nobody reads must not keep the process alive.
+        let _ = thread::Builder::new().spawn(|| {
+            thread::sleep(4 * EXIT_DELAY);
+            signal_hook::low_level::exit(1)
+        });
         // Other threads go on logging. An operator looks at the last line, so none may follow the advice.
-        let _log = io::stderr().lock();
+        let mut log = io::stderr().lock();
         if !error.is_damage() {
-            tracing::error!("all that was synced is kept: make room or mend the disk, and start again");
+            let _ = writeln!(
+                log,
+                "error: all that was synced is kept: make room or mend the disk, and start again"
+            );
         }
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)

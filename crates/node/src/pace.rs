@@ -23,12 +23,12 @@ const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: WHEN_CROWDED.to };
 const MEASURED_OVER: Duration = Duration::from_millis(200);
 
 thread_local! {
-    static REST_ENDED: Cell<Option<Instant>> = const { Cell::new(None) };
+    static LAST_REST: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
 }
 
-/// When this thread was to wake from its last rest, if it has had one since the last call.
-pub fn take_end_of_rest() -> Option<Instant> {
-    REST_ENDED.take()
+/// How long this thread's last rest was to be and when it was to end, if it has had one since the last call.
+pub fn take_last_rest() -> Option<(Duration, Instant)> {
+    LAST_REST.take()
 }
 
 struct Ramp {
@@ -73,7 +73,7 @@ impl Pace {
         }
         let rest = self.period.saturating_sub(now - self.woke);
         if !rest.is_zero() {
-            REST_ENDED.set(Some(now + rest));
+            LAST_REST.set(Some((rest, now + rest)));
         }
         rest
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::link_delay::Distance;
 use crate::types::{Incarnation, Instant, NodeId, Sender};
 use crate::wire::{Pulse, Symptoms};
 
@@ -20,6 +21,8 @@ use crate::wire::{Pulse, Symptoms};
 const LATE: Duration = Duration::from_millis(25);
 /// The fastest packet is that of the last two such windows, so that a change of route or of clock is soon accepted.
 const WINDOW: Duration = Duration::from_secs(2);
+/// The transit of an older packet says little about the present queues.
+const ECHOED_FOR: Duration = Duration::from_millis(250);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// In one tick, no peer counts for more than so many packets, or for more than so many late ones. Otherwise a single
 /// bad peer would make this node look bad.
@@ -51,6 +54,8 @@ struct Link {
     /// The least difference between arrival and departure in this window and in the last, in microseconds.
     fastest: [i64; 2],
     window_began: Instant,
+    last_transit: i64,
+    distance: Distance,
     /// Late packets from the peer that it has yet to be told of.
     unreported: u8,
     inbound: Direction,
@@ -97,7 +102,8 @@ impl Lateness {
         if now - at < 2 * WINDOW { LATE + 2 * longest } else { LATE }
     }
 
-    pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) {
+    /// Returns how long this packet and the one that it answers have queued, if it shows that.
+    pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) -> Option<Duration> {
         let tolerance = self.tolerance(now);
         let transit = now.0.wrapping_sub(pulse.sent_at.0) as i64;
         let link = self.links.entry(from.peer.id).or_default();
@@ -117,13 +123,23 @@ impl Lateness {
         link.outbound.this_tick.late += u32::from(pulse.late_packets);
         link.heard_at = now;
         link.symptoms = pulse.symptoms;
+        link.last_transit = transit;
+        let round_trip = u64::try_from(transit.wrapping_add(pulse.last_transit?)).ok()?;
+        Some(link.distance.queueing_in(now, Duration::from_micros(round_trip)))
     }
 
-    /// Returns how many late packets the one that is leaving should report.
-    pub fn note_departure(&mut self, to: NodeId) -> u8 {
-        let Some(link) = self.links.get_mut(&to) else { return 0 };
+    /// How much longer than the fastest the peer's last packet has taken.
+    pub fn of_last_packet(&self, from: NodeId) -> Duration {
+        let late = |link: &Link| link.last_transit.abs_diff(link.fastest[0].min(link.fastest[1]));
+        Duration::from_micros(self.links.get(&from).map_or(0, late))
+    }
+
+    /// Has the packet that is leaving report on those that have come from its addressee.
+    pub fn note_departure(&mut self, now: Instant, to: NodeId, pulse: &mut Pulse) {
+        let Some(link) = self.links.get_mut(&to) else { return };
         link.outbound.this_tick.packets += 1;
-        std::mem::take(&mut link.unreported)
+        pulse.late_packets = std::mem::take(&mut link.unreported);
+        pulse.last_transit = (now - link.heard_at < ECHOED_FOR).then_some(link.last_transit);
     }
 
     /// Returns the late share in the worse direction. The past counts with the weight `kept`, and peers that are known

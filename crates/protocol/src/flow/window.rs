@@ -1,83 +1,196 @@
 //! Sets this node's *window*: how many requests each coordinator may have in progress in each of its segments.
 //!
-//! The window narrows while the node lags, and widens while it does not. One limit for all segments holds back only
-//! those with the most requests in progress, so the node need not find out which of them cause the trouble.
+//! The window narrows while work queues, and widens while it does not. One limit for all segments holds back only
+//! those with the most requests in progress, so the node need not find out which of them cause the trouble. The same
+//! rule serves the processor, the link and the disk, and a request obeys the narrowest window of those that it needs.
 
 use std::time::Duration;
 
 use crate::types::Instant;
 use crate::wire::Pressure;
 
-/// A node that lags by more than this is overloaded.
-const TOLERABLE_LAG: Duration = Duration::from_millis(15);
-/// It then aims lower, since a request waits for several nodes in turn.
+/// The delay at which the processor's window aims. It is low, since a request waits for several nodes in turn.
 pub(super) const TARGET_LAG: Duration = Duration::from_millis(7);
-/// It does so for this long. On a crowded machine no window may reach that aim, and the node would be overloaded for good.
+/// A window aims lower than what is tolerable for this long after its delay was not.
 const AIMS_LOWER_FOR: Duration = Duration::from_secs(20);
 /// A node that lags by this much declines new work as a replica too, and leaves it to the other members.
 const FAR_BEHIND: Duration = Duration::from_millis(150);
-/// The lag is averaged over about this long.
+/// The delay is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(40);
-/// An open window is far wider than what is in use, so the first step is to divide this among the coordinators.
-const FIRST_TOTAL: f32 = 384.0;
 /// A narrower window than this also holds back requests that have done no harm.
 const NARROW: f32 = 4.0;
-/// At twice the lag that it aims at, the window halves in this time. A narrow one takes eight times as long.
+/// At twice the delay that it aims at, the window halves in this time.
 const HALVING_TIME: Duration = Duration::from_millis(150);
-/// Without any lag it doubles in this time at first, and then ever faster.
+/// Without any delay it doubles in this time at first, and then ever faster.
 const DOUBLING_TIME: Duration = Duration::from_secs(2);
+/// A delay that has lasted this long, and that no window can cure, has another cause than the requests.
+const INCURABLE_AFTER: Duration = Duration::from_secs(3);
 
-#[derive(Debug, Default)]
+/// What differs between the windows. journal/delay-and-admission.md has the trials behind these figures.
+#[derive(Debug)]
+struct Resource {
+    aim: Duration,
+    /// The node is overloaded once its delay has been longer than this for the time of `patience`.
+    tolerable: Duration,
+    patience: Duration,
+    /// An open window is far wider than what is in use, so the first step is to divide this among the coordinators.
+    first_total: f32,
+    /// How many times more slowly a narrow window narrows.
+    caution: f32,
+    /// It narrows no faster than at this many times its aim. A long queue shows the effect late, so it would go too far.
+    steepest: f32,
+}
+
+const PROCESSOR: Resource = Resource {
+    aim: TARGET_LAG,
+    tolerable: Duration::from_millis(15),
+    patience: Duration::ZERO,
+    first_total: 384.0,
+    caution: 8.0,
+    steepest: f32::INFINITY,
+};
+/// The delay is that of a round trip. One large value can hold a link up for as long as its patience.
+const LINK: Resource = Resource {
+    aim: Duration::from_millis(15),
+    tolerable: Duration::from_millis(30),
+    patience: Duration::from_millis(50),
+    first_total: 96.0,
+    caution: 4.0,
+    steepest: 2.0,
+};
+const LOADS: Resource = Resource { patience: Duration::ZERO, ..LINK };
+const SYNCS: Resource = Resource {
+    aim: Duration::from_millis(30),
+    tolerable: Duration::from_millis(60),
+    patience: Duration::from_millis(100),
+    ..LINK
+};
+
+#[derive(Debug)]
+pub(crate) struct Windows {
+    pub processor: WindowControl,
+    pub link: WindowControl,
+    pub loads: WindowControl,
+    /// Only writes obey this one.
+    pub syncs: WindowControl,
+}
+
+impl Default for Windows {
+    fn default() -> Self {
+        let [processor, link, loads, syncs] = [&PROCESSOR, &LINK, &LOADS, &SYNCS].map(WindowControl::new);
+        Self { processor, link, loads, syncs }
+    }
+}
+
+impl Windows {
+    pub fn pressure(&self) -> Pressure {
+        Pressure::of_halvings(self.processor.halvings.max(self.link.halvings).max(self.loads.halvings))
+    }
+
+    /// This node's clients may be what overloads it, so they have a limit in every segment, whoever holds that. It is
+    /// wider, so that it binds only once narrowing the window for all has not helped. They do not need its disk.
+    pub fn for_own_clients(&self) -> f32 {
+        let window = Pressure::of_halvings(self.processor.halvings.max(self.link.halvings)).window();
+        (window * window).clamp(window, Pressure::OPEN_WINDOW)
+    }
+
+    pub fn is_far_behind(&self) -> bool {
+        self.processor.delay > FAR_BEHIND
+    }
+
+    /// A disk that has nothing to do gives no samples.
+    pub fn tick(&mut self, now: Instant, interval: Duration) {
+        for window in [&mut self.loads, &mut self.syncs] {
+            if now - window.sampled_at >= interval {
+                window.delay = Duration::ZERO;
+                window.note_delay(now, Duration::ZERO, false, || 1);
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
 pub(crate) struct WindowControl {
-    lag: Duration,
+    resource: &'static Resource,
+    delay: Duration,
+    /// The part of the delay that is put up with, since refusing requests has not ended it.
+    incurable: Duration,
     sampled_at: Instant,
-    /// When the lag was last above the aim.
-    lagged_at: Instant,
+    /// When the delay was last above the aim, and when it was last tolerable.
+    missed_aim_at: Instant,
+    tolerable_at: Instant,
     aims_lower_until: Instant,
     /// How often the open window has been halved.
     halvings: f32,
+    is_congested: bool,
 }
 
 impl WindowControl {
-    /// A node that is not `is_busy` lags through no fault of its requests, and refusing them would not help.
-    pub fn note_lag(
+    fn new(resource: &'static Resource) -> Self {
+        Self {
+            resource,
+            delay: Duration::ZERO,
+            incurable: Duration::ZERO,
+            sampled_at: Instant(0),
+            missed_aim_at: Instant(0),
+            tolerable_at: Instant(0),
+            aims_lower_until: Instant(0),
+            halvings: 0.0,
+            is_congested: false,
+        }
+    }
+
+    /// Unless `is_busy`, the delay is no fault of the requests, and refusing them would not help.
+    pub fn note_delay(
         &mut self,
         now: Instant,
         sample: Duration,
         is_busy: bool,
         coordinators: impl Fn() -> u64,
     ) {
+        let &Resource { aim, tolerable, patience, first_total, caution, steepest } = self.resource;
         let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
         // A backlog takes time to drain, during which a narrower window would gain nothing.
-        let is_draining = sample < self.lag * 7 / 8;
+        let is_draining = sample < self.delay * 7 / 8;
         // One sample can only do so much, so that a pause is sat out.
         let weight = elapsed.div_duration_f32(MEMORY).min(0.4);
-        self.lag = self.lag.mul_f32(1.0 - weight) + sample.min(4 * self.lag.max(TARGET_LAG)).mul_f32(weight);
+        self.delay = self.delay.mul_f32(1.0 - weight) + sample.min(4 * self.delay.max(aim)).mul_f32(weight);
 
-        if self.lag > TOLERABLE_LAG {
-            self.aims_lower_until = now + AIMS_LOWER_FOR;
-        }
         let is_open = self.halvings == 0.0;
         let is_narrow = self.pressure().window() < NARROW;
+        if self.delay <= aim {
+            self.incurable = Duration::ZERO;
+        }
+        let delay = self.delay.saturating_sub(self.incurable);
+        self.is_congested = is_busy && delay > tolerable;
+        if delay <= tolerable {
+            self.tolerable_at = now;
+        } else {
+            self.aims_lower_until = now + AIMS_LOWER_FOR;
+            let has_done_all = self.halvings == Pressure::MOST_HALVINGS || is_narrow && !is_busy;
+            if has_done_all && now - self.tolerable_at >= INCURABLE_AFTER {
+                self.incurable = self.delay;
+            }
+        }
         let ratio = match (is_open, is_narrow) {
-            (false, false) if now < self.aims_lower_until => self.lag.div_duration_f32(TARGET_LAG),
+            (false, false) if now < self.aims_lower_until => delay.div_duration_f32(aim),
             (_, true) if !is_busy => 0.0,
-            _ => self.lag.div_duration_f32(TOLERABLE_LAG),
+            _ => delay.div_duration_f32(tolerable),
         };
         if ratio <= 1.0 {
-            let speed = 1.0 + 4.0 * (now - self.lagged_at).div_duration_f32(DOUBLING_TIME);
+            let speed = 1.0 + 4.0 * (now - self.missed_aim_at).div_duration_f32(DOUBLING_TIME);
             self.halvings =
                 (self.halvings - (1.0 - ratio) * speed * elapsed.div_duration_f32(DOUBLING_TIME)).max(0.0);
             return;
         }
-        self.lagged_at = now;
-        let step = (ratio.log2() * elapsed.div_duration_f32(HALVING_TIME)).min(1.0);
-        if is_open {
-            let first_window = (FIRST_TOTAL / coordinators() as f32).max(NARROW);
+        self.missed_aim_at = now;
+        let step = (ratio.min(steepest).log2() * elapsed.div_duration_f32(HALVING_TIME)).min(1.0);
+        if is_open && now - self.tolerable_at >= patience {
+            let first_window = (first_total / coordinators() as f32).max(NARROW);
             self.halvings = (Pressure::OPEN_WINDOW / first_window).log2();
-        } else if !is_draining {
+        } else if !is_open && !is_draining {
             self.halvings =
-                (self.halvings + if is_narrow { step / 8.0 } else { step }).min(Pressure::MOST_HALVINGS);
+                (self.halvings + if is_narrow { step / caution } else { step }).min(Pressure::MOST_HALVINGS);
         }
     }
 
@@ -85,15 +198,9 @@ impl WindowControl {
         Pressure::of_halvings(self.halvings)
     }
 
-    /// This node's clients may be what overloads it, so they have a limit in every segment, whoever holds that. It is
-    /// wider, so that it binds only once narrowing the window for all has not helped.
-    pub fn for_own_clients(&self) -> f32 {
-        let window = self.pressure().window();
-        (window * window).clamp(window, Pressure::OPEN_WINDOW)
-    }
-
-    pub fn is_far_behind(&self) -> bool {
-        self.lag > FAR_BEHIND
+    /// Whether background work should give way.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
     }
 }
 
@@ -103,7 +210,7 @@ mod tests {
 
     #[derive(Default)]
     struct Trial {
-        control: WindowControl,
+        windows: Windows,
         now: Instant,
         is_idle: bool,
     }
@@ -113,9 +220,14 @@ mod tests {
         fn turns(&mut self, count: u32, millis: u64) -> f32 {
             for _ in 0..count {
                 self.now = self.now + Duration::from_millis(millis);
-                self.control.note_lag(self.now, Duration::from_millis(millis), !self.is_idle, || 10);
+                self.windows.processor.note_delay(
+                    self.now,
+                    Duration::from_millis(millis),
+                    !self.is_idle,
+                    || 10,
+                );
             }
-            self.control.pressure().window()
+            self.windows.pressure().window()
         }
     }
 
@@ -146,6 +258,22 @@ mod tests {
             trial.is_idle = is_idle;
             assert_eq!(trial.turns(6000, 10), Pressure::OPEN_WINDOW, "it is overloaded for good");
         }
+    }
+
+    #[test]
+    fn a_delay_that_no_refusal_cures_is_put_up_with_until_it_ends() {
+        let (mut link, mut now) = (Windows::default().link, Instant(0));
+        let mut window_after = |seconds: u32, millis| {
+            for _ in 0..100 * seconds {
+                now = now + Duration::from_millis(10);
+                link.note_delay(now, Duration::from_millis(millis), true, || 10);
+            }
+            link.pressure().window()
+        };
+        assert!(window_after(2, 100) < 1.0);
+        assert_eq!(window_after(12, 100), Pressure::OPEN_WINDOW);
+        assert_eq!(window_after(1, 1), Pressure::OPEN_WINDOW);
+        assert!(window_after(2, 100) < 1.0);
     }
 
     #[test]

@@ -17,10 +17,12 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    /// A move for balance keeps only to the owner's bandwidth. When replies are late because the load is uneven, it is the
+    /// A move for balance keeps only to the owner's bandwidth and the link's. When replies are late because the load is uneven, it is the
     /// cure, and slowing it would keep the ring overloaded.
-    pub fn spend_on_balance(&mut self, io: &Io, from: Instant, bytes: u64) {
-        self.next_at = self.next_at.max(from) + time_to_copy(io, bytes);
+    pub fn spend_on_balance(&mut self, io: &mut Io, from: Instant, bytes: u64, leisure: u64) {
+        io.copy_pace.note_bytes_on_link(bytes);
+        let on_link = Duration::from_micros(bytes * 1_000_000 / io.copy_pace.rate_for_balance(u64::MAX));
+        self.next_at = self.next_at.max(from) + time_to_copy(io, bytes + leisure).max(on_link);
     }
 
     /// Returns when moves for balance may go on. A repair does not wait for what is charged here.
@@ -33,8 +35,9 @@ impl Throttle {
     pub fn spend(&mut self, io: &mut Io, from: Instant, bytes: u64, rows: usize) {
         let work = bytes.max(WORK_OF_A_ROW * rows as u64);
         io.copy_pace.note_copied(work);
+        io.copy_pace.note_bytes_on_link(bytes);
         let micros_for_bytes = bytes * 1_000_000 / io.copy_rate();
-        let micros_for_work = work * 1_000_000 / io.copy_pace.rate(u64::MAX);
+        let micros_for_work = work * 1_000_000 / io.copy_pace.rate_of_work();
         self.next_at = self.next_at.max(from) + Duration::from_micros(micros_for_bytes.max(micros_for_work));
     }
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 use super::state_machine::Node;
 use crate::io::Output;
 use crate::types::transitions::Transition;
-use crate::types::{Ailment, Change, Event, Instant, Table};
-use crate::wire::{Lane, Message, Packet};
+use crate::types::{Ailment, Change, Event, Instant, RefusalReason, Table};
+use crate::wire::{Lane, Message, Packet, Pressure, Request};
 
+/// A reader has asked other members by then, or is asking again. An overloaded node does not answer it any more.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
 /// The row is never read. Writing it only gives an idle disk something to sync.
 const DISK_TRIAL_KEY: &[u8] = b"disk trial";
 
@@ -28,22 +30,37 @@ impl Node {
         self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well)
     }
 
-    /// A packet that is bulky or has been relayed is slow by nature.
-    pub(super) fn time_arrival(&mut self, packet: &Packet, was_relayed: bool) {
+    /// Also drops the reads that have come too late. A packet that is bulky or has been relayed is slow by nature.
+    pub(super) fn time_arrival(&mut self, packet: &mut Packet, was_relayed: bool) {
         let now = self.cx.io.now;
         let checkup = &mut self.cx.flow.checkup;
         checkup.note_peer(now, packet.from.peer.id, packet.health.is_slow);
-        if !was_relayed && !packet.messages.first().is_some_and(Message::is_bulk) {
-            checkup.lateness.note_arrival(now, packet.from, &packet.pulse);
+        if was_relayed || packet.messages.first().is_some_and(Message::is_bulk) {
+            return;
+        }
+        if let Some(queueing) = checkup.lateness.note_arrival(now, packet.from, &packet.pulse) {
+            self.cx.flow.link_delay.note(now, packet.from.peer.id, queueing);
+        }
+        if self.cx.flow.windows.pressure() > Pressure::default()
+            && checkup.lateness.of_last_packet(packet.from.peer.id) > GIVEN_UP_AFTER
+        {
+            let is_read = |message: &mut Message| {
+                matches!(
+                    message,
+                    Message::Request { request: Request::Fetch { .. } | Request::Read { .. }, .. }
+                )
+            };
+            let dropped = packet.messages.extract_if(.., is_read).count();
+            self.cx.io.events.add_refusals(RefusalReason::ReplicaLoadShedding, dropped as u64);
         }
     }
 
-    pub(super) fn report_late_packets(&mut self, outputs: &mut [Output]) {
+    pub(super) fn report_on_arrivals(&mut self, outputs: &mut [Output]) {
         for output in outputs {
             if let Output::Send { packet, lane: Lane::Main, .. } = output
                 && let Some(to) = packet.to
             {
-                packet.pulse.late_packets = self.cx.flow.checkup.lateness.note_departure(to);
+                self.cx.flow.checkup.lateness.note_departure(self.cx.io.now, to, &mut packet.pulse);
             }
         }
     }

@@ -4,12 +4,16 @@
 //! just a delay on the network.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::io::Prefetch;
+use crate::io::{Io, Prefetch};
 use crate::types::store::LoadTicket;
 use crate::wire::{Caller, Request, ViewRef};
 
 /// A disk that is this far behind will not be in time, and further requests are left to the other members.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(500);
+/// So many may always wait, or a disk that is merely slow would serve nobody.
+const FEWEST_WAITING: usize = 32;
 const MOST_WAITING: usize = 2048;
 const MOST_WAITING_BYTES: usize = 64 << 20;
 const MOST_DECISIONS: usize = 8;
@@ -37,8 +41,10 @@ pub(super) struct LoadQueue {
 }
 
 impl LoadQueue {
-    pub fn is_full(&self) -> bool {
-        self.waiting.len() >= MOST_WAITING || self.bytes >= MOST_WAITING_BYTES
+    pub fn is_full(&self, io: &Io) -> bool {
+        let is_behind = io.disk.load_backlog(io.now) > LONGEST_BACKLOG;
+        self.waiting.len() >= if is_behind { FEWEST_WAITING } else { MOST_WAITING }
+            || self.bytes >= MOST_WAITING_BYTES
     }
 
     pub fn holds(&self, caller: Caller) -> bool {

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::doubt::Doubt;
 use super::silences::Silences;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
-use crate::wire::{Health, Member};
+use crate::wire::{Health, Member, Pressure};
 
 /// Silence is counted in probes and not in time, so that a node which was paused does not suspect everyone else.
 const MISSED_PROBES: u32 = 3;
@@ -118,7 +118,7 @@ impl Detector {
         peer.health = health;
         peer.silences.note_packet(now);
         self.silences.note_packet(now);
-        if health.is_overloaded() {
+        if health.is_overloaded() || health.write_pressure > Pressure::default() {
             self.overloads_until = now + LATE_FOR;
         }
         if peer.clock.0 != from.incarnation || peer.clock.1 < clock {

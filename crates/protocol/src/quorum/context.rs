@@ -29,7 +29,8 @@ impl Context {
     pub fn health(&self) -> Health {
         Health {
             is_stopping: self.flow.is_stopping,
-            pressure: self.flow.window.pressure(),
+            pressure: self.flow.windows.pressure(),
+            write_pressure: self.flow.windows.syncs.pressure(),
             has_slow_disk: self.io.disk.is_slow(self.io.now),
             is_slow: self.flow.checkup.ailment().is_some(),
         }
@@ -78,7 +79,7 @@ impl Context {
                 member,
                 member.location.site == self.io.location.site,
             );
-            let Health { is_stopping, has_slow_disk, is_slow, pressure } = self.health_of(node);
+            let Health { is_stopping, has_slow_disk, is_slow, pressure, .. } = self.health_of(node);
             let is_spared = in_progress > bearable * pressure.window();
             (
                 self.peers.detector.is_doubtful(node),
@@ -121,13 +122,16 @@ impl Context {
 
     /// How many requests this node may have in progress in the segment, which is only as overloaded as its least loaded
     /// majority.
-    pub fn window_of(&self, view: &View) -> f32 {
-        let own = self.flow.window.for_own_clients();
+    pub fn window_of(&self, view: &View, is_write: bool) -> f32 {
+        let own = self.flow.windows.for_own_clients();
         if !self.peers.detector.knows_of_overload(self.io.now) {
             return own;
         }
+        let pressure = |health: Health| {
+            if is_write { health.pressure.max(health.write_pressure) } else { health.pressure }
+        };
         let mut members: SmallVec<[_; 5]> =
-            view.peers().map(|peer| self.health_of(peer.id).pressure).collect();
+            view.peers().map(|peer| pressure(self.health_of(peer.id))).collect();
         members.select_nth_unstable(view.majority() - 1).1.window().min(own)
     }
 

@@ -151,10 +151,10 @@ impl AdmissionQueue {
 impl Arrival {
     /// Returns its segments if all of them have room, and otherwise one that has none.
     fn find_room(&self, cx: &Context) -> Result<Segments, Key> {
-        let mut segments = Segments::new();
+        let (mut segments, is_write) = (Segments::new(), self.transaction.may_write());
         for view in cx.views_asked_first(&self.transaction) {
             let segment = &view.range.start;
-            if cx.flow.open_requests.in_segment(segment) as f32 + self.draw >= cx.window_of(view) {
+            if cx.flow.open_requests.in_segment(segment) as f32 + self.draw >= cx.window_of(view, is_write) {
                 return Err(segment.clone());
             }
             if !segments.contains(segment) {

@@ -131,6 +131,8 @@ pub(crate) struct Health {
     /// Its symptoms are much worse than its peers'.
     pub is_slow: bool,
     pub pressure: Pressure,
+    /// Its syncs may hold writes to a narrower window than reads.
+    pub write_pressure: Pressure,
 }
 
 impl Health {
@@ -155,5 +157,7 @@ pub(crate) struct Pulse {
     pub sent_at: Instant,
     /// How many of the receiver's packets have come late since the sender last told it.
     pub late_packets: u8,
+    /// Arrival less departure of the receiver's last packet, in microseconds and each by its own clock, if that was recent.
+    pub last_transit: Option<i64>,
     pub symptoms: Symptoms,
 }

@@ -114,7 +114,7 @@ impl Download {
                 if cx.io.sleep_until(self.ping_at).is_pending() {
                     return Ok(());
                 }
-                let request = Request::Ping { awaited: self.call.id(), marker: self.marker };
+                let request = Request::Ping { awaited: self.call.id(), marker: Some(self.marker) };
                 self.ping = Some(Call::each(cx, &self.view, &self.key, [(self.source.peer, request)]));
                 self.ping_at = cx.io.now;
                 continue;

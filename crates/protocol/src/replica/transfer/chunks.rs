@@ -65,7 +65,7 @@ pub(crate) fn next_chunk(
     let bytes = Row::weigh(&rows) as u64;
     let next_at = if cursor.is_leisurely {
         let leisure = LEISURE_PER_ROW_SENT * rows.len() as u64 + LEISURE_PER_LOOKUP * lookups as u64;
-        uplink.spend_on_balance(io, io.now, bytes);
+        uplink.spend_on_balance(io, io.now, bytes, 0);
         uplink.next_at.max(uplink.spend_leisure(io, bytes + leisure.min(io.tuning.copy_bandwidth)))
     } else {
         uplink.spend(io, io.now, bytes, rows.len() + ROWS_PER_LOOKUP * lookups);

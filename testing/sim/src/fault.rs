@@ -53,6 +53,12 @@ pub enum Fault {
     Disaster,
     /// Several disks lose the rows of different ranges of keys.
     Damage,
+    /// For a while, the links of a node, a site or the whole ring are too narrow for their traffic.
+    NarrowLink,
+    /// The same for their disks.
+    NarrowDisk,
+    /// For a while, they stand still again and again, each time for less than a failure detector would notice.
+    Stall,
 }
 
 impl Fault {

@@ -95,7 +95,19 @@ fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
 #[test]
 fn so_do_as_many_seeds_with_only_the_everyday_faults() {
     use Fault::*;
-    let rarer = [GarbledWrite, Twin, CrashLoop, ClockJump, Stranding, Survivors, OldSurvivor, Usurper];
+    let rarer = [
+        GarbledWrite,
+        NarrowLink,
+        NarrowDisk,
+        Stall,
+        Twin,
+        CrashLoop,
+        ClockJump,
+        Stranding,
+        Survivors,
+        OldSurvivor,
+        Usurper,
+    ];
     let rarer = [&rarer[..], &Fault::RECOVERIES].concat();
     pass(seeds(400), Options { without: Some(rarer), ..Options::default() });
 }

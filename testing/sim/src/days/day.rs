@@ -5,6 +5,7 @@ use std::time::Duration;
 use torc_protocol::config::{Bug, Tuning};
 use torc_workload::{Day, FLEET_NODES, Kind};
 
+use super::rush::Bottleneck;
 use super::site::SHRINKAGE;
 use crate::world::Processor;
 
@@ -50,8 +51,19 @@ pub struct Setup {
     #[arg(long)]
     pub cpu: bool,
     /// How many times what the ring or the range can take is offered in a flood or a rush
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
-    pub overload: u32,
+    #[arg(long, default_value_t = 3.0)]
+    pub overload: f64,
+    /// What runs out in a rush, which lasts for the first half of its day
+    #[arg(long, value_enum, default_value_t = Bottleneck::Processor)]
+    pub bottleneck: Bottleneck,
+    /// How many milliseconds of traffic the network queues, if that is the link
+    #[arg(long, default_value_t = 400)]
+    pub queue_ms: u64,
+    // Shows what short stalls cost. It is off because no protocol helps the requests of a node that stands still, so
+    // other causes would be hidden. Turn it on to judge hedges. See journal/delay-and-admission.md.
+    /// Stops each node for 30 to 250 ms about once in 30 s, as a busy host does. Its own requests are counted apart
+    #[arg(long)]
+    pub stalls: bool,
     // This is the flag of `torc-sim run`, where it is explained.
     /// Plants this bug, to show whether the checks notice it
     #[arg(long)]
@@ -66,12 +78,18 @@ impl Setup {
 
     /// Peak keeps it almost half busy, so that little traffic has to be simulated to overload it.
     pub(super) fn processor(&self, day: Day) -> Option<Processor> {
-        (self.cpu || day.has_flood() || day == Day::Rush).then_some(Processor {
-            packet: Duration::from_micros(20),
-            message: Duration::from_micros(60),
-            client_request: Duration::from_micros(60),
-            kilobyte: Duration::from_micros(20) * SHRINKAGE as u32,
-        })
+        (self.cpu || day.has_flood() || day == Day::Rush && self.bottleneck == Bottleneck::Processor)
+            .then_some(Processor {
+                packet: Duration::from_micros(20),
+                message: Duration::from_micros(60),
+                client_request: Duration::from_micros(60),
+                kilobyte: Duration::from_micros(20) * SHRINKAGE as u32,
+            })
+    }
+
+    /// The operations a second that the ring can take on the day of a rush.
+    pub fn capacity(&self) -> f64 {
+        self.bottleneck.capacity() * self.scale() * Day::Rush.peak()
     }
 
     pub(super) fn articles(&self) -> usize {

@@ -10,6 +10,7 @@ mod history;
 mod jobs;
 mod keys;
 mod requests;
+mod rush;
 mod site;
 mod summary;
 mod traffic;
@@ -87,6 +88,9 @@ impl<'a> Play<'a> {
             trouble::cut_power(&mut self.ring)?;
         }
         self.ring.processor = self.setup.processor(self.day);
+        if self.day == Day::Rush {
+            self.setup.bottleneck.narrow(&mut self.ring, Duration::from_millis(self.setup.queue_ms));
+        }
         self.traffic.open(&mut self.ring, self.setup.scale());
         self.traffic.add_watchers(&mut self.ring, [self.setup.watch_recent, self.setup.watch_everything]);
         if self.day != Day::PowerCut {
@@ -94,6 +98,7 @@ impl<'a> Play<'a> {
         }
 
         let began = self.ring.now();
+        let evicted_before = self.ring.events().get(Event::EvictedAlive);
         let struck = self.live_the_day()?;
         self.traffic.run_for(&mut self.ring, client::TIMEOUT + 2 * SECOND)?;
         self.notes.extend(self.traffic.dismiss_watchers(began));
@@ -106,13 +111,14 @@ impl<'a> Play<'a> {
             apart: Vec::new(),
             bots: Vec::new(),
             struck,
+            evictions: self.ring.events().get(Event::EvictedAlive) - evicted_before,
             notes: self.notes,
         };
         for mut visit in self.traffic.visits.into_iter().filter(|visit| visit.due >= began) {
             visit.due -= began;
             if visit.kind == Kind::Bot {
                 summary.bots.push(visit);
-            } else if summary.struck.contains(&visit.via) {
+            } else if summary.struck.contains(&visit.via) || visit.met_a_stall {
                 summary.apart.push(visit);
             } else {
                 summary.counted.push(visit);
@@ -133,6 +139,9 @@ impl<'a> Play<'a> {
         }
         self.traffic.start(&mut self.ring, Job::of(day, setup));
         self.traffic.add_overload(&self.ring, setup);
+        if setup.stalls {
+            self.traffic.add_stalls(&self.ring);
+        }
 
         let mut churn = Churn::new(day, setup.length(day), setup.nodes, setup.churn);
         for elapsed in (0..setup.length(day).as_secs()).map(Duration::from_secs) {

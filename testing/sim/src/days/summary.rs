@@ -1,11 +1,12 @@
 //! What a day came to, as a row of the table, in detail, and second by second.
 
 use std::fmt;
+use std::ops::Range;
 
 use torc_workload::{Day, Kind, Target};
 
 use super::causes;
-use super::visits::{Count, Percentile, Visit};
+use super::visits::{Count, Outcome, Percentile, Visit};
 use crate::world::MachineId;
 
 const SITES: [(u8, char); 3] = [(0, 'a'), (1, 'b'), (2, 'c')];
@@ -15,11 +16,13 @@ pub struct Summary {
     pub(super) day: Day,
     /// Those that the target is about.
     pub(super) counted: Vec<Visit>,
-    /// Those that were sent to the sick machine or to the lost site.
+    /// Those that were sent to the sick machine, to a stalled one or to the lost site.
     pub(super) apart: Vec<Visit>,
     pub(super) bots: Vec<Visit>,
     /// The nodes of the sick machine or the lost site.
     pub(super) struck: Vec<MachineId>,
+    /// How often a live node has lost a seat as if it were dead.
+    pub evictions: u64,
     /// Sentences about the ring and what happened to it.
     pub(super) notes: Vec<String>,
 }
@@ -30,6 +33,26 @@ impl Summary {
 
     pub fn percent_on_time(&self) -> f64 {
         Count::of(&self.counted).percent_on_time()
+    }
+
+    /// Of the operations that were due in these seconds.
+    pub fn percent_on_time_in(&self, seconds: Range<u64>) -> f64 {
+        Count::of(self.counted.iter().filter(|visit| seconds.contains(&visit.due.as_secs())))
+            .percent_on_time()
+    }
+
+    /// The share that was neither served on time nor refused.
+    pub fn percent_late_in(&self, seconds: Range<u64>) -> f64 {
+        let visits = self.counted.iter().filter(|visit| seconds.contains(&visit.due.as_secs()));
+        let is_late = |visit: &&Visit| visit.is_missed() && visit.outcome != Outcome::Refused;
+        100.0 * visits.clone().filter(is_late).count() as f64 / visits.count() as f64
+    }
+
+    pub fn on_time_a_second_in(&self, seconds: Range<u64>, kinds: &[Kind]) -> f64 {
+        let is_counted =
+            |visit: &&Visit| seconds.contains(&visit.due.as_secs()) && kinds.contains(&visit.kind);
+        let Count { offered, missed, .. } = Count::of(self.counted.iter().filter(is_counted));
+        (offered - missed) as f64 / seconds.count() as f64
     }
 
     pub fn meets_target(&self) -> bool {
@@ -108,7 +131,10 @@ impl Summary {
 
     pub fn timeline(&self) -> impl fmt::Display {
         fmt::from_fn(|f| {
-            writeln!(f, "second   on time   misses: read   page recent   edit    at a    at b    at c")?;
+            writeln!(
+                f,
+                "second   on time   misses: read   page recent   edit    at a    at b    at c  served refused"
+            )?;
             for visits in self.by_second() {
                 write!(
                     f,
@@ -123,7 +149,10 @@ impl Summary {
                 for (site, _) in SITES {
                     write!(f, "{:8}", Count::of(visits.iter().filter(|visit| visit.site == site)).missed)?;
                 }
-                writeln!(f)?;
+                let served =
+                    visits.iter().filter(|visit| matches!(visit.outcome, Outcome::Served(_))).count();
+                let refused = visits.iter().filter(|visit| visit.outcome == Outcome::Refused).count();
+                writeln!(f, "{served:8}{refused:8}")?;
             }
             Ok(())
         })

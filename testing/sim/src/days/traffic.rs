@@ -18,12 +18,12 @@ use crate::dice::Dice;
 use crate::world::{MachineId, Schedule, World};
 
 const FLOODED_KEYS: usize = 100;
-/// What slow processors were measured to take in a second, the first two beside the site's peak.
+/// What slow processors were measured to take in a second, beside the site's peak.
 const READS_OF_A_SEGMENT: f64 = 5000.0;
 const PUTS_OF_A_SEGMENT: f64 = 1200.0;
-const PEAKS_OF_A_RING: f64 = 2.0;
 const BOOKMARKS: usize = 256;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const STALL_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub enum Purpose {
@@ -40,12 +40,16 @@ pub enum Purpose {
 #[derive(Clone, Copy)]
 enum Source {
     Site,
+    Rush { until: Duration },
     Flood,
 }
 
 enum Due {
     /// The next of a Poisson process with this many arrivals a second.
     Arrival(Source, f64),
+    /// The next stall of any node.
+    Stall,
+    Resume(MachineId),
     Probes,
     Retry(Step),
 }
@@ -95,16 +99,37 @@ impl Traffic {
 
     /// The day's flood or rush begins, if it has one.
     pub fn add_overload(&mut self, world: &World, setup: &Setup) {
-        let times = f64::from(setup.overload);
+        let times = setup.overload;
         let arrival = match self.day {
             Day::ReadFlood => Due::Arrival(Source::Flood, times * READS_OF_A_SEGMENT),
             Day::WriteFlood => Due::Arrival(Source::Flood, times * PUTS_OF_A_SEGMENT),
             Day::Rush => {
-                Due::Arrival(Source::Site, self.day.peak() * setup.scale() * (times * PEAKS_OF_A_RING - 1.0))
+                let rate = (times * setup.capacity() - self.day.peak() * setup.scale()).max(1.0);
+                Due::Arrival(Source::Rush { until: world.now() + setup.outage(self.day) }, rate)
             }
             _ => return,
         };
         self.schedule.plan(world.now(), arrival);
+    }
+
+    pub fn add_stalls(&mut self, world: &World) {
+        let gap = STALL_INTERVAL.mul_f64(self.dice.sample(Exp1)) / world.running().len() as u32;
+        self.schedule.plan(world.now() + Duration::from_micros(gap.as_micros() as u64), Due::Stall);
+    }
+
+    fn stall(&mut self, world: &mut World) {
+        self.add_stalls(world);
+        let (now, machine) = (world.now(), self.dice.pick(&world.running()).expect("a ring has nodes"));
+        if world.is_paused(machine) {
+            return;
+        }
+        world.pause(machine);
+        self.schedule.plan(now + self.dice.millis(30.0, 250.0), Due::Resume(machine));
+        let recent =
+            self.visits.iter_mut().rev().take_while(|visit| now - visit.due < Duration::from_secs(1));
+        for visit in recent.filter(|visit| visit.via == machine && visit.outcome == Outcome::Unanswered) {
+            visit.met_a_stall = true;
+        }
     }
 
     /// Takes the numbers of watchers of recent changes and of everything.
@@ -158,15 +183,18 @@ impl Traffic {
     fn on_due(&mut self, world: &mut World, due: Due) {
         let now = world.now();
         match due {
-            Due::Arrival(..) if self.open_since.is_none() => {}
+            Due::Arrival(..) | Due::Stall if self.open_since.is_none() => {}
+            Due::Arrival(Source::Rush { until }, _) if now >= until => {}
             Due::Arrival(source, rate) => {
                 let gap: f64 = self.dice.sample(Exp1);
                 self.schedule.plan(now + Duration::from_micros((gap * 1e6 / rate).round() as u64), due);
                 match source {
-                    Source::Site => self.arrive(world),
+                    Source::Site | Source::Rush { .. } => self.arrive(world),
                     Source::Flood => self.flood(world),
                 }
             }
+            Due::Stall => self.stall(world),
+            Due::Resume(machine) => world.resume(machine),
             Due::Probes => {
                 self.schedule.plan(now + PROBE_INTERVAL, due);
                 self.client.probe_avoided(world);
@@ -223,7 +251,8 @@ impl Traffic {
 
     fn begin_visit(&mut self, world: &World, kind: Kind) -> (usize, MachineId) {
         let via = self.client.choose(world, &mut self.dice);
-        self.visits.push(Visit::new(kind, world.now(), via, world.site(via)));
+        let visit = Visit::new(kind, world.now(), via, world.site(via));
+        self.visits.push(Visit { met_a_stall: world.is_paused(via), ..visit });
         (self.visits.len() - 1, via)
     }
 

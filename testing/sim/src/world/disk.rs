@@ -78,6 +78,7 @@ struct Platter {
     durable: Image,
     durable_batches: usize,
     unsynced: VecDeque<Vec<Change>>,
+    bytes_written: u64,
     keys_scanned: usize,
     scans: usize,
     value_bytes_read: Arc<AtomicUsize>,
@@ -127,6 +128,10 @@ impl Disk {
     pub fn batches_written(&self) -> usize {
         let platter = self.platter();
         platter.durable_batches + platter.unsynced.len()
+    }
+
+    pub fn bytes_written(&self) -> u64 {
+        self.platter().bytes_written
     }
 
     /// How many newest versions all scans so far have gone through.
@@ -279,7 +284,9 @@ impl Store for Mounted {
 
     fn write(&mut self, batch: Vec<Change>) {
         self.visible.apply(batch.iter().cloned());
-        self.disk.platter().unsynced.push_back(batch);
+        let mut platter = self.disk.platter();
+        platter.bytes_written += batch.iter().map(Change::weight).sum::<usize>() as u64;
+        platter.unsynced.push_back(batch);
     }
 }
 

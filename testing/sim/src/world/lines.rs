@@ -127,6 +127,12 @@ impl World {
         self.network.lines.by_machine.insert(id, line);
     }
 
+    pub fn lift_line_limit(&mut self, id: MachineId) {
+        if self.network.lines.by_machine.remove(&id).is_some() {
+            self.note(format_args!("{id:?} has a fast line again"));
+        }
+    }
+
     /// Limits the lines of about half of the machines, for a run whose data is tiny.
     pub(crate) fn limit_some_lines(&mut self, bits_a_second: u64) {
         self.network.lines.chunk_scale =

@@ -19,14 +19,13 @@ use torc_protocol::time::{Instant, Timestamp};
 use super::World;
 use super::clock::Clock;
 use super::disk::{Disk, Image};
+use super::disk_speed::DiskSpeed;
 use super::jumps::WALL_CLOCK_AT_ZERO;
 use super::lease_host::LeaseRuntime;
 use super::process::{Input, Process};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const SEEDS: usize = 3;
-/// A synced append writes its data, the file system's journal and that journal's commit block.
-const OPERATIONS_PER_SYNC: f64 = 3.0;
 
 /// Machine `n7` has the address 10.0.0.7. Numbers are never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,9 +74,9 @@ pub(super) struct Machine {
     /// No sync that begins from now on ends before this.
     pub disk_busy_until: Duration,
     /// The part of that which is a fault.
-    disk_hangs_until: Duration,
-    /// On a disk whose operations are capped, syncs take this long each, one after another.
-    pub capped_sync: Option<Duration>,
+    pub disk_hangs_until: Duration,
+    /// `None` unless it is capped.
+    pub disk_speed: Option<DiskSpeed>,
     pub starts: u32,
     /// In memory that a kill leaves alone, and a power cut does not.
     pub token: Option<BootToken>,
@@ -166,7 +165,7 @@ impl World {
             disk: Some(Disk::holding(image)),
             disk_busy_until: Duration::ZERO,
             disk_hangs_until: Duration::ZERO,
-            capped_sync: None,
+            disk_speed: None,
             starts: 0,
             token: None,
             birth: 0,
@@ -364,23 +363,17 @@ impl World {
         self.now < self.machines[id.0].disk_hangs_until
     }
 
-    pub fn cap_disk(&mut self, id: MachineId, operations_per_second: f64) {
-        self.note(format_args!("{id:?} has its disk capped at {operations_per_second} operations a second"));
-        let sync = Duration::from_micros((1e6 * OPERATIONS_PER_SYNC / operations_per_second) as u64);
-        self.machines[id.0].capped_sync = Some(sync);
-    }
-
     /// Until it restarts, the node has none of its rows in memory but the last few that it has loaded.
     pub fn empty_cache(&mut self, id: MachineId) {
-        self.note(format_args!("{id:?} has no rows in memory"));
-        if let Some(disk) = &self.machines[id.0].disk {
-            disk.set_cold_share(1.0);
-        }
+        self.shrink_cache(id, 1.0);
     }
 
-    pub fn lift_disk_cap(&mut self, id: MachineId) {
-        self.note(format_args!("{id:?} has a fast disk again"));
-        self.machines[id.0].capped_sync = None;
+    /// Until it restarts, this share of the node's reads have to load their rows.
+    pub fn shrink_cache(&mut self, id: MachineId, cold_share: f64) {
+        self.note(format_args!("{id:?} lacks {cold_share} of its rows in memory"));
+        if let Some(disk) = &self.machines[id.0].disk {
+            disk.set_cold_share(cold_share);
+        }
     }
 
     /// The disks that no longer exist, and since when.

@@ -8,6 +8,7 @@ mod calls;
 mod clock;
 mod commands;
 mod disk;
+mod disk_speed;
 mod eras;
 mod histories;
 mod jumps;

@@ -140,11 +140,12 @@ impl World {
         }
     }
 
-    /// Ends the weather, the partition, the limits of lines and every message fault.
+    /// Ends the weather, the partition, the limits of lines and disks, and every message fault.
     pub(crate) fn calm_down(&mut self) {
         self.weather = Weather::default();
         self.network.message_faults.clear();
         self.network.lines = Lines::default();
+        self.machines().into_iter().for_each(|id| self.lift_disk_cap(id));
         self.partition(None);
     }
 

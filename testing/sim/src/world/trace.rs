@@ -79,6 +79,7 @@ impl World {
                     self.note(format_args!("{id:?} <- {from:?} {:?}", packet.kinds().collect::<Vec<_>>()));
                 }
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
+                Input::Abandon(call) => self.note(format_args!("{id:?} <- the client of {call:?} has gone")),
                 Input::Follow { follow, .. } => self.note(format_args!("{id:?} <- {follow:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Loaded(ticket, _) => self.note(format_args!("{id:?} <- disk {ticket:?}")),

@@ -35,7 +35,7 @@ These were weighed on paper. Only the chosen side was built.
 - **Only views that were adopted count**, and a merge that some source has missed is split again. So installing a plan never joins two copies.
 - **A node that holds nothing follows by itself.** It has no folder worth keeping, and nobody should have to visit it.
 - **Closed commits are announced again to lossy ranges.** Those who had confirmed one may be gone. The managers could then forget it before any member had asked, which a story shows. On paper, one member could also hear "committed" and, a moment later, another "forgotten".
-- **A healthy range's history ends if it drops an orphan while one of its members is absent.** The model showed that this member may have applied the write, and shown it to a reader.
+- **A healthy range's history ends if it drops an orphan.** The model showed that a member may have applied the write, and shown it to a reader. [An exception](holes-in-eras.md) for groups that had all signed was wrong.
 
 ## Wrong guesses
 

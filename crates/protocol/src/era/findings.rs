@@ -1,6 +1,6 @@
 //! What a recovery tells its operator about a plan.
 
-use crate::types::{KeyRange, Location, Peer};
+use crate::types::{KeyRange, Location, Peer, Timestamp};
 
 /// What would happen if the operator confirmed.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Forecast {
 pub struct Loss {
     pub range: KeyRange,
     pub kind: LossKind,
+    /// Every write up to this is kept.
+    pub kept_to: Timestamp,
 }
 
 /// From the least to the worst.
@@ -38,7 +40,8 @@ impl Loss {
     /// Whether every key of this loss lies in one of the others that is at least as bad.
     pub(super) fn is_among(&self, others: &[Loss]) -> bool {
         let mut rest = vec![self.range.clone()];
-        for other in others.iter().filter(|it| it.kind >= self.kind && it.range.overlaps(&self.range)) {
+        let is_as_bad = |other: &&Loss| other.kind >= self.kind && other.kept_to <= self.kept_to;
+        for other in others.iter().filter(is_as_bad).filter(|it| it.range.overlaps(&self.range)) {
             let (touched, untouched): (Vec<_>, _) =
                 rest.into_iter().partition(|it| it.overlaps(&other.range));
             rest = touched.iter().flat_map(|part| part.without(&other.range)).chain(untouched).collect();

@@ -1,14 +1,15 @@
 //! What the signers have left of some keys: the last view, the copies to merge, and whether those lack any write.
 //!
-//! Only adopted views count. A view that was merely accepted has served nobody, or a majority of the seats before it
-//! would have adopted it, and one of any majority of signers would say so.
+//! Only adopted views count. A newcomer votes only once a majority of the seats has its view on disk, counting vacant ones. So a
+//! seat counts for the view before only if its signers have adopted no later one, and a vacant seat only if no signer has
+//! accepted a newcomer.
 
 use std::sync::Arc;
 
 use super::findings::{LossKind, Obstacle};
 use super::signer::{Held, Signers};
 use crate::types::{KeyRange, NodeId, Timestamp, base_to_reach};
-use crate::wire::{Epoch, Member, OldQuorum, Origin, Predecessor, View};
+use crate::wire::{Attendance, Epoch, Member, OldQuorum, Origin, Predecessor, View};
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Past<'a> {
@@ -17,8 +18,6 @@ pub(super) struct Past<'a> {
     pub sources: Vec<Held<'a>>,
     pub quorum: OldQuorum,
     pub loss: Option<LossKind>,
-    /// Whether every seat's past is among the sources.
-    pub is_entire: bool,
     /// Set if the last plan has leapt to this, and has not been installed for these keys.
     pub leapt_to: Option<Timestamp>,
 }
@@ -37,11 +36,11 @@ enum Seat {
 }
 
 impl<'a> Past<'a> {
-    /// `held` are the replicas that cover `range`, and `highest` is the highest epoch that any signer has heard of there.
+    /// `held` are the replicas that cover `range`, and `heard` are the epochs that signers know of there.
     pub fn of(
         range: &KeyRange,
         held: &[Held<'a>],
-        highest: Epoch,
+        heard: &[(NodeId, Epoch)],
         signers: &Signers,
         leapt_to: Timestamp,
     ) -> Result<Self, Obstacle> {
@@ -51,7 +50,8 @@ impl<'a> Past<'a> {
         rule_out_rivals(range, held)?;
         let view = &top.holding.view;
         let sources = sources(held, top);
-        let seats = Vec::from_iter(view.members.iter().map(|member| seat(member, view, &sources, signers)));
+        let evidence = Evidence { view, held, sources: &sources, heard, signers };
+        let seats = Vec::from_iter(view.members.iter().map(|member| evidence.seat(member)));
         let found = Vec::from_iter(seats.iter().filter_map(|seat| match *seat {
             Seat::Found(node) => Some(node),
             _ => None,
@@ -62,9 +62,14 @@ impl<'a> Past<'a> {
         let lacks_older_data =
             kept_to < base_to_reach(view.bases(), |arc| matches!(seats[arc], Seat::Found(_)));
         // Another line, or views that the signers have missed, may have had writes too.
-        let is_last = highest <= view.epoch.next()
+        let knows_of_rival = |Held { holding, .. }: &Held| {
+            holding.halted_by.is_some()
+                || holding.is_outlived
+                || holding.outranked_by.as_ref().is_some_and(|rival| rival.contradicts(view))
+        };
+        let is_last = heard.iter().all(|&(_, epoch)| epoch <= view.epoch.next())
             && top.holding.has_stake
-            && held.iter().all(|it| it.holding.halted_by.is_none() && !it.holding.is_outlived);
+            && !held.iter().any(knows_of_rival);
         // A view that nobody has merged for has only what the last plan found.
         let unserved = view.old_quorum().filter(|_| has_majority && found.is_empty() && is_last);
 
@@ -83,8 +88,7 @@ impl<'a> Past<'a> {
             None => None,
         };
         if let Some(quorum) = quorum {
-            let is_entire = found.len() == seats.len();
-            return Ok(Self { view: Some(view), sources, quorum, loss: None, is_entire, leapt_to: None });
+            return Ok(Self { view: Some(view), sources, quorum, loss: None, leapt_to: None });
         }
         let kind = if sources.is_empty() {
             LossKind::Everything
@@ -110,7 +114,7 @@ impl<'a> Past<'a> {
     ) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
         let quorum = OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO };
-        Self { view, sources, quorum, loss: Some(kind), is_entire: false, leapt_to }
+        Self { view, sources, quorum, loss: Some(kind), leapt_to }
     }
 }
 
@@ -170,34 +174,56 @@ fn sources<'a>(held: &[Held<'a>], top: &Held) -> Vec<Held<'a>> {
     sources
 }
 
-fn seat(member: &Member, view: &View, sources: &[Held], signers: &Signers) -> Seat {
-    // A ring may be moved as a whole, but one copied disk among originals may be a backup.
-    let is_copied =
-        |it: &Member| signers.get(&it.peer.id).is_none_or(|signer| signer.is_copied_since(it.incarnation));
-    let is_moved_whole = view.members.iter().all(is_copied);
-    // It has not voted. But if it counted without signing, it would count on both sides of a cut.
-    if member.is_lost() && !signers.contains_key(&member.peer.id) {
-        return Seat::Silent;
-    }
-    let heir = matches!(member.origin, Origin::Heir(_));
-    let stays = member.stays().skip(member.is_lost().into()).take(if heir { 1 } else { usize::MAX });
-    for Predecessor { peer, incarnation, replica_id, .. } in stays {
-        let Some(signer) = signers.get(&peer.id) else { return Seat::Silent };
-        let copy = sources.iter().find(|it| it.node() == peer.id).map(|it| it.holding).filter(|it| {
-            it.replica_id.is_some_and(|held| held == replica_id || replica_id.is_merged_from(held))
-        });
-        let mut runs = [incarnation].into_iter().chain(copy.and_then(|it| it.caught_up_in));
-        if runs.any(|run| !signer.speaks_for(run) || signer.is_copied_since(run) && !is_moved_whole) {
-            return Seat::Refuted;
+/// What the seats of a view are judged by.
+struct Evidence<'a> {
+    view: &'a View,
+    held: &'a [Held<'a>],
+    sources: &'a [Held<'a>],
+    heard: &'a [(NodeId, Epoch)],
+    signers: &'a Signers<'a>,
+}
+
+impl Evidence<'_> {
+    fn seat(&self, member: &Member) -> Seat {
+        let &Self { view, held, sources, heard, signers } = self;
+        // A ring may be moved as a whole, but one copied disk among originals may be a backup.
+        let is_copied = |it: &Member| {
+            signers.get(&it.peer.id).is_none_or(|signer| signer.is_copied_since(it.incarnation))
+        };
+        let is_moved_whole = view.members.iter().all(is_copied);
+        // It has not voted. But if it counted without signing, it would count on both sides of a cut.
+        if member.is_lost() && !signers.contains_key(&member.peer.id) {
+            return Seat::Silent;
         }
-        if copy.is_some() {
-            return Seat::Found(peer.id);
+        if member.attendance == Attendance::Vacant && held.iter().any(|it| it.holding.has_accepted_newcomer) {
+            return Seat::Silent;
         }
-    }
-    match member.origin {
-        _ if member.vacant_until.is_some() => Seat::Empty,
-        Origin::Established => Seat::Refuted,
-        Origin::Relieves { is_excused: false, .. } => Seat::Silent,
-        _ => Seat::Empty,
+        let heir = matches!(member.origin, Origin::Heir(_));
+        let stays = member.stays().skip(member.is_lost().into()).take(if heir { 1 } else { usize::MAX });
+        for Predecessor { peer, incarnation, replica_id, .. } in stays {
+            let Some(signer) = signers.get(&peer.id) else { return Seat::Silent };
+            let copy = held.iter().find(|it| {
+                let is_of_stay = |id| id == replica_id || replica_id.is_merged_from(id);
+                it.node() == peer.id && it.holding.replica_id.is_some_and(is_of_stay)
+            });
+            let mut runs = [incarnation].into_iter().chain(copy.and_then(|it| it.holding.caught_up_in));
+            if runs.any(|run| !signer.speaks_for(run) || signer.is_copied_since(run) && !is_moved_whole) {
+                return Seat::Refuted;
+            }
+            let has_moved_on = heard.iter().any(|&(node, epoch)| node == peer.id && epoch > view.epoch);
+            match copy {
+                Some(copy) if sources.contains(copy) => return Seat::Found(peer.id),
+                Some(copy) if copy.holding.is_whole => return Seat::Refuted,
+                // It has voted, or may have let go of a copy with which it had.
+                _ if copy.is_some() || has_moved_on => return Seat::Silent,
+                _ => {}
+            }
+        }
+        match member.origin {
+            _ if member.vacant_until.is_some() => Seat::Empty,
+            Origin::Established => Seat::Refuted,
+            Origin::Relieves { is_excused: false, .. } => Seat::Silent,
+            _ => Seat::Empty,
+        }
     }
 }

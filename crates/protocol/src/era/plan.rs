@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::findings::{Loss, Obstacle};
-use super::past::Past;
+use super::past::{Past, kept_to};
 use super::seating::Seating;
 use super::signer::{Held, Signers};
 use crate::replica::whole_buckets;
@@ -90,7 +90,9 @@ impl Plan {
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
             leapt_to,
         });
-        let losses = pieces.into_iter().filter_map(|it| Some(Loss { kind: it.past.loss?, range: it.range }));
+        let losses = pieces.into_iter().filter_map(|Piece { range, past, .. }| {
+            Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources) })
+        });
         Ok(Self { summary, assignments, losses: losses.collect(), silent: silent.into_values().collect() })
     }
 
@@ -126,25 +128,25 @@ fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<Piece<'a>
         held().flat_map(|it| [&it.holding.range.start].into_iter().chain(it.holding.range.end.key()));
     let starts = Vec::from_iter(BTreeSet::from_iter(borders.cloned().chain([Key::new()])));
     let mut covering = vec![Vec::new(); starts.len()];
-    let mut epochs = vec![Epoch::default(); starts.len()];
-    let mut note_epoch = |range: &KeyRange, epoch: Epoch| {
-        epochs[overlapping(&starts, range)].iter_mut().for_each(|highest| *highest = epoch.max(*highest));
+    let mut heard = vec![Vec::new(); starts.len()];
+    let mut note_epoch = |node: NodeId, range: &KeyRange, epoch: Epoch| {
+        heard[overlapping(&starts, range)].iter_mut().for_each(|all| all.push((node, epoch)));
     };
     for it in held() {
         covering[overlapping(&starts, &it.holding.range)].iter_mut().for_each(|all| all.push(it));
-        note_epoch(&it.holding.range, it.holding.view.epoch);
-        it.holding.outranked_by.iter().for_each(|view| note_epoch(&view.range, view.epoch));
+        note_epoch(it.node(), &it.holding.range, it.holding.view.epoch);
+        it.holding.outranked_by.iter().for_each(|view| note_epoch(it.node(), &view.range, view.epoch));
     }
-    signers
-        .values()
-        .flat_map(|it| &it.inventory.records)
-        .for_each(|(range, epoch)| note_epoch(range, *epoch));
+    for (&node, signer) in signers {
+        signer.inventory.records.iter().for_each(|(range, epoch)| note_epoch(node, range, *epoch));
+    }
 
     let mut pieces: Vec<Piece> = Vec::new();
     for (index, start) in starts.iter().enumerate() {
         let end = starts.get(index + 1).cloned().map_or(End::Open, End::Before);
-        let (range, epoch) = (KeyRange { start: start.clone(), end }, epochs[index]);
-        let past = Past::of(&range, &covering[index], epoch, signers, last.leapt_to)?;
+        let range = KeyRange { start: start.clone(), end };
+        let epoch = heard[index].iter().map(|&(_, epoch)| epoch).max().unwrap_or_default();
+        let past = Past::of(&range, &covering[index], &heard[index], signers, last.leapt_to)?;
         match pieces.last_mut().filter(|before| before.past == past) {
             Some(before) => (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch)),
             None => pieces.push(Piece { range, epoch, past }),
@@ -186,8 +188,8 @@ fn trace_intents(signers: &Signers, pieces: &[Piece], views: &mut [View]) -> Vec
                     // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
                     unconfirmed[anchor]
                         .insert(IntentName { scope: intent.scope.intersect(range), ..intent.clone() });
-                } else if is_orphan && !past.is_entire {
-                    // A member that has not signed may have applied it, and shown it to a client.
+                } else if is_orphan {
+                    // A member may have shown it to a client, and then not signed, or lost power before syncing it.
                     let given_up_at = &mut views[index].ancestry.given_up_at;
                     *given_up_at = ends[anchor].max(*given_up_at);
                 }

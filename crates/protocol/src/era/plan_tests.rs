@@ -114,6 +114,7 @@ impl Disks {
             halted_by: None,
             outranked_by: None,
             is_outlived: false,
+            has_accepted_newcomer: false,
         });
         holdings.last_mut().unwrap()
     }
@@ -187,6 +188,11 @@ fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
         disks.inventory(20).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })]
     };
     let learner = |disks: &mut Disks| disks.copy(9).replica_id = None;
+    let mut founding = first_view();
+    founding.members[0].origin = Origin::Founder;
+    let founder = || Disks::of(&founding, &[0, 1, 2]);
+    let mut rival = first_view();
+    rival.ancestry.line = Line(1);
     let table = [
         ("three", of(&[0, 1, 2]), None),
         ("two", of(&[0, 1]), Some(RecentWrites)),
@@ -203,6 +209,17 @@ fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
         (
             "a view after that",
             of(&[0, 1, 2]).with(|it| it.inventory(20).records.push((KeyRange::ALL, Epoch(9)))),
+            Some(RecentWrites),
+        ),
+        (
+            "a rival that it has counted up to",
+            of(&[0, 1, 2]).with(|it| it.copy(0).outranked_by = Some(Arc::new(rival))),
+            Some(RecentWrites),
+        ),
+        ("a founder that has never heard of it", founder().with(|it| it.inventory(0).holdings.clear()), None),
+        (
+            "a founder whose copy is damaged",
+            founder().with(|it| it.copy(0).is_whole = false),
             Some(RecentWrites),
         ),
         ("a predecessor of a learner", Disks::of(&relieved(None), &[0, 9, 1, 2]).with(learner), None),
@@ -330,7 +347,7 @@ fn transactions_are_followed_into_and_out_of_a_lossy_range() {
     let orphan = [(10, intent("a", &healthy))];
     assert_eq!(
         [keeps_history(4, &[]), keeps_history(4, &orphan), keeps_history(5, &orphan)],
-        [true, false, true]
+        [true, false, false]
     );
     assert_eq!(plan(4, &[(0, intent("z", &lossy))]).unconfirmed, [intent("z", &lossy)]);
 }

@@ -205,12 +205,11 @@ impl Node {
         if self.eras.has_ended || summary.era <= row.summary.era {
             return;
         }
-        let share = row.share_in(&summary, self.identity.id);
         let holds_nothing = !self.server.replicas.iter().any(|replica| replica.is_holding(io));
-        if !summary.former.contains(&row.summary.era) {
-            if self.is_stranded_by(&summary) {
-                self.end_run(Stop::Out(from.address));
-            }
+        let is_successor = summary.former.contains(&row.summary.era);
+        let share = row.share_in(&summary, self.identity.id).filter(|_| is_successor);
+        if !is_successor && !self.is_stranded_by(&summary, holds_nothing) {
+            // The two are rings of their own.
         } else if row.seals.last() > Some(&summary.era) && share.is_some() {
             // A later recovery is under way, and may count on this node as it is.
         } else if let Some(count) = share {
@@ -230,8 +229,11 @@ impl Node {
     }
 
     /// Whether this node has installed a plan that came to nothing, since its other signers have gone on without it.
-    fn is_stranded_by(&self, sibling: &PlanSummary) -> bool {
-        let io = &self.cx.io;
+    fn is_stranded_by(&self, sibling: &PlanSummary, holds_nothing: bool) -> bool {
+        let (io, signatures) = (&self.cx.io, &self.eras.row.summary.signatures);
+        if holds_nothing {
+            return signatures.iter().filter(|it| sibling.has_signer(it.node)).count() > signatures.len() / 2;
+        }
         let has_left = |peer: Peer| sibling.has_signer(peer.id);
         let seats = || self.server.replicas.seats(io).map(|(seat, _)| seat);
         seats().all(|seat| seat.owes_merge(io.me)) && seats().any(|seat| seat.view.peers().any(has_left))

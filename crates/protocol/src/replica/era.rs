@@ -37,6 +37,9 @@ impl Server {
                 || replica.outranked_by.as_ref().is_some_and(|later| {
                     matches!(replica.suspicion_before(io, later), Some((_, Suspicion::OldMemory)))
                 }),
+            has_accepted_newcomer: replica
+                .accepted_views()
+                .any(|next| next.replaces_a_member_of(&replica.view)),
         };
         // Only the keys in a hole are given up, since the rest may be their last copy.
         let stretches = |replica: &Replica| {

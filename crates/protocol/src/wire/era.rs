@@ -165,6 +165,8 @@ pub(crate) struct Holding {
     pub outranked_by: Option<Arc<View>>,
     /// Whether it has voted after its view's end, or has run on without remembering that end and has not been cleared of it.
     pub is_outlived: bool,
+    /// Whether it has accepted a next view that replaces a member.
+    pub has_accepted_newcomer: bool,
 }
 
 impl Versioned for Order {

@@ -152,9 +152,16 @@ pub mod tests {
     #[test]
     fn names_each_missing_machine_once_and_neighbouring_segments_as_one_range() {
         let seats = [seat("", "g", 1, [1, 2, 3]), seat("g", "m", 1, [1, 2, 3]), seat("m", "t", 1, [1, 2, 4])];
-        let mut losses =
-            Vec::from(seats.clone().map(|it| Loss { range: it.range, kind: LossKind::RecentWrites }));
-        losses.push(Loss { range: seat("t", "", 1, [2, 3, 4]).range, kind: LossKind::Everything });
+        let mut losses = Vec::from(seats.clone().map(|it| Loss {
+            range: it.range,
+            kind: LossKind::RecentWrites,
+            kept_to: Default::default(),
+        }));
+        losses.push(Loss {
+            range: seat("t", "", 1, [2, 3, 4]).range,
+            kind: LossKind::Everything,
+            kept_to: Default::default(),
+        });
         let text = of(&topology([node(1, seats)]), &forecast(&[1], &[2, 3, 4], losses));
         assert_eq!(
             ["host-2", "host-3", "host-4"].map(|host| text.matches(host).count()),
@@ -171,7 +178,11 @@ pub mod tests {
         let restarted = |number| node(number, [SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) }]);
         let text = |losses| of(&topology([1, 2].map(restarted)), &forecast(&[1, 2], &[3], losses));
         assert!(text(Vec::new()).contains("Nothing is lost"));
-        let text = text(vec![Loss { range: KeyRange::ALL, kind: LossKind::RecentWrites }]);
+        let text = text(vec![Loss {
+            range: KeyRange::ALL,
+            kind: LossKind::RecentWrites,
+            kept_to: Default::default(),
+        }]);
         assert!(text.contains("MAY BE LOST") && !text.contains("Nothing is lost"), "{text}");
     }
 
@@ -183,7 +194,8 @@ pub mod tests {
                 let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(kept_to) };
                 nodes.push(Report { former_copies: vec![copy], ..node(6, []) });
             }
-            let losses = vec![Loss { range: KeyRange::ALL, kind: LossKind::OlderData }];
+            let losses =
+                vec![Loss { range: KeyRange::ALL, kind: LossKind::OlderData, kept_to: Default::default() }];
             of(&topology(nodes), &forecast(&[3], &[1, 2], losses))
         };
         assert!(text(None).contains("EVERYTHING but"));

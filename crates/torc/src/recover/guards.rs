@@ -106,7 +106,7 @@ mod tests {
     }
 
     fn losing(kind: LossKind) -> Vec<Loss> {
-        vec![Loss { range: KeyRange::ALL, kind }]
+        vec![Loss { range: KeyRange::ALL, kind, kept_to: Default::default() }]
     }
 
     #[test]

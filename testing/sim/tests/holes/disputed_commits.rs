@@ -336,6 +336,37 @@ fn a_healthy_segment_that_drops_a_write_does_not_serve_that_revision_without_it(
     assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
 }
 
+/// Every member of the healthy segment signs. But the one that has shown the write to a client has lost power before syncing it.
+#[test]
+fn a_healthy_segment_does_not_serve_a_revision_without_a_write_that_was_read_before_a_power_cut() {
+    let scene = |seed| {
+        let mut dispute = Dispute::cast(seed, None)?;
+        let Dispute { ring, lost, healthy, coordinator, .. } = &mut dispute;
+        let told = healthy[3];
+        ring.retune(|tuning| tuning.max_direct_writes = 0);
+        lose(ring, move |it| is_always_lost(it) || tells_outcome(it) && it.to != told);
+        write_both(ring, *coordinator);
+        let is_fit = ring.step_until(SECOND, |ring| version_of_z(ring, told).is_some());
+        ring.hang_disk(told, PROMISE);
+        let at = version_of_z(ring, told).filter(|_| is_fit && has_record(ring, lost[1]))?;
+        let Outcome::Answered(shown) = ring.call(told, Request::of([get("z")]), SECOND) else { return None };
+        assert_eq!(shown.answers[0].entries().len(), 1);
+        ring.running().into_iter().for_each(|node| ring.crash(node));
+        (!ring.has_on_disk(told, "z")).then_some((dispute, at))
+    };
+    let (mut dispute, at) = scenes(1, scene).next().expect("there is one");
+    let Dispute { ring, lost, survivors, .. } = &mut dispute;
+    [lost[1], lost[2], survivors[1]].into_iter().for_each(|node| ring.destroy(node));
+    ring.run_for(SECOND);
+    lose(ring, is_always_lost);
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    dispute.recover();
+    assert_eq!(value_of_z(&mut dispute.ring, dispute.healthy[0]), None);
+    let past = Read { revision: Some(at.0.cast_signed()), ..Read::of(Span::key("z")) };
+    let outcome = dispute.ring.call(dispute.healthy[0], Request::of([Step::Read(past)]), PROMISE);
+    assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
+}
+
 /// The managers that are given up are only cut off. They have committed, and what they tell the healthy segment arrives after the
 /// recovery, at one member alone.
 #[test]

@@ -103,3 +103,24 @@ fn an_older_disk_that_signs_the_same_seal_does_not_install_its_plan() {
     assert!(ring.is_out(LAST), "it has installed a plan that was made from another disk");
     assert_whole(ring);
 }
+
+/// Only a spare installs the plan of a command that then dies. The next command does not reach it, and begins another era.
+#[test]
+fn a_spare_does_not_stay_in_an_era_that_has_come_to_nothing() {
+    let mut ring = ring_of_five();
+    let spare = ring.add_machine();
+    ring.run_for(PROMISE);
+    let command = ring.begin_recovery(spare, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    lose(&mut ring, move |it| it.from == spare);
+    run_to(&mut ring, command, Stage::Installing);
+    assert!(ring.step_until(PROMISE, |ring| ring.era_of(spare) > Some(Era::FIRST)));
+    ring.kill_command(command);
+    assert!(ring.report(spare).is_none_or(|report| report.seats.is_empty()));
+    ring.recover_via(ENTRANCE, LOSING_NOTHING);
+    heal(&mut ring);
+    ring.run_for(6 * PROMISE);
+    assert_eq!(ring.era_of(spare), ring.era_of(ENTRANCE), "it is stranded");
+    assert_eq!(read(&mut ring, spare, Span::key("a")), ["a"]);
+    assert_whole(ring);
+}

@@ -93,3 +93,19 @@ fn a_thin_member_alone_goes_on_only_with_the_operators_consent() {
     assert!(wreck.ring.settle().group_of("k").thin_machines().is_empty());
     assert_eq!(wreck.keys(), ["new"]);
 }
+
+/// The operator has given up only what the holder lacks. It stops before it has signed.
+#[test]
+fn consent_to_the_loss_of_older_data_is_for_no_more_than_was_forecast() {
+    let mut wreck = Wreck::new(1, true);
+    wreck.lose_the_rest();
+    let (ring, holder) = (&mut wreck.ring, wreck.holders[0]);
+    ring.start(holder);
+    ring.run_for(PROMISE);
+    let entrance = ring.running().into_iter().find(|&node| node != holder).expect("others run");
+    let command = ring.begin_recovery(entrance, LOSING_OLDER_DATA);
+    assert!(ring.step_until(PROMISE, |ring| !ring.transcript(command).forecasts.is_empty()));
+    ring.kill(holder);
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    assert_eq!(ring.transcript(command).forecasts.len(), 2, "the operator has not been asked again");
+}

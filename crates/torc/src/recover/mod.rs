@@ -20,6 +20,7 @@ use courier::Courier;
 const CONFIRMATION: &str = "recover";
 /// A node that is silent for so long is left out. One that is only restarting is back sooner.
 const PATIENCE: Duration = Duration::from_secs(10);
+const RESTART_TIME: Duration = Duration::from_secs(3);
 /// Empty nodes that the operator has just started may take a moment to join.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -75,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
         guards::HOW_TO_CHOOSE
     );
     let caller = Caller::new(&args.entrance.certificates)?;
-    let topology = caller.topology(&args.entrance.endpoint).await?;
+    let topology = look(&caller, &args.entrance.endpoint).await?;
     topology.damage().iter().for_each(|concern| println!("{}", concern.text));
     print!("{}", explanation::two_groups(&topology));
     guards::check_ring(&topology).map_err(|reason| refusal(reason, topology.is_recovering()))?;
@@ -94,6 +95,17 @@ pub async fn run(args: Args) -> Result<()> {
         Outcome::Declined | Outcome::Refused(_) => unreachable!("those have become errors"),
     }
     Ok(())
+}
+
+/// An earlier run may have left the nodes in the midst of their restart.
+async fn look(caller: &Caller, endpoints: &[String]) -> Result<Topology> {
+    let began = WallInstant::now();
+    loop {
+        match caller.topology(endpoints).await {
+            Err(_) if began.elapsed() < RESTART_TIME => tokio::time::sleep(RESTART_TIME / 20).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<Outcome> {

@@ -44,10 +44,11 @@ struct Scene {
 }
 
 impl Scene {
-    /// The members of the first segment have lost power, and one of them has stayed dark. So a recovery loses nothing,
+    /// The members of one segment have lost power, and one of them has stayed dark. So a recovery loses nothing,
     /// even if one more node dies.
     async fn set() -> Self {
-        let (mut scene, members) = Self::spread().await;
+        let mut scene = Self::under_load().await;
+        let members = scene.spread_out_group().await;
         scene.fleet.kill(members.clone()).await;
         members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
         scene.rebooted = members[1];
@@ -55,8 +56,7 @@ impl Scene {
         scene
     }
 
-    /// Gives the members of the first segment too.
-    async fn spread() -> (Self, Vec<usize>) {
+    async fn under_load() -> Self {
         let fleet = Fleet::found_with(NODES, &["--segment-kib=16"]).await;
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/stop_at_post.c");
         let flags = ["-shared", "-fPIC", source, "-o", LIBRARY];
@@ -72,21 +72,25 @@ impl Scene {
         }
         scene.await_more().await;
 
-        // Some other segment is to go on serving, so that the seal meets commits.
-        let members = eventually(async || {
-            let (members, status) = (scene.fleet.members(), scene.fleet.status());
-            let is_spared =
-                |client: &&Value| members.iter().all(|&it| scene.fleet[it].client.to_string() != **client);
-            let serves_on = |segment: &Value| {
-                segment["members"].as_array().unwrap().iter().filter(is_spared).count() >= 3
+        scene
+    }
+
+    /// The members of a segment without which some other segment still serves, so that the seal meets commits.
+    async fn spread_out_group(&self) -> Vec<usize> {
+        eventually(async || {
+            let status = self.fleet.status();
+            let members = |segment: &Value| {
+                let clients: Vec<SocketAddr> = serde_json::from_value(segment["members"].clone()).unwrap();
+                Vec::from_iter((0..NODES).filter(|&it| clients.contains(&self.fleet[it].client)))
             };
-            let has_spread = status["segments"].as_array().is_some_and(|all| all.iter().any(serves_on));
-            (members.len() == 5 && has_spread)
-                .then_some(members)
-                .ok_or(format!("nothing has spread: {status:#}"))
-        });
-        let members = members.await;
-        (scene, members)
+            let groups = Vec::from_iter(status["segments"].as_array().into_iter().flatten().map(members));
+            let spares_another = |group: &&Vec<usize>| {
+                groups.iter().any(|other| other.iter().filter(|it| !group.contains(it)).count() >= 3)
+            };
+            let whole = groups.iter().filter(|group| group.len() == 5).find(spares_another);
+            whole.cloned().ok_or(format!("nothing has spread: {status:#}"))
+        })
+        .await
     }
 
     async fn await_more(&self) {
@@ -312,7 +316,11 @@ mod as_root {
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_cut_heals_after_a_recovery_on_one_side_of_it() {
         Sandbox::enter().unwrap();
-        let (mut scene, members) = Scene::spread().await;
+        let mut scene = Scene::under_load().await;
+        scene.spread_out_group().await;
+        let first_group =
+            async || Some(scene.fleet.members()).filter(|it| it.len() == 5).ok_or("it moves".into());
+        let members = eventually(first_group).await;
         let others = Vec::from_iter((0..NODES).filter(|number| !members.contains(number)));
         let (near, far) = ([&members[..2], &others[..3]].concat(), [&members[2..], &others[3..]].concat());
         let [ours, theirs] = [&near, &far].map(|side| {

@@ -69,6 +69,9 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, sandbox: Sandbox) -> Res
         checked.finish(running, None).await;
     } else {
         tokio::join!(stage.take_census(), checked.finish(running, Some(args.patience)));
+        let nodes = Vec::from_iter(stage.ring.running().into_iter().map(|id| stage.ring.nodes[id].client));
+        let verified = torc.run(&["verify"], &nodes).await.map(drop);
+        recorder.demand(&[1, 70], "the replicas of every key agree", verified);
         recorder.demand(&[23], "no node ends by itself", stage.ring.ensure_none_crashed());
     }
     followers.shutdown().await;

@@ -30,6 +30,11 @@ fn two_runs_of_one_disk_lose_no_write_and_one_of_them_stops() {
 }
 
 #[test]
+fn full_disks_and_damage_to_most_of_a_group_lose_nothing() {
+    assert_each_passes("--faults=filled-disks,ruined-values");
+}
+
+#[test]
 fn a_former_group_that_comes_back_on_old_disks_gives_no_wrong_answer() {
     assert_each_passes("--faults=crash,revival-cut-off");
 }

@@ -5,4 +5,20 @@ have a bare majority meanwhile. If one more machine dies then, and the site come
 
 **The change.** A group with no vote to spare makes its offer at once. Its second thin seat, the seats of groups that still have four voters, and all returns keep to the pace.
 
+| | before | after |
+|---|--:|--:|
+| the script, with a crash after 5 s | 2 of 54 segments need a person | none, in 3 of 3 runs |
+| `torc-sim days lost-site-a --nodes 45 --seconds 20 --warm-up 5`, on time, two seeds | 99.43%, 99.47% | 99.56%, 99.70% |
+
+The simulator's second build also had eras and distinct revisions, so its row shows only that the feared cost to clients did not appear at that size.
+
 **The model** now has outages of sites (`--site-outages`). It lets a thin seat crowd a site while another is dark, as the protocol does, and makes no bulk copy for an outage.
+With 120 outages of five minutes a year, links of 100 Mbit/s and half of all departures for good, six simulated months gave:
+
+| seats vote after | calls a year, from near misses | calls seen in the six months |
+|---|--:|--:|
+| 3 s | 2.3 | 5 |
+| 8 s, about the mean of the old pace | 8.4 | 7 |
+
+Without outages it is 0.6. The near misses leave out the case in which the outage comes second, so the count is the safer figure, rough as it is: about one outage in thirteen needs a person, and no data was at risk in any.
+That is hardly better than the estimate for the old pace, and is not explained. Three seconds of deaths on either side of the outage account for about one in forty.

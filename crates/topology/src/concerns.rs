@@ -23,6 +23,8 @@ pub enum Severity {
     /// Something is wrong with a machine, and the ring does without it or is not harmed by it.
     Notice,
     Mending,
+    /// Many requests fail. That ends by itself if its cause is a rush or a passing fault, so it calls for nobody.
+    Failing,
     NeedsPerson,
 }
 
@@ -49,6 +51,7 @@ impl Topology {
             Well => "All is well: every key has all its replicas, and nothing needs a person.",
             Notice => "Every key has all its replicas, but some things are worth a look.",
             Mending => "Nothing needs a person: the ring is mending itself.",
+            Severity::Failing => "Many requests are failing.",
             NeedsPerson => "The ring needs a person.",
         };
         Verdict { severity, headline, concerns }

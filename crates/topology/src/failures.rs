@@ -26,9 +26,9 @@ pub struct Failures {
     pub causes: Vec<(String, u64)>,
     /// The mean time of a sync, at the median node.
     pub sync_ms: Option<u64>,
-    /// Whether too many have failed in every interval of that minute.
+    /// Whether too many have failed in the latest interval too.
     #[serde(skip)]
-    is_lasting: bool,
+    goes_on: bool,
 }
 
 impl Topology {
@@ -56,8 +56,7 @@ impl Topology {
             failed,
             causes,
             sync_ms: syncs.get(syncs.len() / 2).copied(),
-            is_lasting: recent.len() == intervals
-                && recent.iter().all(|traffic| is_too_many(traffic.errors, requests_in(traffic))),
+            goes_on: recent.last().is_some_and(|traffic| is_too_many(traffic.errors, requests_in(traffic))),
         }
     }
 }
@@ -88,10 +87,7 @@ impl Failures {
             percent(self.failed, self.requests),
             causes.join(", ")
         );
-        Some(Concern {
-            severity: if self.is_lasting { Severity::NeedsPerson } else { Severity::Notice },
-            text,
-        })
+        Some(Concern { severity: if self.goes_on { Severity::Failing } else { Severity::Notice }, text })
     }
 }
 
@@ -116,9 +112,9 @@ mod tests {
     }
 
     #[test]
-    fn failures_are_told_with_their_causes_and_need_a_person_once_they_last() {
+    fn failures_are_told_with_their_causes_for_a_minute() {
         let (severity, text) = verdict_after(&[83; 12]);
-        assert_eq!(severity, Severity::NeedsPerson);
+        assert_eq!(severity, Severity::Failing);
         for part in
             ["83% of the requests", "stalled_segment (75%), client_gave_up (25%)", "a sync takes 400 ms"]
         {

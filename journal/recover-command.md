@@ -29,6 +29,11 @@ would only run the command again. The flags for the graver losses are still dema
   side therefore takes a `torc recover` there, which loses nothing.
 - A following backup that moved between two recovered halves of a ring restored writes that its ring never had. It had asked only whether the last leap came after
   its full backup. It now notes the leap for each full backup, and any other answer is a gap. Two leaps within the same second still look alike.
+- A second run that began while the signers were restarting found its entrance closed, or so few nodes that it spoke of a partition. It now waits for the
+  entrance, and judges a partition by its own survey.
+
+**The pause.** `scripts/recovery-pause` measures it from the first seal until every node and every segment has served a read. With 30 processes on five busy
+cores it was 3.5 s, in one run. The survey before it takes as long again, while the ring still serves.
 
 **The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or
 run a second command, all under writes that are checked afterwards. `scripts/soak` goes through every order.

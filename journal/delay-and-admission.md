@@ -10,7 +10,7 @@ Nine nodes with links of 100 Mbit/s served the site's mix on a third of that. Cl
 - A late read asked all five members, and then again every second. Each repeat was answered with the value.
 - [The window](windows.md) watched only the processor.
 
-All figures below are single runs on a machine with a load of 100 to 400 on 32 cores, so those of real processes are rough. The *large article* is the run above, with a median article of 15 KB and a queue of 100 ms. The *rush* offers that ring nine times its 900 operations a second for 20 s, which is about three times what its links carry.
+Most figures below are single runs on a machine with a load of 100 to 500 on 32 cores, so those of real processes are rough. The *large article* is the run above, with a median article of 15 KB and a queue of 100 ms. The *rush* offers that ring nine times its 900 operations a second for 20 s, which is about three times what its links carry.
 
 ## Step by step
 
@@ -60,4 +60,29 @@ The median over peers keeps a few slow ones from counting. A mean that was cappe
 
 `torc-sim days rush --bottleneck NAME --nodes 12 --seconds 16 --warm-up 2 --churn 0`. The capacity is about the highest rate at which 95% were on time when nothing was refused for that resource. The links' 5,100 is generous, since they collapsed after some seconds at that rate, and bore 3,800.
 
-More is served than the capacity, since the first thing to fill is the end of recent changes, and other segments go on. That is also the price: edits get far less than their share.
+| a second | offered | capacity | on time | edits on time, of their share of the capacity |
+|---|--:|--:|--:|--:|
+| `processor` | 19,100 | 6,400 | 7,700 | 103 of 375 |
+| `link`, with a queue of 40 ms | 15,300 | 5,100 | 10,700 | 287 of 300 |
+| `link`, with one of 2 s | 15,300 | 5,100 | 10,400 | 326 of 300 |
+| `disk-reads` | 19,100 | 6,400 | 14,600 | 415 of 375 |
+| `disk-writes` | 15,300 | 5,100 | 14,600 | 261 of 300 |
+
+Each had at least 99.6% on time from the second second after the rush. The capacities for the processor and for reads are lower bounds, since no higher rate was tried without windows.
+
+More is served than the capacity, since the first thing to fill is the end of recent changes, and other segments go on. So the total flatters, and on full processors edits get far less than their share.
+
+## On real processes
+
+| trial | on time during it | afterwards |
+|---|---|---|
+| the large article, with queues of 40 ms, 100 ms and 2 s | 79, 77 and 78% of the mix | 99% in the next 5 s |
+| three times the mix, which about fills the links, with the same queues | 53, 83 and 51%. In the first and the last, the generator fell behind by over 100 ms. | 85, 100 and 99% in the next 5 s |
+| eight times the mix, with a queue of 400 ms | 2,100 a second, where the links carry about 2,400 to 2,700 | 98% in the next 5 s |
+| the audit's `full-links` | 109% of the capacity that it measures. It had 21% before, and 59% with expiry alone. | 100% |
+| `torc-lab day rush --cold --disk-operations 150 --nodes 9 --articles 40000 --rate 400 --overload 8` | 450 a second, and 360 more late. The disks were full, and their capacity is between 500 and 1,000. | 100% after 3 s |
+| 30 nodes on two cores, offered 12,000 a second | 21%, against 26% before. The generator fell behind in both. | 94% in the next 5 s |
+
+**So the aim of 80% is not shown on real processes for the disk or the processor.** Many nodes on few cores do no better than before: over half of what they served was late. That needs a quiet machine.
+
+A calm ring of nine at 5,000 a second refused nothing. It had 99.3 and 99.96% on time, at 296 and 322 µs an operation, and nearly all its misses arose outside the nodes. The release before had 100 and 100% at 302 and 290 µs. That was a release build and this was not, so a loss of a few percent of throughput would not have shown.

@@ -13,12 +13,12 @@ have a bare majority meanwhile. If one more machine dies then, and the site come
 The simulator's second build also had eras and distinct revisions, so its row shows only that the feared cost to clients did not appear at that size.
 
 **The model** now has outages of sites (`--site-outages`). It lets a thin seat crowd a site while another is dark, as the protocol does, and makes no bulk copy for an outage.
-With 120 outages of five minutes a year, links of 100 Mbit/s and half of all departures for good, six simulated months gave:
+With 1,000 outages of five minutes a year, links of 100 Mbit/s and half of all departures for good, four simulated months have about 330 outages:
 
-| seats vote after | calls a year, from near misses | calls seen in the six months |
+| seats vote after | calls seen | calls a year, from near misses |
 |---|--:|--:|
-| 3 s | 2.3 | 5 |
-| 8 s, about the mean of the old pace | 8.4 | 7 |
+| 3 s | 24, or one outage in 14 | 17 |
+| 8 s, about the mean of the old pace | 49, or one in 7 | 44 |
 
-Without outages it is 0.6. The near misses leave out the case in which the outage comes second, so the count is the safer figure, rough as it is: about one outage in thirteen needs a person, and no data was at risk in any.
-That is hardly better than the estimate for the old pace, and is not explained. Three seconds of deaths on either side of the outage account for about one in forty.
+No data was at risk in any. The near misses give a quarter of the count, because they leave out the case in which the outage comes second, so the count is the figure to use.
+Three seconds of deaths on either side of an outage account for about one call in 40 outages. The rest is not traced. Groups that already have two thin seats, and so can get no third, are the likely cause.

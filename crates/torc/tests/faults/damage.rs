@@ -167,7 +167,7 @@ async fn replicas_that_have_lost_the_same_keys_are_named_and_never_answer_withou
     assert!(String::from_utf8_lossy(&recover.stdout).contains("Damage on the disks"), "{recover:?}");
 
     // The two sound copies happen to have every write.
-    let flags = ["recover", "--yes", "--overrule-witnesses", &format!("--endpoint={}", fleet[4].client)];
+    let flags = ["recover", "--yes", &format!("--endpoint={}", fleet[4].client)];
     let recover = torc().args(flags).output().unwrap();
     assert!(recover.status.success(), "{recover:?}");
     assert_nothing_is_lost(&fleet).await;

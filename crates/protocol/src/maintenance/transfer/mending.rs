@@ -14,7 +14,9 @@ use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Filling, Replica, SourceChoice, choose_sources};
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Instant, Key, KeyRange, Sender, Space, Timestamp};
-use crate::wire::{IntentKey, PullCursor, PullPosition, Reply, Request, Row, SourceStatus, TxnStateCursor};
+use crate::wire::{
+    IntentKey, PullCursor, PullPosition, Reply, Request, Row, SourceStatus, TxnStateCursor, View,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const HOLES_AT_ONCE: usize = 256;
@@ -64,8 +66,10 @@ impl Mending {
             // Some hole overlaps those of too many others, until they have filled theirs.
             let sources_for =
                 |hole| match choose_sources(call.view(), as_for(hole, &statuses), needed, is_patient) {
-                    SourceChoice::Found(sources) => Some(sources),
-                    SourceChoice::TooFewAnswers | SourceChoice::Outdated => None,
+                    SourceChoice::Found(sources) if !is_lost_by_most(hole, call.view(), &statuses) => {
+                        Some(sources)
+                    }
+                    _ => None,
                 };
             let Some((first, sources)) = holes.iter().find_map(|hole| Some((hole, sources_for(hole)?)))
             else {
@@ -96,6 +100,15 @@ impl Mending {
                 Self::Copying(Box::new(Copying { filling, sources, most_complete, step, download: None }));
         }
     }
+}
+
+/// A roll call would excuse these members if they are founders or heirs, since an empty disk of those may never have voted.
+fn is_lost_by_most(hole: &KeyRange, view: &View, statuses: &[(Sender, SourceStatus)]) -> bool {
+    let has_lost = |(from, status): &&(Sender, SourceStatus)| {
+        status.has_hole_in(hole)
+            && view.member(from.peer.id).is_some_and(|it| Some(it.replica_id) == status.replica_id)
+    };
+    statuses.iter().filter(has_lost).count() > view.slack()
 }
 
 /// What the statuses come to for the keys of one hole.

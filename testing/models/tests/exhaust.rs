@@ -459,6 +459,7 @@ fn a_lossless_plan_has_every_write() {
         PredecessorOfSilentMemberCounts,
         PredecessorsAreNotMerged,
         HoldersAreNotMerged,
+        FormerMemberCounts,
     ];
     check(&flaws, |flaw| exhaust(Plan { changes: 2, spares: 1, old_disk: false, flaw }));
 }

@@ -45,6 +45,8 @@ pub enum Flaw {
     HoldersAreNotMerged,
     /// A disk counts although a witness knows that it has adopted a later view.
     RefutedDiskCounts,
+    /// A member that has let go of its copy passes for one that has never voted.
+    FormerMemberCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +70,8 @@ struct Disk {
     views: [u8; KEYS],
     has_caught_up: [bool; KEYS],
     has_write: bool,
+    /// It then reports no view of the written key.
+    has_let_go: bool,
 }
 
 type Disks = [Disk; MAX_NODES];
@@ -105,6 +109,8 @@ pub enum Step {
     },
     /// Anti-entropy brings the write to a voter.
     Pull(usize),
+    /// A seat's predecessor wipes its copy.
+    LetGo(usize),
     Snapshot(u8),
 }
 
@@ -177,6 +183,15 @@ impl State {
         Some(())
     }
 
+    fn let_go(&mut self, seat: usize) -> Option<()> {
+        let newest = self.newest(KEY);
+        let Seat { member, predecessor, is_thin } = self.view(newest).seats[seat];
+        demand(!is_thin && self.votes(member, KEY, newest) && self.votes(predecessor?, KEY, newest))?;
+        let disk = &mut self.disks[usize::from(predecessor?)];
+        (disk.has_caught_up[KEY], disk.has_write, disk.has_let_go) = (false, false, true);
+        Some(())
+    }
+
     fn write(&mut self, without: usize) -> Option<()> {
         let some_voter = self.disks.iter().filter(|it| it.has_caught_up[KEY]);
         let is_quorum = |&view: &u8| {
@@ -203,7 +218,8 @@ impl Plan {
 
     /// The view that the plan builds on, for the written key.
     fn base(&self, state: &State, disks: &Disks, signers: Set) -> Option<View> {
-        let reports = signers.iter().map(|node| disks[usize::from(node)].views);
+        let reports = signers.iter().map(|node| disks[usize::from(node)]);
+        let reports = reports.filter(|disk| !disk.has_let_go).map(|disk| disk.views);
         let view = match self.flaw {
             Some(Flaw::LowestView) => reports.map(|views| views[KEY]).min(),
             Some(Flaw::HighestViewOfEitherHalf) => reports.flatten().max(),
@@ -219,6 +235,7 @@ impl Plan {
         let has_past = |seat: &&Seat| {
             let has_stand_in = seat.predecessor.and_then(trusted).is_some_and(|it| it.has_caught_up[KEY]);
             match trusted(seat.member) {
+                Some(member) if member.has_let_go => self.has(Flaw::FormerMemberCounts),
                 Some(member) => member.has_caught_up[KEY] || has_stand_in || self.has(Flaw::LearnerCounts),
                 None => has_stand_in && self.has(Flaw::PredecessorOfSilentMemberCounts),
             }
@@ -281,6 +298,7 @@ impl Model for Plan {
                 steps.extend([false, true].map(|is_thin| Step::Replace { key, seat, is_thin }));
             }
         }
+        steps.extend((0..SEATS).map(Step::LetGo));
         if state.changes < self.changes {
             steps.extend([Step::Split, Step::Merge]);
         }
@@ -326,6 +344,7 @@ impl Model for Plan {
                 demand(!seat.is_thin && state.votes(seat.member, KEY, state.newest(KEY)))?;
                 next.disks[usize::from(seat.member)].has_write = true;
             }
+            Step::LetGo(seat) => next.let_go(seat)?,
             Step::Snapshot(node) => next.snapshot = Some((node, state.disk(node))),
         }
         next.changes += u8::from(next.views.len() > state.views.len());

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
+use torc_protocol::era::{self, Obstacle};
 use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -122,6 +123,10 @@ fn both_groups_stay_halted_through_a_power_cut_and_another_partition() {
 /// A ring of three is copied and outgrown, and comes back cut off. Its first `rebooted` nodes then lose power again and
 /// again, which raises its epoch above the real one.
 fn outgrown_ring(seed: u64, rebooted: usize) -> Divided {
+    met(outgrown_ring_apart(seed, rebooted))
+}
+
+fn outgrown_ring_apart(seed: u64, rebooted: usize) -> Divided {
     let mut ring = Scenario::calm(seed, Layout::even(3, 3), Tuning::default());
     write_key(&mut ring, MachineId(0), "before");
     ring.ignore_invariants();
@@ -142,7 +147,27 @@ fn outgrown_ring(seed: u64, rebooted: usize) -> Divided {
         former[..rebooted].iter().for_each(|&member| divided.ring.start(member));
     }
     divided.ring.run_for(PROMISE);
-    met(divided)
+    divided
+}
+
+/// The lines are too far apart for their views to show it, and only one member of the lower is left.
+#[test]
+fn a_recovery_does_not_wipe_a_member_that_holds_out_against_a_much_later_view() {
+    for seed in SEEDS {
+        let Divided { mut ring, inside, outside } = outgrown_ring_apart(seed, 1);
+        write_key(&mut ring, inside[0], "inside");
+        write_key(&mut ring, outside[0], "outside");
+        let is_seated = |node: &MachineId| ring.report(*node).is_some_and(|it| !it.seats.is_empty());
+        let members = Vec::from_iter(outside.iter().copied().filter(is_seated));
+        ring.run_for(PROMISE);
+        members[1..].iter().for_each(|&node| ring.destroy(node));
+        lose(&mut ring, |it| it.carries(MessageKind::Invite));
+        ring.run_for(6 * PROMISE);
+        assert!(ring.has_on_disk(members[0], "outside"));
+        let outcome =
+            ring.try_to_recover(inside[0], Operator { even_if_healthy: true, ..LOSING_RECENT_WRITES });
+        assert!(matches!(outcome, Some(era::Outcome::Refused(Obstacle::TwoLines { .. }))), "{outcome:?}");
+    }
 }
 
 #[test]
@@ -319,12 +344,16 @@ fn assert_outranked_through_restarts(Divided { mut ring, inside, .. }: Divided) 
     lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
     ring.run_for(PROMISE);
     let mut ring = Divided::cut(ring, inside.clone()).ring;
-    for _ in 0..3 {
+    let rival_epoch = Topology::of(&ring).group_of("before").epoch;
+    // Each restart takes a view, and to count past the rival's epoch does not bring its writes.
+    for _ in 0..rival_epoch + 3 {
         inside.iter().for_each(|&node| ring.kill(node));
         inside.iter().for_each(|&node| ring.start(node));
         ring.run_for(PROMISE);
         assert_eq!(ring.call(inside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
     }
+    let epoch = ring.report(inside[0]).expect("it runs").seats[0].epoch;
+    assert!(epoch >= rival_epoch, "the story has not counted up to the rival");
 }
 
 /// `torc safe-to-stop` and `torc status` go by these reports.

@@ -16,9 +16,22 @@ The argument was that a newcomer votes only after a majority of the seats has ad
 
 One rule would have covered all three: a seat does not count if any signer has accepted a view that replaces its member. It lost, because a proposal that was never finished would then end the history, which is the fault of [late views](late-views.md) again.
 
+## Nodes that are out
+
+A node that heard of a later era exited and wrote nothing, so that a mistaken recovery could be undone by starting it again. That had two faults. Restarted behind a cut, a majority of such nodes served stale reads, where the old design had stayed halted. And after an undoing the real ring was still in the old era, so one forgotten node of the discarded side stopped all of it again.
+
+A file that marks the folder, with a step to remove it, would have mended only the first. Instead the node signs the seal of the era that has left it out. It then does no work until its own side is recovered, and that begins a sibling of the discarded era, which ignores it. The command asks for `--not-a-partition` there, since it makes a second ring if the other side still runs.
+
 ## The others
 
+- **A key that most of a group had lost to damage was filled from the rest**, without its last write and without a word. A roll call excuses founders and heirs with empty disks, and a hole counted as one. Every member is an heir until the first change of view after a recovery.
 - **A revision was served without a write that had been read.** A healthy range kept its history if all its members had signed, although it dropped an orphan. But a member shows a commit before it has synced it, and a power cut is the usual reason for a recovery. The model had no such exception, and now the code has none.
 - **Consent grew.** The operator confirmed the loss of a few seconds that a holder lacked. The holder then stopped, and the command gave up all the older data without asking, since the kind of loss was the same. A loss now says up to when the writes are kept.
 - **A spare stayed for good in an era that had come to nothing**, if it alone had installed a dead command's plan. It now follows a rival plan that most of its fellow signers have.
 - **A member that knew of a rival line with its own epoch, or the next, did not make the range lossy.** This was shown only on hand-written inventories.
+
+## What was not changed
+
+- **A commit that the signers of a lossy range have only accepted is dropped**, which the old design kept. Their disks are the same as in the run in which the lost managers aborted it, and its client was told so. To keep it would trade a loss that the operator has confirmed for a write that never happened.
+- **A learner that was rebooted and seated again is believed** when its disk says that it never voted, so its predecessor counts. That is the trust which a recovery gives every rebooted disk.
+- These were seen only on paper, and each needs several rounds and a further fault. A repeat may reuse the last plan's leap because of a signer that this plan had not merged, although the range has served since. A witness that has installed a plan no longer objects to a disk that has not. And a repeat needs fewer of the old seats if some were empty, so two operators on two sides of a cut could both be told that they lose nothing.

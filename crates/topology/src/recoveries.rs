@@ -43,6 +43,12 @@ impl Topology {
         self.nodes.iter().any(|node| node.era.seal.is_some()) || self.segments.iter().any(has_to_merge)
     }
 
+    /// Whether nodes of the entrance's era have heard of a later one, and have been started again out of its reach.
+    pub fn is_out(&self) -> bool {
+        let entrance = self.nodes.iter().find(|node| node.peer.id == self.entrance);
+        self.nodes.iter().any(|node| node.era.is_out && entrance.is_some_and(|it| it.era.era == node.era.era))
+    }
+
     /// A node of a later era than the entrance's, if the entrance has missed a recovery.
     pub fn later_era(&self) -> Option<&Report> {
         let entrance = self.nodes.iter().find(|node| node.peer.id == self.entrance)?;
@@ -67,6 +73,13 @@ impl Topology {
 }
 
 pub(crate) fn under_way(topology: &Topology) -> Option<String> {
+    if topology.is_out() {
+        return Some(format!(
+            "A recovery has gone on without these nodes, so they serve no more. Empty their folders. But if it was a \
+             mistake, stop every node that it has recovered, and run `{} --not-a-partition`.",
+            topology.recover_command()
+        ));
+    }
     topology.is_recovering().then(|| {
         format!(
             "A recovery has paused the ring, and has not finished. Unless its command is still running, run \

@@ -4,7 +4,7 @@ use torc_protocol::era::Outcome;
 use torc_protocol::keys::Key;
 
 use crate::scenario::Scenario;
-use crate::script::{PROMISE, SECOND};
+use crate::script::{LOSING_NOTHING, PROMISE, SECOND};
 use crate::topology::Topology;
 use crate::world::{MachineId, Operator};
 
@@ -47,13 +47,15 @@ impl Scenario {
         }
     }
 
-    /// Undoes a mistaken recovery: wipes the nodes of the latest era, and starts those that are out before them.
+    /// Undoes a mistaken recovery: wipes the nodes of the latest era, starts those that are out before them, and recovers those.
     pub fn go_back_to_earlier_era(&mut self) {
         let (losers, others): (Vec<_>, Vec<_>) =
             self.machines().into_iter().partition(|&id| self.era_of(id) == self.latest_era());
         losers.iter().for_each(|&id| self.wipe(id));
         self.run_for(SECOND);
         others.into_iter().chain(losers).for_each(|id| self.start(id));
+        self.run_for(PROMISE);
+        self.recover(LOSING_NOTHING);
     }
 
     /// Whether the machine's disk has a synced version of the key.

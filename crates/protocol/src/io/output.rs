@@ -70,6 +70,6 @@ pub enum Stop {
     AnotherRun(SocketAddr),
     /// A recovery needs the node to start again from its disk, which has been synced.
     Restart,
-    /// The node at this address is in a later era, which has begun without this one. The disk is as it was.
+    /// The node at this address is in a later era, which has begun without this one. The disk has its data, and a seal.
     Out(SocketAddr),
 }

@@ -16,12 +16,14 @@ const KEY: &[u8] = b"era";
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EraRow {
     pub(super) summary: Arc<PlanSummary>,
-    /// Those that it has signed since it last worked, and that have not been released. The highest is last.
+    /// Those that it has signed since it last worked, and that have not been released, the highest last.
     pub(super) seals: Vec<Era>,
     /// The run that signed the first of those.
     pub(super) sealed_in: Option<Incarnation>,
     /// It signs only higher seals, and installs only the plan of the last that it has signed.
     pub(super) promised: Era,
+    /// Whether one of the seals is that of an era which has left it out. That is never released.
+    pub(super) is_out: bool,
 }
 
 /// What leaves once the disk has all that was written before.

@@ -43,7 +43,7 @@ impl Node {
     pub(super) fn era_report(&self) -> EraReport {
         let (io, row) = (&self.cx.io, &self.eras.row);
         let unmerged = self.server.replicas.seats(io).filter(|(seat, _)| seat.owes_merge(io.me)).count();
-        EraReport { era: row.summary.era, seal: row.seals.last().copied(), unmerged }
+        EraReport { era: row.summary.era, seal: row.seals.last().copied(), is_out: row.is_out, unmerged }
     }
 
     /// Takes from a packet the messages that pass between eras. Returns whether the rest may be heard.
@@ -128,13 +128,7 @@ impl Node {
                     && seal > row.promised
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
-                row.seals.push(seal);
-                row.sealed_in.get_or_insert(io.me.incarnation);
-                row.promised = seal;
-                self.eras.row.save(&mut io.disk);
-                self.eras.collected.clear();
-                io.log(Transition::Sealed { era: seal });
-                self.next_tick = io.now + io.tuning.probe_interval;
+                self.sign(seal)
             }
             Action::Release(seal) if row.seals.contains(&seal) => {
                 row.seals.retain(|&signed| signed != seal);
@@ -173,6 +167,19 @@ impl Node {
             serving: serving.map(|replica| replica.range.clone()).collect(),
             inventory: wants_inventory.then(|| self.inventory()),
         }))
+    }
+
+    fn sign(&mut self, seal: Era) {
+        let (io, row) = (&mut self.cx.io, &mut self.eras.row);
+        if let Err(index) = row.seals.binary_search(&seal) {
+            row.seals.insert(index, seal);
+        }
+        row.sealed_in.get_or_insert(io.me.incarnation);
+        row.promised = row.promised.max(seal);
+        row.save(&mut io.disk);
+        self.eras.collected.clear();
+        io.log(Transition::Sealed { era: seal });
+        self.next_tick = io.now + io.tuning.probe_interval;
     }
 
     fn inventory(&mut self) -> Inventory {
@@ -224,6 +231,9 @@ impl Node {
             self.identity.ring_config = Some(ring);
             self.install(Share { summary, assignments: Vec::new() });
         } else {
+            // It must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.
+            self.eras.row.is_out = true;
+            self.sign(summary.era);
             self.end_run(Stop::Out(from.address));
         }
     }

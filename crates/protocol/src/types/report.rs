@@ -87,6 +87,8 @@ pub struct EraReport {
     pub era: Era,
     /// Set while it waits for a recovery's plan, and does no work.
     pub seal: Option<Era>,
+    /// Whether it has that seal because it has heard of a recovery that left it out.
+    pub is_out: bool,
     /// How many of its seats have yet to merge the copies of the era before.
     pub unmerged: usize,
 }

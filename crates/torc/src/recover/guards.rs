@@ -37,6 +37,11 @@ pub fn check_ring(topology: &Topology) -> Result<()> {
 
 pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
     let loses = |kind| forecast.losses.iter().any(|loss| loss.kind == kind);
+    ensure!(
+        args.not_a_partition || !topology.is_out(),
+        "an earlier recovery has gone on without these nodes, and this would make a second ring. If that was a \
+         mistake, and you have stopped every node that it has recovered, add --not-a-partition"
+    );
     // Witnesses object when former members have come back on old disks. To recover those would make a second group.
     let is_refuted = topology.segments.iter().any(|segment| !segment.serves() && segment.is_refuted);
     // Where all the members answer and no witness objects, the disks are merely copies, or older than their seats.

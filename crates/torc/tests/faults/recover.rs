@@ -142,10 +142,12 @@ async fn a_mistaken_recovery_is_undone_by_stopping_its_nodes_and_starting_those_
     let (mut fleet, receipts) = recover_by_mistake().await;
     fleet.kill([0, 1, 5, 6, 7]).await;
     (2..5).for_each(|number| fleet.start(number));
-    // As they woke, they may have signed the seal that was waiting in their sockets.
     fleet.await_meeting().await;
+    assert_refuses(&fleet).await;
+    assert!(fleet.status()["concerns"].to_string().contains("has gone on without these nodes"));
+    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("a second ring")));
     eventually(async || {
-        let (succeeded, said) = recover(&fleet, "recover");
+        let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
         assert!(!said.contains("LOST"), "{said}");
         succeeded.then_some(()).ok_or(said)
     })

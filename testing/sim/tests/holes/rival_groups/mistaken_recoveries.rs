@@ -75,8 +75,6 @@ fn assert_later_write_is_kept(mut divided: Divided) {
     assert!(outside.iter().all(|&node| ring.is_out(node)), "the old side has not stopped");
     // Its members have been rebooted, and two of them are gone.
     divided.ring.go_back_to_earlier_era();
-    divided.ring.run_for(PROMISE);
-    divided.ring.recover(LOSING_NOTHING);
     assert!(divided.keys_once_settled().contains(&"outside".into()), "a write after the recovery is lost");
 }
 
@@ -450,4 +448,30 @@ fn the_old_side_serves_no_revision_of_the_new_one() {
     let again = Read { revision: Some(answer.revision), ..Read::of(Span::key("inside")) };
     let outcome = divided.ring.call(inside, Request::of([Step::Read(again)]), PROMISE);
     assert!(!matches!(outcome, Outcome::Answered(_)), "a revision reads differently the second time");
+}
+
+#[test]
+fn a_majority_that_is_out_serves_no_more_after_a_restart_behind_a_cut() {
+    let Divided { mut ring, outside, .. } = met(Divided::recovered(1, 15, [2, 3], Tuning::default()));
+    let out = Vec::from_iter(outside.into_iter().filter(|&node| ring.is_out(node)));
+    let side = out.clone();
+    lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+    out.iter().for_each(|&node| ring.start(node));
+    ring.run_for(3 * PROMISE);
+    assert_eq!(ring.call(out[0], Request::of([get("inside")]), PROMISE), Outcome::Refused);
+}
+
+/// Its machine was off when the operator stopped the others.
+#[test]
+fn a_forgotten_node_of_a_recovery_that_was_undone_stops_nothing() {
+    let mut divided = met(Divided::recovered(1, 15, [2, 3], Tuning::default()));
+    let forgotten = divided.inside[0];
+    let disk = divided.ring.copy_disk(forgotten).expect("it has a disk");
+    divided.keep_old_side();
+    let ring = &mut divided.ring;
+    ring.roll_back(forgotten, disk);
+    ring.start(forgotten);
+    ring.run_for(6 * PROMISE);
+    assert!(ring.machines().into_iter().all(|node| !ring.is_out(node)), "the ring has been stopped again");
+    assert_eq!(read(ring, divided.outside[0], Span::new("a", "z")), ["before", "outside"]);
 }

@@ -26,6 +26,7 @@ A file that marks the folder, with a step to remove it, would have mended only t
 
 - **A key that most of a group had lost to damage was filled from the rest**, without its last write and without a word. A roll call excuses founders and heirs with empty disks, and a hole counted as one. Every member is an heir until the first change of view after a recovery.
 - **A revision was served without a write that had been read.** A healthy range kept its history if all its members had signed, although it dropped an orphan. But a member shows a commit before it has synced it, and a power cut is the usual reason for a recovery. The model had no such exception, and now the code has none.
+- **A repeat reused the last plan's leap** if no signer of a lossy range had installed that plan, since the range could then not have served. But a disk that was copied during the pause looks the same much later, and the history then went on without the lost writes. Every plan that loses anything now leaps, which is rarely twice in one command.
 - **Consent grew.** The operator confirmed the loss of a few seconds that a holder lacked. The holder then stopped, and the command gave up all the older data without asking, since the kind of loss was the same. A loss now says up to when the writes are kept.
 - **A spare stayed for good in an era that had come to nothing**, if it alone had installed a dead command's plan. It now follows a rival plan that most of its fellow signers have.
 - **A member that knew of a rival line with its own epoch, or the next, did not make the range lossy.** This was shown only on hand-written inventories.
@@ -34,4 +35,4 @@ A file that marks the folder, with a step to remove it, would have mended only t
 
 - **A commit that the signers of a lossy range have only accepted is dropped**, which the old design kept. Their disks are the same as in the run in which the lost managers aborted it, and its client was told so. To keep it would trade a loss that the operator has confirmed for a write that never happened.
 - **A learner that was rebooted and seated again is believed** when its disk says that it never voted, so its predecessor counts. That is the trust which a recovery gives every rebooted disk.
-- These were seen only on paper, and each needs several rounds and a further fault. A repeat may reuse the last plan's leap because of a signer that this plan had not merged, although the range has served since. A witness that has installed a plan no longer objects to a disk that has not. And a repeat needs fewer of the old seats if some were empty, so two operators on two sides of a cut could both be told that they lose nothing.
+- These were seen only on paper, and each needs several rounds and a further fault. A witness that has installed a plan no longer objects to a disk that has not. And a repeat needs fewer of the old seats if some were empty, so two operators on two sides of a cut could both be told that they lose nothing.

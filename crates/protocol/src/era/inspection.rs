@@ -23,7 +23,7 @@ impl From<&Plan> for IssuedPlan {
         Self {
             era: summary.era,
             base: summary.former.last().copied().unwrap_or(Era::FIRST),
-            leap: Some(summary.leapt_to).filter(|&at| at > Timestamp::ZERO),
+            leap: Some(summary.began_at).filter(|_| !losses.is_empty()),
             lossy: losses.iter().map(|loss| loss.range.clone()).collect(),
             given_up: views.map(|view| (view.range.clone(), view.ancestry.given_up_at)).collect(),
         }

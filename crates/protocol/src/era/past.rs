@@ -18,8 +18,6 @@ pub(super) struct Past<'a> {
     pub sources: Vec<Held<'a>>,
     pub quorum: OldQuorum,
     pub loss: Option<LossKind>,
-    /// Set if the last plan has leapt to this, and has not been installed for these keys.
-    pub leapt_to: Option<Timestamp>,
 }
 
 /// What the signers show of one seat.
@@ -42,10 +40,9 @@ impl<'a> Past<'a> {
         held: &[Held<'a>],
         heard: &[(NodeId, Epoch)],
         signers: &Signers,
-        leapt_to: Timestamp,
     ) -> Result<Self, Obstacle> {
         let Some(top) = held.iter().max_by_key(|it| (it.holding.has_stake, it.holding.view.epoch)) else {
-            return Ok(Self::lossy(None, Vec::new(), LossKind::Everything, None));
+            return Ok(Self::lossy(None, Vec::new(), LossKind::Everything));
         };
         rule_out_rivals(range, held)?;
         let view = &top.holding.view;
@@ -88,7 +85,7 @@ impl<'a> Past<'a> {
             None => None,
         };
         if let Some(quorum) = quorum {
-            return Ok(Self { view: Some(view), sources, quorum, loss: None, leapt_to: None });
+            return Ok(Self { view: Some(view), sources, quorum, loss: None });
         }
         let kind = if sources.is_empty() {
             LossKind::Everything
@@ -99,22 +96,13 @@ impl<'a> Past<'a> {
         } else {
             LossKind::RecentWrites
         };
-        let is_uninstalled = !top.signer.is_refuted && signers.values().any(|it| it.era > top.signer.era);
-        // The last plan's merge would have had to wait for this source, so nothing has been served since its leap.
-        let leapt_to =
-            Some(leapt_to).filter(|&at| at > Timestamp::ZERO && is_uninstalled && sources.contains(top));
-        Ok(Self::lossy(Some(view), sources, kind, leapt_to))
+        Ok(Self::lossy(Some(view), sources, kind))
     }
 
-    fn lossy(
-        view: Option<&'a Arc<View>>,
-        sources: Vec<Held<'a>>,
-        kind: LossKind,
-        leapt_to: Option<Timestamp>,
-    ) -> Self {
+    fn lossy(view: Option<&'a Arc<View>>, sources: Vec<Held<'a>>, kind: LossKind) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
         let quorum = OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO };
-        Self { view, sources, quorum, loss: Some(kind), leapt_to }
+        Self { view, sources, quorum, loss: Some(kind) }
     }
 }
 

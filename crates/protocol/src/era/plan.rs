@@ -37,12 +37,10 @@ impl Plan {
         if signers.len() <= replicas / 2 {
             return Err(too_few(replicas / 2 + 1));
         }
-        let pieces = pieces(signers, last)?;
+        let pieces = pieces(signers)?;
         let silent = silent(signers, &pieces);
         let clock = signers.values().map(|it| it.inventory.clock).max().unwrap_or_default();
-        let must_leap =
-            pieces.iter().any(|Piece { past, .. }| past.loss.is_some() && past.leapt_to.is_none());
-        let leapt_to = if must_leap { leap_from(clock, signers) } else { Timestamp::ZERO };
+        let leap = leap_from(clock, signers);
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
@@ -59,9 +57,8 @@ impl Plan {
             };
             view.ancestry.given_up_at = past.view.map(|old| old.ancestry.given_up_at).unwrap_or_default();
             if past.loss.is_some() {
-                let at = past.leapt_to.unwrap_or(leapt_to);
-                view.ancestry.given_up_at = view.ancestry.given_up_at.max(at);
-                view.txn_gc_ts = view.txn_gc_ts.max(at);
+                view.ancestry.given_up_at = view.ancestry.given_up_at.max(leap);
+                view.txn_gc_ts = view.txn_gc_ts.max(leap);
             }
             views.push(view);
         }
@@ -88,7 +85,6 @@ impl Plan {
                 })
                 .collect(),
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
-            leapt_to,
         });
         let losses = pieces.into_iter().filter_map(|Piece { range, past, .. }| {
             Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources) })
@@ -118,7 +114,7 @@ fn leap_from(clock: Timestamp, signers: &Signers) -> Timestamp {
 
 /// Judges the keys between each two borders of any replica, and joins the neighbours that are alike. So half a split stands,
 /// and a merge that a source has missed is undone.
-fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<Piece<'a>>, Obstacle> {
+fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<Piece<'a>>, Obstacle> {
     let held = || {
         signers
             .values()
@@ -146,7 +142,7 @@ fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<Piece<'a>
         let end = starts.get(index + 1).cloned().map_or(End::Open, End::Before);
         let range = KeyRange { start: start.clone(), end };
         let epoch = heard[index].iter().map(|&(_, epoch)| epoch).max().unwrap_or_default();
-        let past = Past::of(&range, &covering[index], &heard[index], signers, last.leapt_to)?;
+        let past = Past::of(&range, &covering[index], &heard[index], signers)?;
         match pieces.last_mut().filter(|before| before.past == past) {
             Some(before) => (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch)),
             None => pieces.push(Piece { range, epoch, past }),

@@ -255,11 +255,12 @@ fn a_repeat_loses_nothing_as_long_as_the_past_is_on_its_signers() {
 }
 
 #[test]
-fn a_repeat_leaps_again_only_if_it_loses_more() {
+fn a_repeat_leaps_again_unless_it_can_tell_that_it_loses_no_more() {
     let lossy = |installs: fn(u64) -> bool| Disks::of(&first_view(), &[0, 1]).installed(installs);
     let has_leapt_twice = |disks: Disks| disks.plan().summary.began_at > NOW + LEAP * 3 / 2;
     assert!(!has_leapt_twice(lossy(|_| true).without(20)));
-    assert!(!has_leapt_twice(lossy(|node| node == 23)));
+    // The two may have been rolled back to their seals, after the range had served.
+    assert!(has_leapt_twice(lossy(|node| node == 23)));
     assert!(has_leapt_twice(lossy(|_| true).without(0)));
 }
 

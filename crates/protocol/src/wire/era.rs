@@ -24,8 +24,6 @@ pub(crate) struct PlanSummary {
     pub signatures: Vec<Signature>,
     /// At or above every timestamp that a signer has served.
     pub began_at: Timestamp,
-    /// Zero unless this plan has made the ring's time leap.
-    pub leapt_to: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

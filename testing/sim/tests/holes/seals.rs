@@ -5,7 +5,7 @@ use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{self, Era, Stage};
 use torc_sim::script::*;
-use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario};
+use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 const FORCED: Operator = Operator { even_if_healthy: true, ..LOSING_NOTHING };
 const ENTRANCE: MachineId = MachineId(0);
@@ -123,4 +123,38 @@ fn a_spare_does_not_stay_in_an_era_that_has_come_to_nothing() {
     assert_eq!(ring.era_of(spare), ring.era_of(ENTRANCE), "it is stranded");
     assert_eq!(read(&mut ring, spare, Span::key("a")), ["a"]);
     assert_whole(ring);
+}
+
+/// The disk looks as if it had missed the last plan, but its range has served since that plan's leap.
+#[test]
+fn a_recovery_from_a_disk_that_was_copied_while_sealed_leaps_again() {
+    let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning::default());
+    write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
+    let members = ring.settle().group_of("a").machines();
+    ring.run_for(PROMISE);
+    members[2..].iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    let command = ring.begin_recovery(members[0], LOSING_RECENT_WRITES);
+    assert!(ring.step_until(PROMISE, |ring| ring.report_from_disk(members[1]).unwrap().era.seal.is_some()));
+    let copy = ring.copy_disk(members[1]).expect("it has a disk");
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    let Outcome::Answered(lost) = ring.call(members[0], Request::of([put("b", "lost")]), PROMISE) else {
+        panic!("the ring does not serve")
+    };
+
+    // No witness is left that could object to the copy.
+    let group = Topology::of(&ring).group_of("a").machines();
+    let joiners = Vec::from_iter((0..5).map(|_| ring.add_machine()));
+    lose(&mut ring, |it| it.carries(MessageKind::Milestone) || it.carries(MessageKind::Invite));
+    ring.run_for(2 * SECOND);
+    ring.roll_back(members[1], copy);
+    let others = ring.running().into_iter().filter(|node| group.contains(node) || !joiners.contains(node));
+    Vec::from_iter(others).into_iter().for_each(|node| ring.destroy(node));
+    heal(&mut ring);
+    ring.start(members[1]);
+    ring.run_for(PROMISE);
+    ring.recover_via(members[1], TRUSTING_OLD_DISKS);
+    assert_eq!(read(&mut ring, members[1], Span::new("a", "z")), ["a"]);
+    let given_up_at = ring.report(members[1]).expect("it runs").seats[0].given_up_at;
+    assert!(given_up_at.0.cast_signed() > lost.revision, "a write is lost, but the history goes on");
 }

@@ -20,7 +20,6 @@ Others there show that outages, lasting overloads and unknown outcomes are still
 
 ## What stays open
 
-After two seconds without a successful join, the calls that are lined up go ahead together, and some of a large crowd may then be refused as before.
-The test is `a_crowd_joins_although_its_line_stands_still`, which is expected to fail. In it, one client whose lease is out of reach keeps the line still until the others have used up their retries.
+After two seconds without a successful join, the calls that are lined up go ahead together, and some of a large crowd were then refused as before, until [a later change](stuck-seats-and-timeouts.md).
 
 A client library's own mutex sends plain transactions, which take no turns.

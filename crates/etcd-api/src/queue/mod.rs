@@ -39,7 +39,8 @@ use crate::service::{Reply, Service};
 /// For each transaction of a call that has no deadline of its own.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// A join that is refused for overload is tried again so many times, after pauses that double and come to about 3 s.
+/// A join that is refused for overload is tried again for as long as others get in, and then so many more times, after
+/// pauses that double and come to about 3 s.
 const RETRIES_OF_JOIN: u32 = 5;
 /// As in etcd, a waiter that names no lease is given one of this many seconds.
 const DEFAULT_TTL: i64 = 60;
@@ -97,7 +98,7 @@ async fn join_in_turn(
     sender: &mut oneshot::Sender<Reply<Front>>,
 ) -> Option<Result<Timestamp, Refusal>> {
     let ticket = Ticket::new(waiter.backend.identity().node, waiter.queue.start.clone());
-    let mut retries = 0;
+    let (mut retries, mut joined) = (0, ticket.joined());
     loop {
         let turn = tokio::select! {
             biased;
@@ -105,6 +106,9 @@ async fn join_in_turn(
             turn = ticket.turn() => turn,
         };
         let result = waiter.join(value.clone(), TIMEOUT.saturating_sub(turn.standstill)).await;
+        if ticket.joined() > joined {
+            (retries, joined) = (0, ticket.joined());
+        }
         match result {
             Ok(_) => turn.note_success(),
             Err(Refusal::Overloaded) if retries < RETRIES_OF_JOIN => {

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +27,8 @@ static LINES: Mutex<BTreeMap<Name, Arc<Line>>> = Mutex::new(BTreeMap::new());
 struct Line {
     turn: Semaphore,
     last_advance: Mutex<Instant>,
+    /// How many calls have joined, in turn or not.
+    joined: AtomicU64,
 }
 
 /// A call's hold on a line, which lasts as long as any call has one.
@@ -46,14 +50,29 @@ pub struct Turn<'a> {
 impl Ticket {
     pub fn new(node: u64, queue: Key) -> Self {
         let name = (node, queue);
-        let new = || Arc::new(Line { turn: Semaphore::new(1), last_advance: Mutex::new(Instant::now()) });
+        let new = || {
+            Arc::new(Line {
+                turn: Semaphore::new(1),
+                last_advance: Mutex::new(Instant::now()),
+                joined: AtomicU64::new(0),
+            })
+        };
         let line = LINES.lock().entry(name.clone()).or_insert_with(new).clone();
         Self { name, line: Some(line) }
     }
 
+    fn line(&self) -> &Line {
+        self.line.as_deref().expect("the ticket has not been dropped")
+    }
+
+    /// A count that rises whenever a call in this line has joined the queue.
+    pub fn joined(&self) -> u64 {
+        self.line().joined.load(Relaxed)
+    }
+
     /// Waits for as long as the line advances.
     pub async fn turn(&self) -> Turn<'_> {
-        let line = self.line.as_deref().expect("the ticket has not been dropped");
+        let line = self.line();
         let arrival = Instant::now();
         let still_since = || arrival.max(*line.last_advance.lock());
         let mut acquisition = std::pin::pin!(line.turn.acquire());
@@ -79,8 +98,9 @@ impl Drop for Ticket {
 }
 
 impl Turn<'_> {
-    /// A call that went out of turn does not count, or it would keep the others waiting behind one that is stuck.
+    /// A call that went out of turn does not advance the line, or it would keep the others waiting behind one that is stuck.
     pub fn note_success(&self) {
+        self.line.joined.fetch_add(1, Relaxed);
         if self.permit.is_some() {
             *self.line.last_advance.lock() = Instant::now();
         }

@@ -18,5 +18,5 @@ What the reads find is not used, so the rules of commits are unchanged.
 
 ## What stays open
 
-A coordinator that has not heard of the loss still locks at first, for 1.6 s, and learns of it from that attempt. Members that answer but decline, as learners do, are not doubtful, so attempts that need them lock as before.
-Both gaps break promise 86. The tests are `a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing` and `a_healthy_listing_is_read_while_the_members_for_the_residues_decline`, which are expected to fail.
+A coordinator that has not heard of the loss still locks at first, for 1.6 s, and learns of it from that attempt. That breaks promise 86, and `a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing` is expected to fail.
+Members that answer but decline, as learners do, had the same effect until [a later change](stuck-seats-and-timeouts.md).

@@ -540,9 +540,8 @@ fn a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing() {
     assert!(is_listed(true), "a doomed creation holds up a healthy listing");
 }
 
-/// An open bug: the members have been rebooted and cannot vote yet, but they answer, so no coordinator doubts them.
+/// The members have been rebooted and cannot vote yet, but they answer, so no coordinator doubts them.
 #[test]
-#[should_panic(expected = "doomed creations make a healthy listing unreadable")]
 fn a_healthy_listing_is_read_while_the_members_for_the_residues_decline() {
     let (mut ring, majority) = ring_with_residues_apart();
     lose(&mut ring, |envelope| envelope.carries(RequestKind::PromiseView));

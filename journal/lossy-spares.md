@@ -12,9 +12,9 @@ This is only a choice among nodes that could all be seated safely. All 24 seeds 
 
 **The cost.** A node that has been down or cut off for two seconds is passed over for two minutes, if another is as good. Two stewards may disagree about that, and outbid each other once.
 
-## What stays open
+## What stayed open
 
-If the only sound spare would crowd a site, the lossy ones still go first. `a_repair_crowds_a_site_if_no_other_spare_can_catch_up` is expected to fail.
+If the only sound spare would crowd a site, the lossy ones still went first, until [a later change](stuck-seats-and-timeouts.md).
 
 We tried to rank a node below all others once it has reappeared five times. Eleven of twelve seeds were then whole within a minute. But a steward knows little of a spare that it does not watch, and soon moved the seat
 to a lossy one again, for the sake of the spread. Six of those eleven groups were short for over 450 of the next 600 s. So that was not kept. A cure would have a candidate prove its lines to all the members before a sound member makes way for it.

@@ -12,5 +12,5 @@ With every sync at 2.6 s, eight such repairs took under a minute each.
 
 **The cost.** A proposer whose disk has just stalled waits up to 14 s longer for a phase that cannot succeed.
 
-**What is left.** With every sync at 3 s, most repairs still had not ended after 150 s. A proposer also knows only its own disk, so one with a fast disk allows nothing for slow members.
+**What was left**, until [a later change](stuck-seats-and-timeouts.md). With every sync at 3 s, most repairs still had not ended after 150 s. A proposer also knows only its own disk, so one with a fast disk allows nothing for slow members.
 Both lie far beyond the 500 ms that [the assumptions](../docs/promises.md#assumptions) name.

@@ -15,7 +15,9 @@ The slowest of the 500 seeds now take 102, 104, 105 and 158 s.
 
 **The cost.** A heartbeat has one more flag. If no node can catch up, a group makes four needless copies in the first quarter of an hour, and ever fewer after that. A new steward begins with the shortest wait.
 
-## What stays open
+## What stayed open
+
+The rule was replaced by [a later change](stuck-seats-and-timeouts.md), which mends the hangs and the new views below.
 
 A member keeps its seat if its failing attempts go on bringing rows, even the same ones, or if each hangs for more than 15 s. Neither can be told from a slow line by this rule.
-`a_member_whose_catch_ups_hang_makes_way_for_a_sound_spare` is expected to fail. Every new view begins the wait anew. The members report such a stall, and `torc status` calls for a person after 15 minutes.
+Every new view begins the wait anew. The members report such a stall, and `torc status` calls for a person after 15 minutes.

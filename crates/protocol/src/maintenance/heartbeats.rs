@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::placement::spread::Shortfall;
 use super::state::Maintenance;
 use crate::io::{Io, Urgency};
 use crate::quorum::Context;
@@ -54,8 +55,7 @@ impl Maintenance {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
-            heartbeat.has_failed_to_catch_up =
-                !heartbeat.voting && reconciler.setbacks.has_just_failed(cx.io.now);
+            heartbeat.is_stalled = !heartbeat.voting && !reconciler.setbacks.has_advanced_lately(cx.io.now);
             if heartbeat.voting {
                 heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
             }
@@ -151,7 +151,9 @@ impl Maintenance {
         if is_deserted {
             reconciler.setbacks.excuse_all();
         } else if !view.has_thin_seat() && reconciler.all_healthy(cx, &view) {
-            reconciler.setbacks.note_whole_group();
+            reconciler.setbacks.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
+        } else {
+            reconciler.setbacks.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
         }
         // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::errands::Errands;
 use super::witnesses::locate;
-use crate::io::{HeldAcceptance, Io};
+use crate::io::{HeldAcceptance, Io, SYNCS_PER_PHASE};
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::{NodeId, Peer};
@@ -38,8 +38,11 @@ pub(super) struct Helpers {
 
 impl Helpers {
     pub fn tick(&mut self, io: &mut Io) {
+        let overrun = io.disk.overrun_of(SYNCS_PER_PHASE).div_duration_f32(io.tuning.probe_interval) as u64;
         let testimony = &mut io.testimony;
-        testimony.held_acceptances.retain(|held| testimony.ticks < held.tick + TICKS_TO_BE_WITNESSED);
+        testimony
+            .held_acceptances
+            .retain(|held| testimony.ticks < held.tick + TICKS_TO_BE_WITNESSED + overrun);
         self.asked.clear();
         if testimony.held_acceptances.is_empty() {
             self.attempts.clear();

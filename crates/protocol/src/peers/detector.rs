@@ -345,6 +345,11 @@ impl Detector {
         self.peers.get(&node).filter(is_fresh).map(|peer| peer.health).unwrap_or_default()
     }
 
+    /// As last heard, since a peer whose replies wait for its disk is rarely heard.
+    pub fn sync_overrun_of(&self, node: NodeId) -> Duration {
+        Duration::from_millis(100) * self.peers.get(&node).map_or(0, |peer| peer.health.sync_overrun.into())
+    }
+
     /// A reading that the member's clock is known to have passed already. It may be too old, but is never too new.
     pub fn clock_of(&self, member: &Member) -> Timestamp {
         let clock = self.peers.get(&member.peer.id).map(|peer| peer.clock);

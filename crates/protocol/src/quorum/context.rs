@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -33,6 +34,7 @@ impl Context {
             write_pressure: self.flow.windows.syncs.pressure(),
             has_slow_disk: self.io.disk.is_slow(self.io.now),
             is_slow: self.flow.checkup.ailment().is_some(),
+            sync_overrun: (self.io.disk.overrun_of(1).as_millis() / 100) as u8,
         }
     }
 
@@ -57,6 +59,12 @@ impl Context {
             let is_slow = self.flow.checkup.is_peer_slow(node);
             Health { is_slow, ..self.peers.detector.health_of(self.io.now, node) }
         }
+    }
+
+    /// What a timeout must add if it waits for so many syncs in a row, on this node's disk or on those of `view`.
+    pub fn overrun_in(&self, view: &View, syncs: u32) -> Duration {
+        let overruns = view.peers().map(|peer| syncs * self.peers.detector.sync_overrun_of(peer.id));
+        overruns.fold(self.io.disk.overrun_of(syncs), Duration::max)
     }
 
     /// Whether a peer is silent or slow, so that another should be given any job that only one member does.

@@ -30,7 +30,7 @@ impl Server {
             txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
             settled_at: None,
             last_activity_ts: replica.last_activity_ts,
-            has_failed_to_catch_up: false,
+            is_stalled: false,
             is_offering: false,
             is_quiescent: false,
             silent_arcs: Vec::new(),

@@ -133,6 +133,8 @@ pub(crate) struct Health {
     pub pressure: Pressure,
     /// Its syncs may hold writes to a narrower window than reads.
     pub write_pressure: Pressure,
+    /// By how many tenths of a second its syncs take longer than the fixed timeouts allow for.
+    pub sync_overrun: u8,
 }
 
 impl Health {

@@ -29,8 +29,8 @@ pub(crate) struct Heartbeat {
     pub voting: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
-    /// It does not vote, an attempt to catch up has just failed, and no rows have come lately.
-    pub has_failed_to_catch_up: bool,
+    /// It does not vote, and its copy has not advanced lately.
+    pub is_stalled: bool,
     /// Whether its copy is thin. Its resolved timestamp is then zero.
     pub is_thin: bool,
     pub watermarks: Watermarks,

@@ -67,7 +67,12 @@ fn a_repair_ends_although_every_sync_takes_two_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the ring has not settled")]
 fn a_repair_ends_although_every_sync_takes_four_seconds() {
     repair_with_syncs_of(4000, |_| true);
+}
+
+/// A group's own traffic may keep its disks busy, while the spares' are idle.
+#[test]
+fn a_candidate_with_a_fast_disk_waits_for_members_whose_syncs_take_four_seconds() {
+    repair_with_syncs_of(4000, |is_member| is_member);
 }

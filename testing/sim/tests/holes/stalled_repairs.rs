@@ -74,7 +74,6 @@ fn a_repair_finds_the_one_spare_whose_packets_are_not_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the seat keeps going to spares that cannot catch up")]
 fn a_repair_crowds_a_site_if_no_other_spare_can_catch_up() {
     for seed in 0..8 {
         let mut ring = ring_with_lossy_spares(seed, false);
@@ -83,6 +82,17 @@ fn a_repair_crowds_a_site_if_no_other_spare_can_catch_up() {
         let stalled_secs = reports.flat_map(|report| report.seats).map(|seat| seat.stalled_secs).max();
         assert!(is_repaired || stalled_secs > Some(110), "no member reports the stall");
         assert!(is_repaired, "the seat keeps going to spares that cannot catch up");
+    }
+}
+
+/// The steward would like to undo the crowding, and has only the lossy spares for that.
+#[test]
+fn a_crowded_group_does_not_give_its_sound_member_up_for_a_lossy_spare() {
+    for seed in 0..4 {
+        let mut ring = ring_with_lossy_spares(seed, false);
+        assert!(becomes_whole(&mut ring, 120 * SECOND), "seed {seed}");
+        let short_secs = (0..600).filter(|_| !becomes_whole(&mut ring, SECOND)).count();
+        assert!(short_secs < 60, "seed {seed}: the group is short again for {short_secs} s");
     }
 }
 
@@ -143,7 +153,6 @@ fn replacements_become_rare_if_no_newcomer_can_catch_up_either() {
 
 /// Without the markers, a lost answer looks like one that is still on a slow line.
 #[test]
-#[should_panic(expected = "a member whose catch-ups hang keeps its seat")]
 fn a_member_whose_catch_ups_hang_makes_way_for_a_sound_spare() {
     let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
     let member = ring.settle().group_of("k").machines()[0];

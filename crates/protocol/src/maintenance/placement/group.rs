@@ -31,6 +31,8 @@ pub(in crate::maintenance) struct Group<'a, 'b> {
 /// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
+    /// Only in a group that has stayed short: a crowded site is better than a seat without a vote.
+    was_out_of_reach: bool,
     /// If its site has no steady node to spare, a node that keeps restarting is no reason to crowd another site.
     restarts_unlike_its_site: bool,
     crowded_sites: usize,
@@ -84,7 +86,8 @@ impl<'a, 'b> Group<'a, 'b> {
         }
         // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
         let unheard_for = io.now - self.reconciler.last_heard(member.peer.id);
-        let is_mute = unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval;
+        let is_mute =
+            unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval + io.disk.overrun_of(2);
         is_mute.then_some((Absence::Silent, unheard_for))
     }
 
@@ -93,7 +96,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let io = &self.cx.io;
         !self.reconciler.is_talking(io, member.id)
             && io.now - self.reconciler.last_heard(member.id)
-                >= io.tuning.probe_interval * NEXT_HEARTBEAT_WITHIN
+                >= io.tuning.probe_interval * NEXT_HEARTBEAT_WITHIN + io.disk.overrun_of(2)
     }
 
     /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's
@@ -132,11 +135,17 @@ impl<'a, 'b> Group<'a, 'b> {
         let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
+            was_out_of_reach: self.reconciler.setbacks.is_wary && self.was_out_of_reach(node),
             restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,
             crowded_hosts: hosts,
         }
+    }
+
+    fn was_out_of_reach(&self, node: NodeId) -> bool {
+        let Context { io, peers, .. } = self.cx;
+        peers.detector.has_reappeared_within(io.now, node, io.tuning.steady_after)
     }
 
     pub(super) fn drawbacks_of_member(&self, arc: usize) -> Drawbacks {
@@ -177,8 +186,7 @@ impl<'a, 'b> Group<'a, 'b> {
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let Replica { view, stats, .. } = self.replica;
-        let Context { io, peers, .. } = self.cx;
-        let is_small = stats.bytes <= io.tuning.copy_bandwidth;
+        let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
@@ -186,15 +194,13 @@ impl<'a, 'b> Group<'a, 'b> {
             let lot =
                 xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
             let lacks_room = stats.bytes >= descriptor.terms.room;
-            let was_out_of_reach =
-                peers.detector.has_reappeared_within(io.now, descriptor.peer.id, io.tuning.steady_after);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,
                 descriptor.is_sick,
                 lacks_room,
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
-                was_out_of_reach,
+                self.was_out_of_reach(descriptor.peer.id),
                 need,
                 lot,
             )

@@ -79,9 +79,9 @@ impl<'a> Group<'a, '_> {
     /// A worse placed node would soon have to give the seat back. A thin member that does not vote is relieved by a fill.
     fn stuck_for(&self, arc: usize) -> Option<Duration> {
         let member = self.member(arc);
-        let failing_for = self.reconciler.setbacks.overdue(self.cx.io.now, member.peer.id)?;
+        let stalled_for = self.reconciler.setbacks.overdue(self.cx.io.now, member.peer.id)?;
         let is_as_fit = self.drawbacks_of(arc, self.candidate_for(arc)?) <= self.drawbacks_of_member(arc);
-        (member.thin.is_none() && is_as_fit).then_some(failing_for)
+        (member.thin.is_none() && is_as_fit).then_some(stalled_for)
     }
 
     fn restarts_too_often(&self, arc: usize) -> bool {

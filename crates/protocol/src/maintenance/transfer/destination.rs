@@ -9,6 +9,6 @@ pub(in crate::maintenance) struct Destination<'a> {
     pub server: &'a mut Server,
     pub key: &'a Key,
     pub throttle: &'a mut Throttle,
-    /// Set when a chunk with rows arrives.
-    pub has_got_rows: bool,
+    /// Set when a chunk brings rows or leads on to another, and while a wipe makes room for them.
+    pub has_advanced: bool,
 }

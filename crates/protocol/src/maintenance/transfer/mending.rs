@@ -122,7 +122,7 @@ fn as_for(hole: &KeyRange, statuses: &[(Sender, SourceStatus)]) -> Vec<(Sender, 
 
 impl Copying {
     fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, throttle, has_got_rows } = destination;
+        let Destination { server, key, throttle, has_advanced } = destination;
         while let Some(&source) = self.sources.last() {
             let Some(download) = &mut self.download else {
                 if cx.io.disk.space() == Space::Exhausted {
@@ -150,7 +150,7 @@ impl Copying {
                 Reply::Chunk(chunk) => {
                     let now = cx.io.now;
                     throttle.spend(&mut cx.io, now, Row::weigh(&chunk.rows) as u64, chunk.rows.len());
-                    *has_got_rows |= !chunk.rows.is_empty();
+                    *has_advanced |= !chunk.rows.is_empty();
                     self.filling.absorb(
                         &mut cx.io,
                         server,

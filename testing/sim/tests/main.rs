@@ -9,6 +9,7 @@ mod coordinator_crash;
 mod copies;
 mod covers;
 mod crowds;
+mod damaged_timelines;
 mod days;
 mod full_links;
 mod holds;

@@ -6,15 +6,14 @@
 
 use std::ops::ControlFlow;
 
-use super::mvcc::layout::{Timeline, keys_between};
+use super::lost_rows::{change_by_rows, lost_keys, rebuild_indexes};
 use super::mvcc::versions::deletion_of;
 use super::replicas::Replicas;
 use super::server::Server;
 use super::state::{Contents, Replica};
 use super::transfer::failed::Failed;
 use crate::io::Io;
-use crate::types::store::LostRows;
-use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Table, Timestamp, decode};
+use crate::types::{Change, Direction, Key, KeyRange, Table, Timestamp, decode};
 use crate::wire::{Chunk, TxnStatePage};
 
 const PREFIX: &[u8] = b"hole/";
@@ -39,14 +38,15 @@ impl Replica {
 impl Replicas {
     /// Must come before any version is read. It takes the rows that the store has lost for holes.
     pub(super) fn load_holes(&mut self, io: &mut Io) {
-        let lost = in_order(io.disk.store().lost_rows().iter().filter_map(keys_of).collect());
-        let mut holes = lost.clone();
+        let lost = io.disk.store().lost_rows();
+        let mut holes = lost_keys(io.disk.store(), &lost);
         io.disk.store().scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, hole| {
             holes.push(decode(hole));
             ControlFlow::Continue(())
         });
-        for hole in in_order(holes) {
-            let whole = self.overlapping(&hole).filter(|replica| replica.contents == Contents::Whole);
+        let holes = in_order(holes);
+        for hole in &holes {
+            let whole = self.overlapping(hole).filter(|replica| replica.contents == Contents::Whole);
             for range in Vec::from_iter(whole.map(|replica| replica.range.clone())) {
                 self.get_mut(&range.start)
                     .expect("it has just been found")
@@ -56,7 +56,9 @@ impl Replicas {
         }
         if !lost.is_empty() {
             io.disk.write(self.iter().flat_map(Replica::hole_records).collect());
-            delete_versions(io, &lost);
+            // If an earlier start was cut short here, the change index may no longer name the holes that it found.
+            delete_versions(io, &holes);
+            rebuild_indexes(io, self, &lost);
         }
         io.disk.forget_lost_rows();
     }
@@ -79,29 +81,9 @@ fn delete_versions(io: &mut Io, holes: &[KeyRange]) {
         holes[..holes.partition_point(|it| it.start <= *key)].last().is_some_and(|it| it.contains(key))
     };
     for table in [Table::History, Table::ChangeIndex, Table::Deletions] {
-        let mut cursor = Some(Vec::new());
-        while let Some(from) = cursor {
-            let mut batch = Vec::new();
-            cursor = Timeline::whole(table, &KeyRange::ALL).scan(&Heads(io.disk.store()), &from, |row| {
-                batch.extend(
-                    is_lost(&row.key()).then(|| Change::Delete { table, key: row.table_key.to_vec() }),
-                );
-                ControlFlow::Continue(())
-            });
-            io.disk.write(batch);
-        }
-    }
-}
-
-/// The sample only serves estimates.
-fn keys_of(LostRows { table, start, end }: &LostRows) -> Option<KeyRange> {
-    match table {
-        Table::Current => {
-            let end = end.clone().map_or(End::Open, |end| End::Before(end.into()));
-            Some(KeyRange { start: start.clone().into(), end })
-        }
-        Table::Sample => None,
-        _ => Some(keys_between(start, end.as_deref())),
+        change_by_rows(io, table, |row| {
+            is_lost(&row.key()).then(|| Change::Delete { table, key: row.table_key.to_vec() })
+        });
     }
 }
 

@@ -2,6 +2,7 @@
 
 use torc_protocol::identity::NodeId;
 use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::store::Table;
 
 use super::{Action, Nemesis};
 use crate::world::{MachineId, World};
@@ -22,6 +23,9 @@ impl Nemesis {
         let mut borders =
             Vec::from_iter((0..2 * victims.len()).map(|_| &keys[self.dice.among(0..=keys.len() - 1)]));
         borders.sort();
+        // Lost history may be of any key, so only a lone victim loses some.
+        let timelines =
+            &[Table::ChangeIndex, Table::Deletions, Table::History][..if victims.len() == 1 { 3 } else { 2 }];
         let mut lowest = Key::new();
         for (victim, pair) in self.dice.shuffled(victims).into_iter().zip(borders.chunks(2)) {
             let hole = KeyRange::single(pair[0]).hull(&KeyRange::single(pair[1]));
@@ -29,6 +33,13 @@ impl Nemesis {
             if let Some(end) = hole.end.key().filter(|_| !hole.is_empty()) {
                 lowest = end.clone();
                 world.damage(victim, &hole);
+                for &table in timelines {
+                    let mut shares = [(); 2].map(|()| self.dice.among(0..=8) as f64 / 8.0);
+                    shares.sort_by(f64::total_cmp);
+                    if self.dice.one_of([false, true]) {
+                        world.damage_table(victim, table, shares[0]..shares[1]);
+                    }
+                }
                 self.later(world, Action::Start(victim));
             }
         }

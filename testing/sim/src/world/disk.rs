@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
-use torc_protocol::keys::{Direction, KeyRange, Value};
+use torc_protocol::keys::{Direction, Value};
 use torc_protocol::store::{Change, Extent, Loaded, LostRows, Miss, Store, Table, Visitor};
 
 use super::cache::Cache;
@@ -23,7 +23,7 @@ use crate::dice::Dice;
 #[derive(Clone, Default)]
 pub struct Image([BTreeMap<Vec<u8>, Value>; Table::VARIANTS.len()]);
 
-/// A row under which an image lists some newest versions that it has lost, as a real store does in a file.
+/// An image lists the rows that it has lost under this, as a real store does in a file.
 const LOST: &[u8] = b"~lost/";
 const LOST_END: &[u8] = b"~lost0";
 
@@ -32,15 +32,23 @@ impl Image {
         self.0[Table::Current as usize].keys().cloned().collect()
     }
 
-    /// Loses the newest versions of these keys. The range must have an end.
-    pub(super) fn damage(&mut self, hole: &KeyRange) {
-        let (start, end) = (hole.start.to_vec(), hole.end.key().expect("a hole has an end").to_vec());
-        let key = [LOST, &start].concat();
-        let end = self.0[Table::Meta as usize].get(&key).map_or(end.clone(), |other| other.to_vec().max(end));
-        self.apply([
-            Change::Put { table: Table::Meta, key, value: end.clone().into() },
-            Change::DeleteRange { table: Table::Current, start, end: Some(end) },
-        ]);
+    /// The rows between two shares of a table. As in a real store, they are known only by their neighbours.
+    pub fn stretch(&self, table: Table, shares: std::ops::Range<f64>) -> LostRows {
+        let rows = Vec::from_iter(self.0[table as usize].keys());
+        let [first, beyond] = [shares.start, shares.end].map(|share| (share * rows.len() as f64) as usize);
+        let start = rows[..first].last().map(|before| [before, &[0][..]].concat()).unwrap_or_default();
+        LostRows { table, start, end: rows.get(beyond).map(|row| row.to_vec()) }
+    }
+
+    pub(super) fn damage(&mut self, lost: LostRows) {
+        let key = [LOST, &self.rows(Table::Meta, LOST, Some(LOST_END)).count().to_be_bytes()].concat();
+        let note = Change::Put {
+            table: Table::Meta,
+            key,
+            value: postcard::to_stdvec(&lost).expect("it is plain data").into(),
+        };
+        let LostRows { table, start, end } = lost;
+        self.apply([note, Change::DeleteRange { table, start, end }]);
     }
 
     fn rows<'a>(
@@ -264,12 +272,10 @@ impl Store for Mounted {
     }
 
     fn lost_rows(&self) -> Vec<LostRows> {
-        let lost = |(key, end): (&Vec<u8>, &Value)| LostRows {
-            table: Table::Current,
-            start: key[LOST.len()..].to_vec(),
-            end: Some(end.to_vec()),
-        };
-        self.visible.rows(Table::Meta, LOST, Some(LOST_END)).map(lost).collect()
+        self.visible
+            .rows(Table::Meta, LOST, Some(LOST_END))
+            .map(|(_, lost)| postcard::from_bytes(lost).expect("the image has written it"))
+            .collect()
     }
 
     fn forget_lost_rows(&mut self) {

@@ -14,6 +14,7 @@ use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::Key;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
+use torc_protocol::store::{LostRows, Table};
 use torc_protocol::time::{Instant, Timestamp};
 
 use super::World;
@@ -326,11 +327,22 @@ impl World {
 
     /// Leaves the machine down, as a node is that has found these keys' newest versions destroyed.
     pub fn damage(&mut self, id: MachineId, hole: &KeyRange) {
+        let (start, end) = (hole.start.to_vec(), hole.end.key().map(|end| end.to_vec()));
+        self.lose_rows(id, |_| LostRows { table: Table::Current, start, end });
+    }
+
+    /// The same for the rows between two shares of a table.
+    pub fn damage_table(&mut self, id: MachineId, table: Table, shares: std::ops::Range<f64>) {
+        self.lose_rows(id, |image| image.stretch(table, shares));
+    }
+
+    fn lose_rows(&mut self, id: MachineId, choose: impl FnOnce(&Image) -> LostRows) {
         self.kill(id);
         let Some(mut image) = self.copy_disk(id) else { return };
-        image.damage(hole);
+        let lost = choose(&image);
+        self.note(format_args!("{id:?} loses {lost:?} to damage"));
+        image.damage(lost);
         self.machines[id.0].disk = Some(Disk::holding(image));
-        self.note(format_args!("{id:?} loses {hole:?} to damage"));
     }
 
     /// Leaves the machine down, with what its disk has now in new files, as if it had been restored or moved with `cp`.

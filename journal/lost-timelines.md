@@ -1,0 +1,21 @@
+# Damage to an index deleted every sound key
+
+**How it was found.** By reading [the mending of damage](damage.md), and then on five real processes. Three of them had 8 KiB of their change index zeroed, each at another place. No version was touched, yet
+all three deleted all their keys, and the ring asked for a person.
+
+**The cause.** The rows of a timeline are ordered by second, and then by key. A lost stretch that crosses from one second into the next may have had rows of any key, so it became a hole over all keys, and a hole's
+versions are deleted. The simulator only ever damaged the newest versions.
+
+| option | why it was or was not taken |
+|---|---|
+| **Make the lost entries of both indexes again, from the versions** | Taken. It loses nothing and needs no other node, and it reads the heads of all versions once more. |
+| **For lost history, give up only the keys that the change index lists in that stretch** | Taken. The two tables name their rows alike, and the index is collected later. |
+| Raise the history GC timestamp past the stretch | It never costs a newest version. But one replica's refusal fails a read, so one damaged disk would end a backup. |
+| Keep the newest version in such a hole, and give up the history only if no majority has it | It would be best, but needs a second kind of hole through splits, merges and eras. It was not built. |
+
+The same damage now costs nothing. What is left is a [known issue](../docs/known-issues.md): a key that is rewritten every second is in every stretch, so a majority that loses history at once still stops its segment.
+
+**A bad sector ended the node.** A disk that notices damage itself answers `EIO`, which counted as a failing disk. The node exited at every read of that page, although its parity could mend it. Such an error
+now has the file checked, during a read, at a start and before an exit. More than one bad sector in a stripe still ends the node.
+
+**What held.** On three real processes, 36 rounds zeroed, garbled, cut or removed up to three files of one node, and killed it up to four times while it started. Every round ended with equal replicas and the right values.

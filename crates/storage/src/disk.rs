@@ -230,7 +230,7 @@ impl Disk {
         // One load may come by several files, and another thread may have been the one to mend them.
         let mut has_retried_in_vain = false;
         while let Err(error) = &result
-            && error.is_damage()
+            && (error.is_damage() || error.is_unreadable_file())
         {
             let findings = self.or_stop("read", parity::mend_for(&self.folder().store(), &error.to_string()));
             if findings.contains(&Finding::Mended) {
@@ -530,9 +530,12 @@ impl Tables {
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
         }
+        let is_mended = parity::mend_bad_sector(&self.folder.store(), error);
         thread::sleep(EXIT_DELAY);
         // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
-        if let Some(restart) = self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage()) {
+        if let Some(restart) =
+            self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage() || is_mended)
+        {
             restart();
         }
         // A log that nobody reads must not keep the process alive.

@@ -79,6 +79,12 @@ impl OpenError {
         }
     }
 
+    /// As for a bad sector, which a disk replaces once it is written again.
+    pub(crate) fn is_unreadable_file(&self) -> bool {
+        let text = self.to_string();
+        text.contains("Input/output error") && parity::names_a_file(&text)
+    }
+
     /// A full or failing disk is not damage: the data may be whole once the cause is gone.
     pub(crate) fn is_damage(&self) -> bool {
         match self {

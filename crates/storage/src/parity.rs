@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 use crc32c::crc32c;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::folder::OpenError;
+
 pub const SUFFIX: &str = ".parity";
 const PAGE_BYTES: usize = 4 << 10;
 const PAGES: usize = 64;
@@ -177,10 +179,20 @@ pub fn is_named_in(complaint: &str, file: &Path) -> bool {
     file.file_name().and_then(|name| name.to_str()).is_some_and(|name| complaint.contains(name))
 }
 
+pub fn names_a_file(complaint: &str) -> bool {
+    [".sst", ".values"].iter().any(|kind| complaint.contains(kind))
+}
+
+/// Whether the error was a bad sector, which has now been written again.
+pub fn mend_bad_sector(store: &Path, error: &OpenError) -> bool {
+    error.is_unreadable_file()
+        && mend_for(store, &error.to_string()).is_ok_and(|it| it.contains(&Finding::Mended))
+}
+
 /// Checks the files that an error names, or all of RocksDB's if it names none.
 pub fn mend_for(store: &Path, complaint: &str) -> io::Result<Vec<Finding>> {
     let mut files = protected_files(store)?;
-    let names_any = [".sst", ".values"].iter().any(|kind| complaint.contains(kind));
+    let names_any = names_a_file(complaint);
     let is_of_values = |file: &Path| file.extension().is_some_and(|it| it == "values");
     files.retain(|file| {
         file.exists() && if names_any { is_named_in(complaint, file) } else { !is_of_values(file) }

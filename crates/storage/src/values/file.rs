@@ -118,7 +118,7 @@ impl ValueFiles {
     fn explain(&self, file: Lsn, error: io::Error) -> OpenError {
         match error.kind() {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => self.damage(file),
-            _ => error.into(),
+            kind => io::Error::new(kind, format!("{}: {error}", self.path(file).display())).into(),
         }
     }
 

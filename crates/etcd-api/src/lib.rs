@@ -26,6 +26,8 @@ mod named;
 mod outages;
 pub mod pb;
 mod queue;
+#[cfg(test)]
+mod renewal_backlogs;
 mod rights;
 mod service;
 mod streaming;

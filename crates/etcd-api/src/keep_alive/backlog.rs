@@ -44,6 +44,11 @@ fn report(backend: &impl Backend) {
     if reported_at.is_some_and(|at| at.elapsed() < BACKLOG_REPORTED_EVERY) {
         return;
     }
+    if reported_at.is_none_or(|at| at.elapsed() > REFUSES_GRANTS_FOR + REPORT_TIMEOUT) {
+        tracing::warn!(
+            "renewals of leases are behind here; no lease ends in the ring until they have caught up"
+        );
+    }
     *reported_at = Some(Instant::now());
     let backend = backend.clone();
     tokio::spawn(async move {

@@ -1,28 +1,31 @@
 //! `LeaseKeepAlive`, the stream through which a client renews all its leases.
 
 mod backlog;
+mod queue;
 mod rounds;
 mod sharing;
 
 use std::convert::Infallible;
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 use torc_leases::{Call, Error};
 use torc_protocol::api::{LeaseId, Refusal};
 
 pub(crate) use backlog::are_renewals_behind;
-use rounds::RenewalRounds;
+use queue::{Queue, Request};
 use sharing::{Shared, SharedCommits};
 
 use crate::backend::Backend;
 use crate::error::{lease_failure, no_leader};
 use crate::host::OnRuntime;
 use crate::lease::seconds;
+use crate::memory::Account;
 use crate::pb;
 use crate::service::{Reply, Service};
 use crate::streaming::Streaming;
@@ -41,80 +44,69 @@ pub fn keep_alive<B: Backend>(
     call: Streaming<B, pb::LeaseKeepAliveRequest>,
 ) -> impl Stream<Item = Reply<pb::LeaseKeepAliveResponse>> + Send + use<B> {
     let Streaming { backend, account, requests, requires_leader } = call;
-    let mut rounds = RenewalRounds::default();
     let (commits, committing) = SharedCommits::new(backend.clone());
-    let renewing = (backend.clone(), commits.clone());
-    let renew = move |request: Reply<pb::LeaseKeepAliveRequest>| {
-        let request = request.map(|request| (rounds.enter(request.id), request));
-        let (backend, commits) = renewing.clone();
-        let mut charge = account.charge_nothing();
-        async move {
-            charge.add(RENEWAL_BYTES)?;
-            let (entrant, request) = request?;
-            entrant.share_or(renew(&backend, &commits, LeaseId(request.id))).await.map_err(|status| {
-                if requires_leader && status.code() == Code::Unavailable { no_leader() } else { status }
-            })
-        }
-        .boxed()
-    };
     let renewals = Renewals {
-        waiting: Some(requests.map(renew).boxed()),
+        queue: Queue::new(requests, account.clone()),
         in_order: FuturesOrdered::new(),
         overtaken: FuturesUnordered::new(),
         failure: None,
-        full_since: None,
+        shortest_ttl: Duration::MAX,
         backend,
+        account,
+        requires_leader,
         commits,
         committing: committing.boxed(),
     };
-    stream::try_unfold(renewals, async |mut renewals| {
-        Ok(renewals.next().await?.map(|response| (response, renewals)))
-    })
+    let answers = stream::try_unfold(renewals, async |mut renewals| {
+        Reply::Ok(renewals.next().await?.map(|answer| (answer, renewals)))
+    });
+    answers.map_ok(|(response, count)| stream::iter(repeat_n(response, count).map(Ok))).try_flatten()
 }
 
-type Renewal = BoxFuture<'static, Reply<pb::LeaseKeepAliveResponse>>;
+/// An answer, when its request arrived, and how many repeats have joined that.
+type Answered = Reply<(pb::LeaseKeepAliveResponse, Instant, usize)>;
+type Renewal = BoxFuture<'static, Answered>;
 
 enum Turn {
-    Ended(Reply<pb::LeaseKeepAliveResponse>),
+    Ended(Answered),
     Overtaken(Renewal),
 }
 
 /// The renewals of one stream.
 struct Renewals<B> {
-    /// Gone once no more are to begin.
-    waiting: Option<BoxStream<'static, Renewal>>,
+    queue: Queue,
     in_order: FuturesOrdered<BoxFuture<'static, Turn>>,
     overtaken: FuturesUnordered<Renewal>,
     /// It ends the stream, but only after the renewals that are under way have had their turn.
     failure: Option<Status>,
-    /// Since when further requests may have been waiting unread.
-    full_since: Option<Instant>,
+    /// Among the leases that it has renewed. A short one may be waiting behind long ones.
+    shortest_ttl: Duration,
     backend: B,
+    account: Account,
+    requires_leader: bool,
     commits: SharedCommits,
     /// It makes the shared commits, and never ends.
     committing: BoxFuture<'static, Infallible>,
 }
 
 impl<B: Backend> Renewals<B> {
-    async fn next(&mut self) -> Reply<Option<pb::LeaseKeepAliveResponse>> {
+    /// An answer, and how many requests get it.
+    async fn next(&mut self) -> Reply<Option<(pb::LeaseKeepAliveResponse, usize)>> {
+        self.queue.start_clock();
         loop {
             if let Some(failure) = self.failure.take_if(|_| self.in_order.is_empty()) {
                 return Err(failure);
             }
-            let may_begin = self.waiting.is_some() && self.in_order.len() < RENEWED_AT_ONCE;
-            self.watch_backlog();
-            let has_ended = self.waiting.is_none() && self.in_order.is_empty() && self.overtaken.is_empty();
-            if has_ended {
+            while self.in_order.len() < RENEWED_AT_ONCE
+                && let Some(request) = self.queue.pop()
+            {
+                self.in_order.push_back(take_turn(self.renewal(request)).boxed());
+            }
+            if self.queue.has_ended() && self.in_order.is_empty() && self.overtaken.is_empty() {
                 return Ok(None);
             }
             let reply = tokio::select! {
-                renewal = next_request(&mut self.waiting, &mut self.full_since), if may_begin => {
-                    match renewal {
-                        Some(renewal) => self.in_order.push_back(take_turn(renewal).boxed()),
-                        None => self.waiting = None,
-                    }
-                    continue;
-                }
+                () = self.queue.read() => continue,
                 Some(turn) = self.in_order.next() => match turn {
                     Turn::Ended(reply) => reply,
                     Turn::Overtaken(renewal) => {
@@ -126,35 +118,42 @@ impl<B: Backend> Renewals<B> {
                 never = &mut self.committing => match never {},
             };
             match reply {
-                Ok(response) => return Ok(Some(response)),
+                Ok((response, arrived, repeats)) => {
+                    self.watch_backlog(response.ttl, self.queue.now() - arrived);
+                    self.queue.stop_clock();
+                    return Ok(Some((response, 1 + repeats)));
+                }
                 Err(failure) => {
-                    self.waiting = None;
+                    self.queue.close();
                     self.failure.get_or_insert(failure);
                 }
             }
         }
     }
 
-    fn watch_backlog(&mut self) {
-        // A client that floods its stream with a few leases is not waiting for the ring, and must not keep everybody else's.
-        let has_many_leases = self.commits.under_way() >= RENEWED_AT_ONCE / 4;
-        if self.in_order.len() >= RENEWED_AT_ONCE && has_many_leases && self.waiting.is_some() {
-            backlog::note_delay(&self.backend, self.full_since.get_or_insert_with(Instant::now).elapsed());
+    fn renewal(&self, request: Reply<Request>) -> Renewal {
+        let (backend, commits) = (self.backend.clone(), self.commits.clone());
+        let (mut charge, requires_leader) = (self.account.charge_nothing(), self.requires_leader);
+        async move {
+            charge.add(RENEWAL_BYTES)?;
+            let Request { lease, entrant, arrived, repeats, .. } = request?;
+            let response = entrant.share_or(renew(&backend, &commits, lease)).await.map_err(|status| {
+                if requires_leader && status.code() == Code::Unavailable { no_leader() } else { status }
+            })?;
+            Ok((response, arrived, repeats))
+        }
+        .boxed()
+    }
+
+    /// A backlog keeps every lease in the ring, so only a wait that endangers some lease counts as one.
+    fn watch_backlog(&mut self, ttl: i64, waited: Duration) {
+        if ttl > 0 {
+            self.shortest_ttl = self.shortest_ttl.min(Duration::from_secs(ttl.cast_unsigned()));
+        }
+        if waited > self.shortest_ttl / 4 {
+            backlog::note_delay(&self.backend, waited);
         }
     }
-}
-
-/// The stream has caught up once it has to wait for its client.
-async fn next_request(
-    waiting: &mut Option<BoxStream<'static, Renewal>>,
-    full_since: &mut Option<Instant>,
-) -> Option<Renewal> {
-    let waiting = waiting.as_mut()?;
-    if let Some(ready) = tokio::task::unconstrained(waiting.next()).now_or_never() {
-        return ready;
-    }
-    *full_since = None;
-    waiting.next().await
 }
 
 async fn take_turn(mut renewal: Renewal) -> Turn {
@@ -171,29 +170,27 @@ async fn renew<B: Backend>(
     id: LeaseId,
 ) -> Reply<pb::LeaseKeepAliveResponse> {
     let (host, began) = (OnRuntime(backend), Instant::now());
-    let _under_way = commits.begin();
     let call = Call::new(&host, RENEWAL_TIMEOUT);
     let alone = async || {
         let lease = Service(backend).find_own(&call, id.0).await?;
         Ok((call.renew(&lease).await?, lease.ttl))
     };
+    let mut seems_gone = false;
     let (revision, ttl) = loop {
-        let result = match commits.renew(id).await {
+        let shared = commits.renew(id).await;
+        seems_gone |= matches!(shared, Shared::Missing);
+        let result = match shared {
             Shared::Renewed(revision, ttl) => Ok((revision, ttl)),
             Shared::Refused(refusal) => Err(refusal.into()),
-            Shared::LeftOut => Box::pin(alone()).await,
+            Shared::LeftOut | Shared::Missing => Box::pin(alone()).await,
         };
         match result {
-            Ok((revision, ttl)) => {
-                // One that is slow for once, as it is when a replica fails, is in no danger yet.
-                if began.elapsed() > ttl / 4 {
-                    backlog::note_delay(backend, began.elapsed());
-                }
-                break (revision, ttl);
-            }
+            Ok(renewed) => break renewed,
             Err(Error::NotFound { revision }) => break (revision, Duration::ZERO),
             Err(Error::Refused(Refusal::Overloaded)) if began.elapsed() < RENEWAL_TIMEOUT => {
-                backlog::note_delay(backend, began.elapsed());
+                if !seems_gone {
+                    backlog::note_delay(backend, began.elapsed());
+                }
                 tokio::time::sleep(AFTER_SHEDDING).await;
                 backlog::give_way().await;
             }

@@ -1,7 +1,6 @@
 //! The renewals that a stream gets at about the same time share a read and a commit.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -28,19 +27,17 @@ pub(super) enum Shared {
     /// At this revision, and for this time to live.
     Renewed(Timestamp, Duration),
     Refused(Refusal),
-    /// It has to go alone. That is also how a lease is found to be gone, or to be another client's.
+    /// It has to go alone.
     LeftOut,
+    /// So has one that seems to be gone, or to be another client's.
+    Missing,
 }
 
 /// To drop it is to leave its lease out.
 type Waiter = oneshot::Sender<Shared>;
 
 #[derive(Clone)]
-pub(super) struct SharedCommits {
-    sender: mpsc::UnboundedSender<(LeaseId, Waiter)>,
-    /// It has a weak reference for each lease that is being renewed.
-    under_way: Arc<()>,
-}
+pub(super) struct SharedCommits(mpsc::UnboundedSender<(LeaseId, Waiter)>);
 
 impl SharedCommits {
     /// Also gives the work, which has to be polled.
@@ -57,22 +54,13 @@ impl SharedCommits {
             gathered.for_each_concurrent(None, |renewals| renew_all(&backend, renewals)).await;
             std::future::pending().await
         };
-        (Self { sender, under_way: Arc::default() }, work)
-    }
-
-    /// Counts a lease as being renewed, until the result is dropped.
-    pub fn begin(&self) -> Weak<()> {
-        Arc::downgrade(&self.under_way)
-    }
-
-    pub fn under_way(&self) -> usize {
-        Arc::weak_count(&self.under_way)
+        (Self(sender), work)
     }
 
     /// Only one renewal of a lease may be under way.
     pub async fn renew(&self, id: LeaseId) -> Shared {
         let (waiter, outcome) = oneshot::channel();
-        _ = self.sender.send((id, waiter));
+        _ = self.0.send((id, waiter));
         outcome.await.unwrap_or(Shared::LeftOut)
     }
 }
@@ -91,9 +79,13 @@ async fn find_and_commit(backend: &impl Backend, renewals: Vec<(LeaseId, Waiter)
         Err(Refusal::Overloaded) => return refuse(waiters, Refusal::Overloaded),
         Err(_) => return,
     };
-    let own =
-        |(lease, waiter): (Option<Lease>, _)| Some((lease.filter(|it| Service(backend).owns(it))?, waiter));
-    let leases = found.into_iter().zip(waiters).filter_map(own).collect();
+    let mut leases = Vec::new();
+    for (lease, waiter) in found.into_iter().zip(waiters) {
+        match lease.filter(|lease| Service(backend).owns(lease)) {
+            Some(lease) => leases.push((lease, waiter)),
+            None => _ = waiter.send(Shared::Missing),
+        }
+    }
     let groups = by_segment(&host, leases, MAX_SHARED, |(lease, _)| lease.renewal_key()).await;
     join_all(groups.into_iter().map(|group| commit(backend, group))).await;
 }

@@ -1,0 +1,152 @@
+//! The requests of a stream whose renewals have not begun yet.
+//!
+//! They are read far ahead, which tells how long each has waited. In a backlog, a request for a lease that is waiting
+//! already joins the earlier one, so the wait depends only on how many different leases there are.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, StreamExt};
+use tokio::task::unconstrained;
+use tokio::time::Instant;
+use torc_protocol::api::LeaseId;
+
+use super::RENEWED_AT_ONCE;
+use super::rounds::{Entrant, RenewalRounds};
+use crate::memory::{Account, Charge};
+use crate::pb::LeaseKeepAliveRequest;
+use crate::service::Reply;
+
+const MOST_QUEUED: usize = 1 << 17;
+const REQUEST_BYTES: usize = 256;
+/// Reading gives way to the renewals after so many requests.
+const READ_AT_ONCE: usize = 256;
+
+pub(super) struct Request {
+    pub lease: LeaseId,
+    pub entrant: Entrant,
+    /// By the queue's own clock.
+    pub arrived: Instant,
+    /// How many later ones have joined it, and get the same answer.
+    pub repeats: usize,
+    _charge: Charge,
+}
+
+pub(super) struct Queue {
+    /// Gone once no more are to be read.
+    unread: Option<BoxStream<'static, Reply<LeaseKeepAliveRequest>>>,
+    requests: VecDeque<Reply<Request>>,
+    /// Where each lease's last request is, counting those that have been taken.
+    places: HashMap<i64, usize>,
+    taken: usize,
+    /// Of all the requests together.
+    repeats: usize,
+    rounds: RenewalRounds,
+    account: Account,
+    /// Since when it has been too full to read on, of different leases alone.
+    full_since: Option<Instant>,
+    /// For how long its clock has stood still.
+    stood: Duration,
+    stopped_at: Instant,
+}
+
+impl Queue {
+    pub fn new(unread: BoxStream<'static, Reply<LeaseKeepAliveRequest>>, account: Account) -> Self {
+        let (requests, places, taken, repeats, rounds, full_since, stood) = Default::default();
+        let (unread, stopped_at) = (Some(unread), Instant::now());
+        Self { unread, requests, places, taken, repeats, rounds, account, full_since, stood, stopped_at }
+    }
+
+    /// Its clock stands still while an answer waits for the client, since that is no backlog of the ring's.
+    pub fn now(&self) -> Instant {
+        Instant::now() - self.stood
+    }
+
+    pub fn stop_clock(&mut self) {
+        self.stopped_at = Instant::now();
+    }
+
+    pub fn start_clock(&mut self) {
+        self.stood += self.stopped_at.elapsed();
+    }
+
+    pub fn pop(&mut self) -> Option<Reply<Request>> {
+        let Some(request) = self.requests.pop_front() else {
+            self.requests.shrink_to(READ_AT_ONCE);
+            self.places.shrink_to(READ_AT_ONCE);
+            return None;
+        };
+        if let Ok(Request { lease, repeats, .. }) = &request {
+            self.repeats -= repeats;
+            if self.places.get(&lease.0) == Some(&self.taken) {
+                self.places.remove(&lease.0);
+            }
+        }
+        self.taken += 1;
+        Some(request)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.unread.is_none() && self.requests.is_empty()
+    }
+
+    pub fn close(&mut self) {
+        self.unread = None;
+        self.requests.clear();
+    }
+
+    /// Waits for a request and for room, and takes what else has come. It may be cancelled.
+    pub async fn read(&mut self) {
+        let room = (MOST_QUEUED - self.requests.len() - self.repeats).min(READ_AT_ONCE);
+        if room == 0 && self.repeats == 0 {
+            self.full_since = self.full_since.or(Some(self.now()));
+        }
+        if room == 0 || self.unread.is_none() {
+            return std::future::pending().await;
+        }
+        for count in 0..room {
+            let Some(unread) = &mut self.unread else { return };
+            let next = match unconstrained(unread.next()).now_or_never() {
+                Some(next) => next,
+                None => {
+                    self.full_since = None;
+                    if count > 0 {
+                        return;
+                    }
+                    unread.next().await
+                }
+            };
+            match next {
+                Some(request) => {
+                    if let Err(failure) = request.and_then(|request| self.enter(LeaseId(request.id))) {
+                        self.unread = None;
+                        self.requests.push_back(Err(failure));
+                    }
+                }
+                None => self.unread = None,
+            }
+        }
+    }
+
+    fn enter(&mut self, lease: LeaseId) -> Reply<()> {
+        let entrant = self.rounds.enter(lease.0);
+        if self.requests.len() >= RENEWED_AT_ONCE
+            && let Some(place) = self.places.get(&lease.0)
+            && let Ok(earlier) = &mut self.requests[place - self.taken]
+        {
+            // Its renewal must begin after the last of them has arrived.
+            earlier.entrant = entrant;
+            earlier.repeats += 1;
+            self.repeats += 1;
+            self.full_since = None;
+            return Ok(());
+        }
+        let mut charge = self.account.charge_nothing();
+        charge.add(REQUEST_BYTES)?;
+        let arrived = self.full_since.unwrap_or_else(|| self.now());
+        self.places.insert(lease.0, self.taken + self.requests.len());
+        self.requests.push_back(Ok(Request { lease, entrant, arrived, repeats: 0, _charge: charge }));
+        Ok(())
+    }
+}

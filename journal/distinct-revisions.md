@@ -47,4 +47,7 @@ A commit in doubt keeps its residue, which is at most one in 128 of a segment's 
 ## The figures
 
 The 1,500 rounds now have no tie. In one run each of the ordinary mix, at 6,000 operations a second on five processes, the servers took 244 µs an operation before and 227 µs after, which is within the noise
-of that busy machine. None of 3,073 commits met a taken residue. A single segment under a flood of writes has not been measured.
+of that busy machine. None of 3,073 commits met a taken residue.
+
+A flood of 300 writers into one segment, through five processes and with 16 ms round trips, committed 5,285 and 5,376 times a second, against 5,155 and 5,216 before. At most 8 of 31,000 attempts were repeated, and there were no ties where there had been 36 and 16.
+Stamped writers share a residue, so a hot tail has no such limit. With more coordinators than lanes, the rule above predicts that 3 to 6% of 5,000 unstamped writes a second are repeated, whatever the distance. That was not measured.

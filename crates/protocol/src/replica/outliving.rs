@@ -33,6 +33,7 @@ pub(crate) enum Suspicion {
 
 impl Replica {
     pub(super) fn promise(&mut self, ballot: Ballot) {
+        assert!(ballot >= self.promised, "an acceptor never takes a promise back");
         if ballot > self.promised && self.promises.len() < PROMISES_KEPT {
             self.promises.push(ballot.digest());
         }

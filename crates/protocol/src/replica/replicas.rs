@@ -123,7 +123,7 @@ impl Replicas {
         } else if replica.view.ancestry.line != segment.line {
             // It names another view of this epoch, which may well list this node too.
             Err(Reply::NotServing)
-        } else if needs_voter && (!replica.is_serving(io.me) || replica.outranked_by.is_some()) {
+        } else if needs_voter && !replica.role(io.me).serves_clients() {
             Err(Reply::NotServing)
         } else {
             Ok(replica)
@@ -151,6 +151,10 @@ impl Replicas {
         let mut batch: Vec<Change> = self.overlapping(&range).map(Replica::deletion).collect();
         let has_holes = self.overlapping(&range).any(|old| !old.holes.is_empty());
         let mut pieces = self.0.carve(&range);
+        assert!(
+            pieces.iter().all(|old| old.view.epoch < view.epoch),
+            "a replica never goes back to an old epoch"
+        );
         for old in pieces.iter_mut().filter(|old| old.contents != Contents::Nothing) {
             // Such a copy is not even a head start. One that is still being made claims nothing, and may go on in doubt.
             if old.is_foreign_to(io, view) && (old.contents == Contents::Whole || old.view.contradicts(view))
@@ -226,6 +230,7 @@ impl Replicas {
         if replica.is_voter(io.me) {
             replica.voted_in = view.epoch;
         }
+        replica.assert_copy_fits_role(io.me);
         #[cfg(feature = "invariants")]
         io.facts.adopted(view);
         self.0.insert(replica);

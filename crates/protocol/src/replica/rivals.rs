@@ -90,7 +90,7 @@ impl Replicas {
         for key in Vec::from_iter(staked.map(|replica| replica.range.start.clone())) {
             let Some(replica) = self.get_mut(&key) else { continue };
             if replica.outranked_by.as_ref().unwrap_or(&replica.view).epoch < view.epoch {
-                replica.outranked_by = Some(view.clone());
+                replica.transition(io.me, |it| it.outranked_by = Some(view.clone()));
                 replica.save(io);
                 io.disk.sync_by(io.now);
             }
@@ -106,7 +106,7 @@ impl Replicas {
     /// Stops serving the segment at `key`, in later runs too.
     pub fn halt(&mut self, io: &mut Io, key: &Key, rival: &Arc<View>) {
         if let Some(replica) = self.get_mut(key) {
-            replica.halted_by = Some(rival.clone());
+            replica.transition(io.me, |it| it.halted_by = Some(rival.clone()));
             replica.save(io);
             io.disk.sync_by(io.now);
         }

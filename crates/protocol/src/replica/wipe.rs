@@ -74,7 +74,7 @@ impl Replica {
             return Poll::Ready(());
         }
         if self.wipe.is_none() {
-            self.invalidate(Contents::Fragments);
+            self.transition(io.me, |it| it.invalidate(Contents::Fragments));
             self.wipe = Some(Wipe::NewestFrom(Key::new()));
             io.disk.write([self.record()].into_iter().chain(self.hole_records()).collect());
         }

@@ -4,6 +4,7 @@
 //! for up to there, and will only propose later timestamps. So a majority of the members, this one included, have
 //! between them every write up to the lowest of their closed timestamps.
 
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -13,13 +14,15 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Failed, Replica, Server, whole_buckets};
 use crate::types::{Sender, Timestamp};
-use crate::wire::{Heartbeat, TxnId};
+use crate::wire::{Heartbeat, TxnId, View};
 
 /// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
 const LEAST_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(in crate::maintenance) struct AntiEntropy {
+    /// The latest view in which it has run.
+    view: Arc<View>,
     pulls: Vec<Pull>,
     resolved_ts: Timestamp,
     /// Intents whose transactions the managers have forgotten, or that the group has settled. They are released after
@@ -59,7 +62,27 @@ impl AntiEntropy {
         let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
         let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
         let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
-        (is_behind || !expired.is_empty()).then_some(Self { pulls, resolved_ts, expired })
+        let view = replica.view.clone();
+        (is_behind || !expired.is_empty()).then_some(Self { view, pulls, resolved_ts, expired })
+    }
+
+    /// Goes on under the view that `replica` has just adopted, if locks are waiting for it. Views may change more often than
+    /// the pulls take. What the sources had together stays with them, as long as they keep their runs and their seats.
+    pub fn carry_over(mut self, io: &Io, replica: &Replica) -> Option<Self> {
+        let (old, new) = (&self.view, &replica.view);
+        let stays = |node| {
+            let seat_in = |view: &View| {
+                view.member(node).map(|it| (it.incarnation, it.replica_id, it.thin.clone(), it.attendance))
+            };
+            seat_in(new) == seat_in(old)
+        };
+        let is_next = new.follows(old) && new.epoch == old.epoch.next() && new.range == old.range;
+        let all_stay = stays(io.me.peer.id) && self.pulls.iter().all(|pull| stays(pull.source.peer.id));
+        if self.expired.is_empty() || !replica.is_intact() || !is_next || !all_stay {
+            return None;
+        }
+        self.pulls.iter_mut().for_each(|pull| pull.carry_over(new));
+        Some(Self { view: new.clone(), ..self })
     }
 
     pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {

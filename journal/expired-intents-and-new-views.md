@@ -1,0 +1,16 @@
+# New views kept an expired intent locked
+
+**How it was found.** One of 1,500 random runs found two voters with a transaction's locks ten seconds after a coordinator's crash. That breaks promise 5. No answer was wrong.
+
+**The cause.** The transaction had committed while both were down, and the managers had forgotten it. Such an intent is released only after a round of anti-entropy, which pulls from a majority, one source after another.
+In that run three of seven members were dead and the disks did six operations a second, so a pull took about a second. The steward was suspending the dead and opening a cover, which made a new view every two or three seconds.
+Each view cancelled the round, and the next began with its first source again.
+
+**The fix.** A round that has intents to release goes on in the next view, if the range is the same and this node and the remaining sources keep their runs and seats. Between them they had every committed write when the
+round began, and they lose none by adopting a view. Catch-ups go on under the same conditions. Other rounds still end with their view, since nothing waits for them.
+
+**Not chosen.** To pull from all sources at once would fetch each missing row several times, and views could still come faster than one pull.
+
+**The test** is `a_voter_releases_an_expired_intent_although_views_change_faster_than_it_pulls`. It also shows that the lock stays if new views cancel the round.
+
+**What stays open.** A split, or a restart of a source that is still needed, begins the round anew.

@@ -247,7 +247,7 @@ mod tests {
     #[test]
     fn json_has_base64_keys_and_only_the_members_that_vote() {
         let json = as_json(&topology([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
-        let segment = json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"], "thin_voters": [], "covers": [] });
+        let segment = json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"], "thin_voters": [], "covers": [], "damaged": [] });
         assert_eq!(json["segments"], json!([segment]));
         assert_eq!(json["nodes"][1]["client"], "127.0.0.1:2");
     }

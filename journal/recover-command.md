@@ -35,5 +35,18 @@ would only run the command again. The flags for the graver losses are still dema
 **The pause.** `scripts/recovery-pause` measures it from the first seal until every node and every segment has served a read. With 30 processes on five busy
 cores it was 3.5 s, in one run. The survey before it takes as long again, while the ring still serves.
 
+**With 400 processes the aim of 30 s is missed.** The script ran three times with its defaults, at `446b6a93`, on a machine of 32 cores that did nothing else. It was a
+release build without link-time optimisation. The ring had about 2,300 segments, 100 s to spread them, and no load. Three members of one segment were killed, so the recovery was lossy.
+
+| run | nodes with a seat | seal | restart | merge | first reads | the pause |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 299 | 2.6 s | 3.4 s | 46.4 s | 4.3 s | **56.7 s** |
+| 2 | 23 | 2.8 s | 3.1 s | 72.8 s | 3.5 s | **82.2 s** |
+| 3 | | | | | | unknown: the whole script was cut off after 240 s, and its output was lost |
+
+The merge is nearly all of it, and has not been traced. Neither ring was balanced, and in the second the seated nodes had 500 seats on average. Seats seem to count: on twelve nodes and busy
+cores, the merge took 1.5 s with 114 segments on each member, and 16 s with 2,200. A balanced ring of 400 has not been measured, nor has a lossless recovery. Why the second ring
+had spread to only 23 nodes after 100 s is not known either.
+
 **The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or
 run a second command, all under writes that are checked afterwards. `scripts/soak` goes through every order.

@@ -28,6 +28,7 @@ A file that marks the folder, with a step to remove it, would have mended only t
 - **A revision was served without a write that had been read.** A healthy range kept its history if all its members had signed, although it dropped an orphan. But a member shows a commit before it has synced it, and a power cut is the usual reason for a recovery. The model had no such exception, and now the code has none.
 - **A repeat reused the last plan's leap** if no signer of a lossy range had installed that plan, since the range could then not have served. But a disk that was copied during the pause looks the same much later, and the history then went on without the lost writes. Every plan that loses anything now leaps, which is rarely twice in one command.
 - **Consent grew.** The operator confirmed the loss of a few seconds that a holder lacked. The holder then stopped, and the command gave up all the older data without asking, since the kind of loss was the same. A loss now says up to when the writes are kept.
+- **A spare that had missed the release of a later seal waited for good**, since no survey found it. A random seed showed this. Nodes now remember the signers of their plan that still call.
 - **A spare stayed for good in an era that had come to nothing**, if it alone had installed a dead command's plan. It now follows a rival plan that most of its fellow signers have.
 - **A member that knew of a rival line with its own epoch, or the next, did not make the range lossy.** This was shown only on hand-written inventories.
 

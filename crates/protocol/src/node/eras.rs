@@ -91,7 +91,8 @@ impl Node {
                 _ => {}
             }
         }
-        if self.is_sealed() || has_summary && !is_foreign {
+        // A signer of this era's plan may be waiting under a later seal, whose release it has missed.
+        if self.is_sealed() || has_summary && (!is_foreign || self.eras.row.summary.has_signer(from.id)) {
             self.eras.callers.insert(from.id, from);
         }
         if is_foreign

@@ -21,3 +21,5 @@ let queued repeats share an earlier answer, since the few that needed a commit t
 
 **Missing keys.** One overloaded run had ended with 37 of 12,000 keys missing. A client that counts its failures showed that keys go missing in two ways: their grants are refused until it stops trying (397 in one run), or the Go
 client's own timer gives the lease up on starved cores (3,438 in that run). A client without that timer lost none of 3,000 to 6,000 leases of 2 s on such cores, in two runs each before and after this change.
+The Go client gave up thousands on starved cores both before (6,261 and 9,424) and after (6,095 and 5,338). In the last of those runs only 15 answers said that a lease was gone. Their first renewal may have come too late,
+since it waits for a put, but that was not shown.

@@ -19,3 +19,4 @@ The same damage now costs nothing. What is left is a [known issue](../docs/known
 now has the file checked, during a read, at a start and before an exit. More than one bad sector in a stripe still ends the node.
 
 **What held.** On three real processes, 36 rounds zeroed, garbled, cut or removed up to three files of one node, and killed it up to four times while it started. Every round ended with equal replicas and the right values.
+The simulator's fault `damage` now strikes the timelines too. With the rebuilding of the indexes switched off, 13 of 300 seeds fail, and with it none.

@@ -45,7 +45,7 @@ release build without link-time optimisation. The ring had about 2,300 segments,
 | 3 | | | | | | unknown: the whole script was cut off after 240 s, and its output was lost |
 
 The merge is nearly all of it, and has not been traced. Neither ring was balanced, and in the second the seated nodes had 500 seats on average. Seats seem to count: on twelve nodes and busy
-cores, the merge took 1.5 s with 114 segments on each member, and 16 s with 2,200. A balanced ring of 400 has not been measured, nor has a lossless recovery. Why the second ring
+cores, the merge took 1.5 s with 114 segments on each member, and 16 s with 2,200, or 8 s on idle cores. A balanced ring of 400 has not been measured, nor has a lossless recovery. Why the second ring
 had spread to only 23 nodes after 100 s is not known either.
 
 **The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or

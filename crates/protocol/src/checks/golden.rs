@@ -13,7 +13,7 @@ use std::{env, fs, iter};
 use strum::VariantArray;
 
 use super::shapes::Shapes;
-use crate::io::{Lineage, Runs};
+use crate::io::Runs;
 use crate::node::{EraRow, Identity, Witnessed};
 use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
@@ -21,6 +21,7 @@ use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE}
 use crate::wire::{
     Assignment, Errand, Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version,
 };
+use crate::witness::Lineage;
 
 const VERSION: Version =
     Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::errands::Errands;
 use super::witnesses::locate;
-use crate::io::{HeldAcceptance, Io, SYNCS_PER_PHASE};
+use crate::io::{Io, SYNCS_PER_PHASE};
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::{NodeId, Peer};
 use crate::wire::{Errand, Message, Milestone, Obstacle};
+use crate::witness::HeldAcceptance;
 
 /// After so many ticks, others are asked to help although the witnesses do not seem dead yet.
 const TICKS_ALONE: u64 = 2;
@@ -37,9 +38,10 @@ pub(super) struct Helpers {
 }
 
 impl Helpers {
-    pub fn tick(&mut self, io: &mut Io) {
-        let overrun = io.disk.overrun_of(SYNCS_PER_PHASE).div_duration_f32(io.tuning.probe_interval) as u64;
-        let testimony = &mut io.testimony;
+    pub fn tick(&mut self, cx: &mut Context) {
+        let overrun =
+            cx.io.disk.overrun_of(SYNCS_PER_PHASE).div_duration_f32(cx.io.tuning.probe_interval) as u64;
+        let testimony = &mut cx.testimony;
         testimony
             .held_acceptances
             .retain(|held| testimony.ticks < held.tick + TICKS_TO_BE_WITNESSED + overrun);
@@ -55,9 +57,9 @@ impl Helpers {
 
     /// Tells the proposers of the acceptances that need wait no longer.
     pub fn release_acceptances(&mut self, cx: &mut Context, ring: &mut Ring, errands: &mut Errands) {
-        for held in std::mem::take(&mut cx.io.testimony.held_acceptances) {
+        for held in std::mem::take(&mut cx.testimony.held_acceptances) {
             if self.must_wait(cx, ring, &held) {
-                cx.io.testimony.held_acceptances.push(held);
+                cx.testimony.held_acceptances.push(held);
             } else {
                 leave_errand(cx, &held);
                 errands.hand_to(held.caller.peer);
@@ -69,15 +71,15 @@ impl Helpers {
 
     fn must_wait(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) -> bool {
         // The milestone is passed only at the end of the turn.
-        if cx.io.testimony.lineage.latest().count < held.count {
+        if cx.testimony.lineage.latest().count < held.count {
             return true;
         }
-        let awaited = cx.io.testimony.awaited_for(held);
+        let awaited = cx.testimony.awaited_for(held);
         if awaited.is_empty() {
             return false;
         }
-        let seem_dead = awaited.iter().all(|it| is_as_good_as_dead(&cx.io, held, obstacle_to(cx, it.id)));
-        if seem_dead || cx.io.testimony.ticks >= held.tick + TICKS_ALONE {
+        let seem_dead = awaited.iter().all(|it| is_as_good_as_dead(cx, held, obstacle_to(cx, it.id)));
+        if seem_dead || cx.testimony.ticks >= held.tick + TICKS_ALONE {
             self.ask(cx, ring, held);
         }
         !(seem_dead && self.have_failed_too(cx, ring, held, &awaited))
@@ -89,7 +91,7 @@ impl Helpers {
         let has_failed = |attempt: &Attempt| {
             let obstacle_to = |node| attempt.obstacles.iter().find(|it| it.0 == node).map(|it| it.1);
             attempt.count >= held.count
-                && awaited.iter().all(|witness| is_as_good_as_dead(&cx.io, held, obstacle_to(witness.id)))
+                && awaited.iter().all(|witness| is_as_good_as_dead(cx, held, obstacle_to(witness.id)))
         };
         let keeps_restarting = |node| ring.contacts.get(node).is_some_and(|it| it.keeps_restarting);
         let is_excused = |node| {
@@ -100,13 +102,13 @@ impl Helpers {
     }
 
     fn ask(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) {
-        let (latest, saved) = (cx.io.testimony.lineage.latest(), cx.io.testimony.saved);
+        let (latest, saved) = (cx.testimony.lineage.latest(), cx.testimony.saved);
         for helper in helpers_for(&cx.io, held) {
             if self.asked.get(&helper.id).is_some_and(|&count| count >= held.count) {
                 continue;
             }
             self.asked.insert(helper.id, latest.count);
-            let testimony = &cx.io.testimony;
+            let testimony = &cx.testimony;
             let unaware =
                 testimony.lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, latest.count));
             let to = unaware.map(|it| locate(cx, ring, it.peer)).collect();
@@ -120,7 +122,7 @@ impl Helpers {
 
 /// An old copy of this disk may list witnesses that seem dead now, or that have been dropped for that.
 fn leave_errand(cx: &mut Context, held: &HeldAcceptance) {
-    let testimony = &cx.io.testimony;
+    let testimony = &cx.testimony;
     let lineage = &testimony.lineage;
     let unaware = lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, held.count));
     let unreached = unaware.map(|it| it.peer).filter(|peer| obstacle_to(cx, peer.id).is_some());
@@ -144,11 +146,11 @@ pub(super) fn obstacle_to(cx: &Context, witness: NodeId) -> Option<Obstacle> {
     }
 }
 
-fn is_as_good_as_dead(io: &Io, held: &HeldAcceptance, obstacle: Option<Obstacle>) -> bool {
+fn is_as_good_as_dead(cx: &Context, held: &HeldAcceptance, obstacle: Option<Obstacle>) -> bool {
     match obstacle {
         None => false,
         Some(Obstacle::Silence) => true,
-        Some(Obstacle::SlowDisk) => io.testimony.ticks >= held.tick + TICKS_FOR_SLOW_DISKS,
+        Some(Obstacle::SlowDisk) => cx.testimony.ticks >= held.tick + TICKS_FOR_SLOW_DISKS,
     }
 }
 

@@ -186,7 +186,7 @@ impl Node {
     fn inventory(&mut self) -> Inventory {
         let clock = self.server.latest_timestamp(&mut self.cx.io);
         let (io, me) = (&self.cx.io, &self.ring.descriptor);
-        let lineage = &io.testimony.lineage;
+        let lineage = &self.cx.testimony.lineage;
         let contacts = self.ring.contacts.all().map(|it| (it.peer, Some(it.client_address)));
         Inventory {
             summary: self.eras.row.summary.clone(),
@@ -256,8 +256,8 @@ impl Node {
         io.jump_with_history(summary.began_at);
         self.server.begin_era(io, &assignments);
         // The plan has judged the disks as they are now, so only their future needs witnesses.
-        io.testimony.lineage.keep_witnesses(|node| summary.has_signer(node));
-        io.testimony.lineage.save(&mut io.disk);
+        self.cx.testimony.lineage.keep_witnesses(|node| summary.has_signer(node));
+        self.cx.testimony.lineage.save(&mut io.disk);
         let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
         io.disk.write(vec![
             deletion_of_milestones(),
@@ -301,7 +301,7 @@ impl Node {
         }
         let io = &mut self.cx.io;
         let members = self.server.replicas.iter().flat_map(|replica: &Replica| replica.view.peers());
-        let witnesses = io.testimony.lineage.witnesses().iter().map(|witness| witness.peer);
+        let witnesses = self.cx.testimony.lineage.witnesses().iter().map(|witness| witness.peer);
         let contacts = self.ring.contacts.all().map(|it| it.peer).chain(self.eras.callers.values().copied());
         let addresses = members
             .chain(witnesses)

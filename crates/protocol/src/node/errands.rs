@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::resignations::Resignations;
 use super::witnesses::{ROTATION, locate};
-use crate::io::{Disk, Lineage};
+use crate::io::Disk;
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::{Change, NodeId, Peer, Sender, Table};
 use crate::wire::{Errand, Message, Milestone};
+use crate::witness::Lineage;
 
 pub(super) const ERRANDS_KEY: &[u8] = b"errands";
 /// Those for dead witnesses are never done, so the oldest must go.
@@ -62,7 +63,7 @@ impl Errands {
         for heir in std::mem::take(&mut self.heirs).into_iter().filter(|_| !self.all.is_empty()) {
             cx.io.send(heir, Message::Errands(self.all.clone()));
         }
-        let ticks = cx.io.testimony.ticks;
+        let ticks = cx.testimony.ticks;
         if !ticks.is_multiple_of(ROTATION) {
             return;
         }

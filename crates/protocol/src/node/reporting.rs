@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::state_machine::Node;
-use crate::io::Io;
+use crate::quorum::Context;
 use crate::types::{
     ContactReport, CoverReport, FormerCopy, Instant, Location, Peer, RELEASE, Report, SeatReport, Timestamp,
     Vitals, WIRE,
@@ -85,13 +85,13 @@ impl Node {
             outdated: maintenance.is_outdated(replica),
             stalled_secs: maintenance.stalled_for(&cx.io, replica).as_secs(),
             witnesses: maintenance.witness_verdict(replica),
-            awaited_witnesses: awaited_witnesses(&cx.io, &replica.view),
+            awaited_witnesses: awaited_witnesses(cx, &replica.view),
             dispute: maintenance.dispute(replica),
             covers: covers_rooted_in(&replica.view),
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });
-        let witnesses = cx.io.testimony.lineage.witnesses().iter();
+        let witnesses = cx.testimony.lineage.witnesses().iter();
         Report {
             peer: descriptor.peer,
             client_address: descriptor.client_address,
@@ -129,9 +129,10 @@ impl Node {
     }
 }
 
-fn awaited_witnesses(io: &Io, view: &View) -> Vec<(Peer, Location)> {
-    let run = view.member(io.me.peer.id).map(|seat| seat.incarnation).filter(|&run| !io.disk.has_all_of(run));
-    let awaited = run.into_iter().flat_map(|run| io.testimony.awaited(run, view));
+fn awaited_witnesses(cx: &Context, view: &View) -> Vec<(Peer, Location)> {
+    let run =
+        view.member(cx.io.me.peer.id).map(|seat| seat.incarnation).filter(|&run| !cx.io.disk.has_all_of(run));
+    let awaited = run.into_iter().flat_map(|run| cx.testimony.awaited(run, view));
     awaited.map(|witness| (witness.peer, witness.location)).collect()
 }
 

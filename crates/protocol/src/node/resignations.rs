@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::io::{Disk, Io, Witness};
+use crate::io::{Disk, Io};
+use crate::quorum::Context;
 use crate::replica::Replicas;
 use crate::types::{Change, Incarnation, NodeId, Sender, Table, Timestamp};
 use crate::wire::{Message, Reliance};
+use crate::witness::Witness;
 
 const KEY: &[u8] = b"resignations";
 /// To forget one is safe. At worst, a node that has missed it waits for that witness after a power cut.
@@ -51,23 +53,23 @@ impl Resignations {
     }
 
     /// Comes after the turn's milestone, which writes the list of witnesses that no longer has the leavers.
-    pub(super) fn answer(&mut self, io: &mut Io, replicas: &Replicas) {
+    pub(super) fn answer(&mut self, cx: &mut Context, replicas: &Replicas) {
         for leaver in std::mem::take(&mut self.to_answer) {
             let (mut runs, mut groups) = (BTreeSet::new(), BTreeSet::new());
-            for (seat, arc) in replicas.seats(io) {
+            for (seat, arc) in replicas.seats(&cx.io) {
                 runs.insert(seat.view.members[arc].incarnation);
                 let present = seat.view.members.iter().filter(|member| !member.is_lost());
                 let mut group = Vec::from_iter(present.map(|member| member.peer));
                 group.sort();
                 groups.insert(group);
             }
-            let lists = runs.into_iter().filter_map(|run| io.testimony.lineage.witnesses_since(run));
+            let lists = runs.into_iter().filter_map(|run| cx.testimony.lineage.witnesses_since(run));
             let reliance_on = |witness: &Witness| {
                 if witness.peer.id == leaver.peer.id { Reliance::OnLeaver } else { Reliance::OnOthers }
             };
             let reliance = lists.flatten().flatten().map(reliance_on).max().unwrap_or(Reliance::None);
             let answer = Message::ResignationHeard { leaver: leaver.incarnation, reliance, groups };
-            io.send_synced(leaver.peer, answer);
+            cx.io.send_synced(leaver.peer, answer);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::load_queue::Incoming;
-use crate::io::WalkBudget;
+use crate::flow::WalkBudget;
 use crate::replica::{count_buckets, is_long_walk};
 use crate::types::encoded_size;
 use crate::wire::{PullPosition, Request, TxnStateCursor};

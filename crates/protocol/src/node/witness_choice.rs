@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::io::Witness;
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::Peer;
+use crate::witness::Witness;
 
 const WITNESSES: usize = 15;
 /// In probe intervals: how long a witness is suspected before another is wanted in its place.

@@ -13,18 +13,21 @@ use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
 use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Transaction};
 use crate::wire::{Health, Member, Residue, View};
+use crate::witness::Testimony;
 
 pub(crate) struct Context {
     pub io: Io,
     pub peers: Peers,
     pub flow: Flow,
+    pub testimony: Testimony,
     /// The longest wait for a peer that calls have reported since a `Tracer` last looked.
     pub(super) longest_wait: Option<Wait>,
 }
 
 impl Context {
     pub fn new(io: Io) -> Self {
-        Self { io, peers: Peers::default(), flow: Flow::default(), longest_wait: None }
+        let testimony = Testimony::load(&io.disk, io.me.incarnation);
+        Self { io, testimony, peers: Peers::default(), flow: Flow::default(), longest_wait: None }
     }
 
     pub fn health(&self) -> Health {

@@ -12,6 +12,7 @@ use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
 use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
 use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
+use crate::witness::Lineage;
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicas(RangeMap<Replica>);
@@ -87,8 +88,8 @@ impl Replicas {
     }
 
     /// Notes that this run is about to propose itself for a seat.
-    pub fn note_candidacy(&mut self, io: &mut Io, key: &Key) {
-        let is_listed = |run| io.testimony.lineage.witnesses_since(run).is_some();
+    pub fn note_candidacy(&mut self, io: &mut Io, lineage: &Lineage, key: &Key) {
+        let is_listed = |run| lineage.witnesses_since(run).is_some();
         if let Some(replica) = self.get_mut(key).filter(|it| !it.candidate_in.is_some_and(is_listed)) {
             replica.candidate_in = Some(io.me.incarnation);
             replica.save(io);

@@ -1,7 +1,6 @@
 //! What every job that copies from other nodes works with.
 
-use crate::io::Throttle;
-use crate::replica::Server;
+use crate::replica::{Server, Throttle};
 use crate::types::Key;
 
 /// Where a copy goes: into the replica at `key`, as fast as the throttle allows.

@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::io::{Io, Throttle};
+use super::throttle::Throttle;
+use crate::io::Io;
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;

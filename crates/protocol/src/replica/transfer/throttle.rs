@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::runtime::Io;
+use crate::io::Io;
 use crate::types::Instant;
 
 /// However small a row is, it takes about as much of the node's thread as this many bytes of a large one.

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::disk::{Disk, SyncTicket};
 use super::lineage::{Lineage, Witness};
+use crate::io::{Disk, SyncTicket};
 use crate::types::{Incarnation, Instant, NodeId, Peer};
 use crate::wire::{Caller, Milestone, Reply, Standing, View};
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, SyncTicket};
+use crate::io::{Disk, SyncTicket};
 use crate::types::{Change, Incarnation, Location, NodeId, Peer, Table};
 use crate::wire::{DiskRuns, Milestone, Trail};
 

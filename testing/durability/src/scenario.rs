@@ -131,7 +131,7 @@ impl Scenario {
         chunk / (round_trip + chunk / self.link())
     }
 
-    /// As in the protocol's `maintenance/transfer/pull.rs`, on a node whose copy bandwidth is set to its link.
+    /// As in the protocol's `transfer/pull.rs`, on a node whose copy bandwidth is set to its link.
     fn scaled_chunk(&self, round_trip: f64) -> f64 {
         let Tuning { chunk_bytes, chunk_rows, .. } = Tuning::default();
         let in_flight = (1.5 * round_trip + 0.008) * self.copy_rate();

@@ -1,4 +1,4 @@
-//! Thin voters, as in the protocol's `maintenance/placement/thin_seats.rs`.
+//! Thin voters, as in the protocol's `placement/thin_seats.rs`.
 //!
 //! An absent member's vote goes to a machine that copies only the latest writes, which takes no bandwidth here.
 //! The seat stays thin until its full holder returns, or the thin member has filled its copy.

@@ -1,4 +1,4 @@
-//! One member of three is suspended, has its seat vacated, and comes back with its disk, as in `maintenance/absences.rs`.
+//! One member of three is suspended, has its seat vacated, and comes back with its disk, as in `placement/absences.rs`.
 //!
 //! Meanwhile either a transaction is decided and forgotten, or a key is deleted and its tombstone collected. One intent
 //! stands for the transaction's other segment. A member may skip views.

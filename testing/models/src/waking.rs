@@ -1,5 +1,5 @@
 //! Members that are restored to a view which has ended, as in the protocol's `replica/outliving.rs` and
-//! `maintenance/comparison.rs`.
+//! `membership/comparison.rs`.
 //!
 //! The view has three members. One write is tried before it ends, and another by those that wake with their memory. Each of them
 //! meets the real line alone, and compares its newest version and the votes that it has accepted. Splits are left out, and so

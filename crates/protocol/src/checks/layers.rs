@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 17] = [
+const LAYERS: [&str; 22] = [
     "types",
     "wire",
     "io",
@@ -19,6 +19,11 @@ const LAYERS: [&str; 17] = [
     "read",
     "watch",
     "request",
+    "membership",
+    "transfer",
+    "covers",
+    "reconciler",
+    "placement",
     "maintenance",
     "era",
     "invariants",

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::past::{Past, kept_to};
 use super::signer::{Signer, Signers};
-use crate::maintenance::Shortfall;
+use crate::membership::Shortfall;
 use crate::types::{Incarnation, Location, NodeId, Peer, ReplicaId, Timestamp};
 use crate::wire::{Heir, Member, Origin, Predecessor, Thin};
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::comparison::Comparison;
 use super::state::Maintenance;
 use crate::io::Io;
+use crate::membership::Comparison;
 use crate::quorum::Context;
 use crate::replica::{Replicas, Server};
 use crate::types::{Key, NodeId, Peer};

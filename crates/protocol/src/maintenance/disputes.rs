@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use super::state::Maintenance;
-use super::views::summary::view_name;
 use crate::io::Io;
+use crate::membership::view_name;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::types::transitions::Transition;

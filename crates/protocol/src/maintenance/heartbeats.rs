@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use super::placement::spread::Shortfall;
 use super::state::Maintenance;
 use crate::io::{Io, Urgency};
+use crate::membership::Shortfall;
 use crate::quorum::Context;
 use crate::replica::{Contents, GroupStatus, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};

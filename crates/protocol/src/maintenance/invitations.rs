@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use super::job::Job;
-use super::reconciler::Reconciler;
 use super::state::Maintenance;
-use super::transfer::handoff::Handoff;
 use crate::io::Io;
+use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Server};
+use crate::transfer::Handoff;
 use crate::types::Sender;
 use crate::wire::{Invitation, Load, Message, NodeDescriptor, Reason};
 

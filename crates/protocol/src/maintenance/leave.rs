@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use super::job::Job;
-use super::reconciler::Reconciler;
 use super::state::Maintenance;
-use super::views::proposal::ViewProposal;
 use crate::io::{Io, Stop};
+use crate::membership::ViewProposal;
 use crate::quorum::Context;
+use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Replicas, Server};
 use crate::ring::Ring;
 use crate::types::Key;

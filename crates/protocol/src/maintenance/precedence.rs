@@ -1,6 +1,6 @@
 //! Which copies get a node's bandwidth at present. The weakest groups get all of it first.
 
-use super::job::Job;
+use crate::reconciler::Job;
 use crate::wire::Reason;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::state::Maintenance;
-use super::transfer::handoff::Handoff;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
+use crate::transfer::Handoff;
 use crate::types::{CopyReport, Peer, WitnessVerdict};
 
 impl Maintenance {

@@ -1,10 +1,10 @@
 //! Makes the offers that need no bulk copy: of a silent member's seat to a thin member, and of a thin seat to its holder.
 
 use super::offers::invitation;
-use super::placement::seat_offer::ThinOffer;
 use super::state::Maintenance;
-use super::views::summary::view_name;
+use crate::membership::view_name;
 use crate::quorum::Context;
+use crate::reconciler::ThinOffer;
 use crate::replica::Replica;
 use crate::ring::Ring;
 use crate::types::transitions::Transition;

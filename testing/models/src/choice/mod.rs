@@ -1,4 +1,4 @@
-//! The Paxos instance that chooses one view's successor, as in the protocol's `maintenance/views/change.rs`.
+//! The Paxos instance that chooses one view's successor, as in the protocol's `membership/change.rs`.
 //!
 //! A quorum is a majority of members that have not restarted, or a roll call, in which every member answers.
 //! Proposer `p` has ballot `p + 1`, and proposes a view of its own, which is also called `p`.

@@ -1,5 +1,5 @@
 //! Who votes, which views may be drafted, and which sources suffice: the protocol's
-//! `replica/state.rs`, `maintenance/views/change.rs` and `replica/transfer/sources.rs`.
+//! `replica/state.rs`, `membership/change.rs` and `replica/transfer/sources.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! How a learner earns its vote. This follows the protocol's `maintenance/transfer/catch_up.rs`.
+//! How a learner earns its vote. This follows the protocol's `transfer/catch_up.rs`.
 
 use std::cmp::Reverse;
 

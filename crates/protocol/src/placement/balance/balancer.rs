@@ -1,0 +1,266 @@
+//! Spreads bytes and work over the nodes, from local knowledge and gossip.
+//!
+//! Segments are kept to a fraction of a node's share, and a heavy node gives single seats straight to
+//! light ones, like the virtual servers of Rao et al. (2003). So a byte is copied once, and a busy range
+//! moves without the cold ones beside it. Each move is an ordinary change of view and never worsens
+//! placement. `journal/balancing.md` has the reasons and the measurements.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use super::choice::{Choice, Giver, Motive, OVERFULL};
+use super::scale::Scale;
+use crate::io::Io;
+use crate::membership::fits;
+use crate::placement::candidates::Candidates;
+use crate::quorum::Context;
+use crate::reconciler::{Reconciler, SeatOffer};
+use crate::replica::{Replica, Replicas};
+use crate::transfer::invitation_lifetime;
+use crate::types::transitions::OfferCause;
+use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Space};
+use crate::wire::{BalanceHints, Invitation, Load, NodeDescriptor, Reason};
+
+/// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
+const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
+/// In probe intervals: how long a move waits for its segment to be calm.
+const MOVE_TIMEOUT: u32 = 16;
+/// In probe intervals: how long after an overload a node takes no seats for balance. It differs from node to node,
+/// or the moves that an overloaded ring has put off would all begin together, and overload it again.
+const COOL_DOWN: Range<u64> = 10..70;
+/// In seconds of light work: what a move costs for its change of view, and for each second of copying.
+const PRICE_OF_CHANGE: f64 = 1.0;
+const PRICE_OF_COPYING: f64 = 250.0;
+/// Balance fills a disk up to this fraction of its limit. The rest is for growth and repairs.
+const DISK_FILLED: f64 = 0.8;
+/// Above this fraction, the node gives seats away whatever its share.
+const DISK_CROWDED: f64 = 0.9;
+
+/// A seat that this node has decided to give away.
+#[derive(Debug)]
+struct Move {
+    range: KeyRange,
+    recipient: Peer,
+    load: Load,
+    ceiling: Load,
+    last_offer: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Balancer {
+    moves: Vec<Move>,
+    /// The seats on their way here for whatever reason, by their first key, and when each was last offered.
+    incoming: BTreeMap<Key, (Load, Instant)>,
+    /// A running balance of the work that this node has done above its share and the slack. Moves for the sake of
+    /// work are paid from it, so that they never cost much more than the imbalance already has.
+    overwork: f64,
+    strained_until: Instant,
+}
+
+impl Balancer {
+    /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
+    pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
+        if cx.health().is_overloaded() {
+            let ticks = COOL_DOWN.start + cx.io.me.peer.id.0 % (COOL_DOWN.end - COOL_DOWN.start);
+            self.strained_until = cx.io.now + cx.io.tuning.probe_interval * ticks as u32;
+        }
+        self.moves.retain(|planned| {
+            let is_due = |(seat, arc): (&Replica, usize)| {
+                // A segment that has grown far beyond what was offered may be a tail, which a copy never catches up with.
+                seat.range == planned.range
+                    && seat.load().is_within(planned.load + planned.load + candidates.scale.segment)
+                    && candidates.descriptor_of(planned.recipient).is_some_and(|it| fits(seat, arc, it))
+            };
+            replicas.seat_at(&cx.io, &planned.range.start).is_some_and(is_due)
+                && cx.io.now - planned.last_offer < cx.io.tuning.probe_interval * MOVE_TIMEOUT
+        });
+        self.incoming.retain(|_, (_, at)| cx.io.now - *at < invitation_lifetime(&cx.io));
+        BalanceHints {
+            prospect: self.prospect(&cx.io, replicas),
+            spot_work: spot_work(&cx.io, replicas),
+            room: self.room(&cx.io, replicas),
+        }
+    }
+
+    /// Runs at every tick. Returns the seats to offer, or to go on offering.
+    pub fn offers<'a>(
+        &mut self,
+        cx: &mut Context,
+        replicas: &'a Replicas,
+        reconcilers: &BTreeMap<Key, Reconciler>,
+        me: &NodeDescriptor,
+        candidates: &Candidates,
+    ) -> Vec<SeatOffer<'a>> {
+        let scale = &candidates.scale;
+        let excess = self.prospect(&cx.io, replicas).work as f64 - scale.most_work();
+        // Readers avoid an overloaded node, so the others are then busy with work that is not theirs.
+        let is_standing_in = cx.peers.detector.knows_of_overload(cx.io.now)
+            && cx.io.now >= self.strained_until
+            && !scale.is_saturated(me);
+        let excess = if is_standing_in { excess.min(0.0) } else { excess };
+        let highest_price = price(&cx.io, scale, u64::MAX);
+        self.overwork =
+            (self.overwork + excess * cx.io.tuning.probe_interval.as_secs_f64()).clamp(0.0, highest_price);
+        let mut recipients: Vec<&NodeDescriptor> =
+            candidates.steady().map(|descriptor| &**descriptor).collect();
+        recipients.retain(|descriptor| !scale.is_saturated(descriptor));
+        // Heavy nodes should not all pick the same one among equally good recipients.
+        cx.io.rng.shuffle(&mut recipients);
+        while self.may_move_more(&cx.io)
+            && let Some(Choice { motive, seat, recipient, ceiling }) =
+                self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
+        {
+            if motive == Motive::Work {
+                self.overwork -= price(&cx.io, scale, seat.stats.bytes);
+            }
+            let range = seat.range.clone();
+            let load = seat.load();
+            self.moves.push(Move { range, recipient: recipient.peer, load, ceiling, last_offer: cx.io.now });
+        }
+        let offers = self.moves.iter_mut().filter_map(|planned| {
+            let (replica, arc) = replicas.seat_at(&cx.io, &planned.range.start)?;
+            if !reconcilers.get(&planned.range.start)?.is_calm(cx, &replica.view) {
+                return None;
+            }
+            planned.last_offer = cx.io.now;
+            Some(SeatOffer {
+                replica,
+                arc,
+                reason: Reason::Balance,
+                cause: OfferCause::Balance,
+                ceiling: Some(planned.ceiling),
+                to: planned.recipient,
+            })
+        });
+        offers.collect()
+    }
+
+    fn may_move_more(&self, io: &Io) -> bool {
+        let is_quick =
+            self.moves.iter().map(|planned| planned.load.bytes).sum::<u64>() / 3 < io.tuning.copy_bandwidth;
+        let limit = if is_quick { MOVES_AT_ONCE.end() } else { MOVES_AT_ONCE.start() };
+        self.moves.len() < *limit
+    }
+
+    pub fn withdraw(&mut self, key: &Key, recipient: NodeId) {
+        self.moves.retain(|planned| planned.range.start != key || planned.recipient.id != recipient);
+    }
+
+    pub fn is_moving(&self, range: &KeyRange) -> bool {
+        self.moves.iter().any(|planned| planned.range == *range)
+    }
+
+    fn next_move<'a>(
+        &self,
+        cx: &Context,
+        replicas: &'a Replicas,
+        reconcilers: &BTreeMap<Key, Reconciler>,
+        scale: &Scale,
+        me: &'a NodeDescriptor,
+        recipients: &[&'a NodeDescriptor],
+    ) -> Option<Choice<'a>> {
+        let kept = || self.kept(&cx.io, replicas);
+        let load = self.prospect(&cx.io, replicas);
+        let weight = scale.weigh(load);
+        let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
+        let motives = [
+            (Motive::Room, is_disk_crowded || weight.bytes > OVERFULL),
+            (Motive::Work, load.work as f64 > scale.most_work()),
+            (Motive::Bytes, weight.bytes > 1.0),
+        ];
+        // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
+        // to get away from another tail.
+        let has_two_tails = kept().filter(|(seat, _)| scale.has_tail(seat)).count() > 1;
+        let is_movable = |seat: &Replica| {
+            let is_ready = |reconciler: &Reconciler| {
+                reconciler.is_calm(cx, &seat.view) && scale.is_ripe(&cx.io, seat, reconciler)
+            };
+            reconcilers.get(&seat.range.start).is_some_and(is_ready)
+                && (has_two_tails || !scale.has_tail(seat))
+        };
+        let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
+        let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
+        let giver =
+            Giver { scale: *scale, position: me.position.as_ref(), load, seats, is_disk_crowded, sheds_all };
+        let heading_for = |descriptor: &NodeDescriptor| {
+            let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);
+            // Its descriptor shows the moves that it has taken up, but may be older than they are.
+            let promised = descriptor.load + moves.map(|planned| planned.load).sum();
+            let prospect = descriptor.terms.prospect;
+            Load { bytes: promised.bytes.max(prospect.bytes), work: promised.work.max(prospect.work) }
+        };
+        let recipients: Vec<_> =
+            recipients.iter().map(|&descriptor| (descriptor, heading_for(descriptor))).collect();
+        motives
+            .into_iter()
+            .filter(|(_, is_felt)| *is_felt)
+            .find_map(|(motive, _)| giver.choose(motive, &recipients))
+            .filter(|choice| {
+                choice.motive != Motive::Work
+                    || self.overwork >= price(&cx.io, scale, choice.seat.stats.bytes)
+            })
+    }
+
+    /// Whether to take a seat, or go on taking it. Only an offer for balance has a `ceiling`.
+    pub fn welcomes(&self, io: &Io, replicas: &Replicas, key: &Key, invitation: &Invitation) -> bool {
+        let Invitation { load, ceiling, reason, .. } = *invitation;
+        // A seat that only improves the spread would soon have to go again, if it took the room for growth.
+        let share = if reason == Reason::Placement { DISK_FILLED } else { 1.0 };
+        let fits = (self.committed(io, replicas) + load).bytes as f64
+            <= capacity(io, replicas) as f64 * share
+            && ceiling.is_none_or(|ceiling| {
+                (self.prospect(io, replicas) + load).is_within(ceiling)
+                    && load.bytes < self.room(io, replicas)
+            });
+        io.disk.space() == Space::Enough && (self.incoming.contains_key(key) || fits)
+    }
+
+    /// Notes that a seat which was welcomed is on its way.
+    pub fn expect(&mut self, io: &Io, key: Key, load: Load) {
+        self.incoming.insert(key, (load, io.now));
+    }
+
+    fn kept<'a>(&self, io: &Io, replicas: &'a Replicas) -> impl Iterator<Item = (&'a Replica, usize)> {
+        replicas.seats(io).filter(|(seat, _)| !self.is_moving(&seat.range))
+    }
+
+    fn awaited(&self, io: &Io, replicas: &Replicas) -> Load {
+        let awaited = self.incoming.iter().filter(|(key, _)| replicas.seat_at(io, key).is_none());
+        awaited.map(|(_, (load, _))| *load).sum()
+    }
+
+    /// This node's load once the moves under way are over.
+    fn prospect(&self, io: &Io, replicas: &Replicas) -> Load {
+        self.kept(io, replicas).map(|(seat, _)| seat.load()).sum::<Load>() + self.awaited(io, replicas)
+    }
+
+    /// What the disk has to hold if every seat arrives before any leaves.
+    fn committed(&self, io: &Io, replicas: &Replicas) -> Load {
+        replicas.load_of_seats(io) + self.awaited(io, replicas)
+    }
+
+    /// The bytes that balance may still bring to this node. An overloaded one takes none: in a ring that is
+    /// overloaded everywhere, measured work means little and copying only adds to it.
+    fn room(&self, io: &Io, replicas: &Replicas) -> u64 {
+        let limit =
+            if io.now < self.strained_until { 0.0 } else { capacity(io, replicas) as f64 * DISK_FILLED };
+        (limit as u64).saturating_sub(self.committed(io, replicas).bytes)
+    }
+}
+
+/// The most that this node can hold, by its quota and by the room on its disk.
+fn capacity(io: &Io, replicas: &Replicas) -> u64 {
+    replicas.load_of_seats(io).bytes.saturating_add(io.disk.store().room().spare).min(io.tuning.max_bytes)
+}
+
+fn spot_work(io: &Io, replicas: &Replicas) -> u64 {
+    let spots = replicas.seats(io).filter_map(|(seat, _)| seat.stats.traffic.spot());
+    spots.map(|(_, work)| work as u64).max().unwrap_or(0)
+}
+
+/// What it costs to move `bytes`, in units of work. No move costs more than that of a whole share, which is also the
+/// most that `overwork` can save up.
+fn price(io: &Io, scale: &Scale, bytes: u64) -> f64 {
+    let copying = bytes.min(scale.share.bytes) as f64 / io.tuning.copy_bandwidth.max(1) as f64;
+    io.tuning.light_work as f64 * (PRICE_OF_CHANGE + PRICE_OF_COPYING * copying)
+}

@@ -1,0 +1,116 @@
+//! A node's fair share of the bytes and of the work, from the descriptors of the nodes that this one knows.
+
+use crate::replica::{HotSpot, Replica};
+use crate::types::Tuning;
+use crate::wire::{Load, NodeDescriptor};
+
+/// A segment is split when its bytes or its work exceed a share divided by this.
+const SEGMENTS_PER_SHARE: u64 = 3;
+/// Nor may it exceed a disk's limit divided by this, or a nearly full ring would have no room to move it.
+const SEGMENTS_PER_DISK: u64 = 8;
+/// In units of light work: no share is smaller. A node with less is nearly idle, and every move leaves a stale view in
+/// the cache of every other node.
+const LEAST_SHARE: u64 = 5;
+/// How far above its share a node's work may be before anything moves for its sake.
+const WORK_SLACK: f64 = 0.1;
+/// Measured work varies by about its square root, and the slack grows by this multiple of that.
+const NOISE_SLACK: f64 = 2.0;
+
+/// A load in shares, so that the mean node has 1 in both.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Weight {
+    pub bytes: f64,
+    pub work: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Scale {
+    /// The mean load, but no less than a minimum below which balancing is not worth its cost.
+    pub(super) share: Load,
+    /// The most that one segment should have.
+    pub(super) segment: Load,
+    /// In shares: how far above its share a node's work may be.
+    pub(super) work_slack: f64,
+    mean_work: u64,
+}
+
+impl Scale {
+    pub fn new<'a>(tuning: &Tuning, descriptors: impl Iterator<Item = &'a NodeDescriptor> + Clone) -> Self {
+        let total: Load = descriptors.clone().map(|descriptor| descriptor.load).sum();
+        let count = descriptors.clone().count() as u64;
+        let least_work = (LEAST_SHARE * tuning.light_work).max(1);
+        let mean_work = (total.work / count).max(least_work);
+        // A hot spot that is too much for one node cannot be shared out, so it does not count towards the others'
+        // shares. The bytes that its node has given away to make room for it do count.
+        let saturated = descriptors.filter(|descriptor| descriptor.terms.spot_work > mean_work);
+        let unshared = saturated
+            .clone()
+            .map(|descriptor| descriptor.terms.spot_work.min(descriptor.load.work))
+            .fold(0, u64::saturating_add);
+        let emptied =
+            saturated.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
+        let saturated = saturated.count() as u64;
+        let share = Load {
+            bytes: (total.bytes / (count - emptied).max(1)).max(tuning.min_segment_bytes).max(1),
+            work: ((total.work - unshared) / (count - saturated).max(1)).max(least_work),
+        };
+        let segment = Load {
+            bytes: (share.bytes / SEGMENTS_PER_SHARE)
+                .min(tuning.max_bytes / SEGMENTS_PER_DISK)
+                .min(tuning.max_segment_bytes)
+                .max(tuning.min_segment_bytes),
+            work: share.work / SEGMENTS_PER_SHARE,
+        };
+        Self { share, segment, work_slack: WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt(), mean_work }
+    }
+
+    pub(super) fn weigh(&self, load: Load) -> Weight {
+        let share = self.share;
+        Weight { bytes: load.bytes as f64 / share.bytes as f64, work: load.work as f64 / share.work as f64 }
+    }
+
+    pub(super) fn load_of(&self, weight: Weight) -> Load {
+        let part = |shares: f64, share: u64| (shares * share as f64) as u64;
+        Load { bytes: part(weight.bytes, self.share.bytes), work: part(weight.work, self.share.work) }
+    }
+
+    pub(super) fn most_work(&self) -> f64 {
+        self.share.work as f64 * (1.0 + self.work_slack)
+    }
+
+    /// Whether one hot spot gives the node all the work that it should have.
+    pub fn is_saturated(&self, descriptor: &NodeDescriptor) -> bool {
+        descriptor.terms.spot_work > self.mean_work
+    }
+
+    /// This is well beyond saturated, so that a node whose load varies does not keep giving seats away and taking
+    /// them back.
+    pub(super) fn is_swamped_by(&self, spot_work: u64) -> bool {
+        spot_work / 3 > self.mean_work / 2
+    }
+
+    /// Whether one more seat would probably have to be passed on.
+    pub fn is_busy(&self, descriptor: &NodeDescriptor) -> bool {
+        let weight = self.weigh(descriptor.terms.prospect);
+        weight.bytes.max(weight.work) > 1.0 + self.work_slack / 2.0
+    }
+
+    /// The segment's hot spot, if it is busy enough to deserve a segment of its own.
+    pub(super) fn hot_spot<'a>(&self, replica: &'a Replica) -> Option<&'a HotSpot> {
+        replica
+            .stats
+            .traffic
+            .spot()
+            .filter(|(_, work)| 2.0 * work > self.segment.work as f64)
+            .map(|(spot, _)| spot)
+    }
+
+    pub(super) fn has_tail(&self, replica: &Replica) -> bool {
+        self.hot_spot(replica).is_some_and(|spot| spot.first != spot.last)
+    }
+
+    /// Whether a hot spot in the segment would have been noticed by now.
+    pub(super) fn is_known(&self, replica: &Replica) -> bool {
+        replica.stats.traffic.is_charted() || replica.load().work <= self.segment.work
+    }
+}

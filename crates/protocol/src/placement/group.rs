@@ -1,0 +1,240 @@
+//! What a steward knows of one group: which members are missing, and who is fittest for a seat.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::candidates::Candidates;
+use crate::membership::Shortfall;
+use crate::quorum::Context;
+use crate::reconciler::Reconciler;
+use crate::replica::Replica;
+use crate::types::transitions::Absence;
+use crate::types::{Location, NodeId, Peer};
+use crate::wire::{Member, Merging, NodeDescriptor, Reason};
+
+/// In probe intervals: how old a view must be before a suspect that still sends heartbeats is evicted from it.
+const SETTLED_AFTER: u32 = 40;
+/// In probe intervals.
+const NEXT_HEARTBEAT_WITHIN: u32 = 4;
+
+pub(crate) struct Group<'a, 'b> {
+    pub(super) cx: &'b Context,
+    pub(super) replica: &'a Replica,
+    pub(super) reconciler: &'b Reconciler,
+    pub(super) candidates: &'b Candidates<'b>,
+    /// How many members are healthy and full.
+    pub(super) full: usize,
+}
+
+/// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Drawbacks {
+    /// Only in a group that has stayed short: a crowded site is better than a seat without a vote.
+    was_out_of_reach: bool,
+    /// If its site has no steady node to spare, a node that keeps restarting is no reason to crowd another site.
+    restarts_unlike_its_site: bool,
+    crowded_sites: usize,
+    pub restarts: bool,
+    crowded_hosts: usize,
+}
+
+impl<'a, 'b> Group<'a, 'b> {
+    /// Returns nothing if no seat can change hands at present.
+    pub fn of(
+        cx: &'b Context,
+        replica: &'a Replica,
+        reconciler: &'b Reconciler,
+        candidates: &'b Candidates,
+    ) -> Option<Self> {
+        let view = &replica.view;
+        let is_healthy = |member: &&Member| reconciler.is_healthy(cx, member.peer.id);
+        let voting = view.peers().filter(|peer| reconciler.is_voting(cx, peer.id)).count();
+        let full = view.members.iter().filter(is_healthy).filter(|member| member.thin.is_none()).count();
+        // A pledge to merge must be withdrawn first, since a candidate may not know enough to see that it has lapsed.
+        if voting < view.majority() || matches!(view.merging, Merging::Pledged(_)) {
+            return None;
+        }
+        Some(Self { cx, replica, reconciler, candidates, full })
+    }
+
+    pub(super) fn arcs(&self) -> impl Iterator<Item = usize> + use<> {
+        0..self.replica.view.members.len()
+    }
+
+    pub(super) fn member(&self, arc: usize) -> &'a Member {
+        &self.replica.view.members[arc]
+    }
+
+    pub(super) fn urgency(&self) -> Reason {
+        Reason::Repair { healthy: self.copies() as u8 }
+    }
+
+    /// How a member has failed and for how long, if that is long enough for a bulk copy.
+    pub(super) fn failure(&self, arc: usize) -> Option<(Absence, Duration)> {
+        let io = &self.cx.io;
+        let member = self.member(arc);
+        if member.is_lost() {
+            return Some((Absence::Lost, Duration::MAX));
+        }
+        if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
+            && io.now - since >= io.tuning.repair_after
+            && (self.is_settled_without(member.peer) || self.has_stopped_talking(member.peer))
+        {
+            return Some((Absence::Suspected, io.now - since));
+        }
+        // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
+        let unheard_for = io.now - self.reconciler.last_heard(member.peer.id);
+        let is_mute =
+            unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval + io.disk.overrun_of(2);
+        is_mute.then_some((Absence::Silent, unheard_for))
+    }
+
+    /// In a new view, a member first gets the time for a heartbeat that waits for two slow syncs.
+    fn has_stopped_talking(&self, member: Peer) -> bool {
+        let io = &self.cx.io;
+        !self.reconciler.is_talking(io, member.id)
+            && io.now - self.reconciler.last_heard(member.id)
+                >= io.tuning.probe_interval * NEXT_HEARTBEAT_WITHIN + io.disk.overrun_of(2)
+    }
+
+    /// A suspect that still talks may well be alive. Evicting one such after another would cut each newcomer's
+    /// catch-up short, and could keep the group weak, and wide reads starting over, for ever.
+    fn is_settled_without(&self, suspect: Peer) -> bool {
+        self.cx.io.now - self.reconciler.opened >= self.cx.io.tuning.probe_interval * SETTLED_AFTER
+            && self.replica.view.peers().all(|peer| peer == suspect || self.reconciler.has_voted(peer.id))
+    }
+
+    /// How a member has failed, if that has lasted long enough for a thin member to take its seat.
+    pub(super) fn silence(&self, arc: usize) -> Option<Absence> {
+        let io = &self.cx.io;
+        let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
+        match self.failure(arc) {
+            Some((absence, _)) => Some(absence),
+            None => (silence >= Some(io.tuning.repair_after / 4)).then_some(Absence::Suspected),
+        }
+    }
+
+    /// How many seats have a full member that has not failed. A bulk copy goes on once it has begun, so a passing
+    /// suspicion, or a heartbeat that has yet to come in a new view, must not count as a missing copy.
+    pub(super) fn copies(&self) -> usize {
+        self.arcs().filter(|&arc| self.member(arc).thin.is_none() && self.silence(arc).is_none()).count()
+    }
+
+    /// A whole site that is away usually comes back. So its copies are not made again for a while, provided that a
+    /// majority of the seats still has one.
+    pub(super) fn waits_for_site(&self, site: &str, absent_for: Duration) -> bool {
+        let Some(away_since) = self.cx.peers.detector.site_away_since(site) else { return false };
+        // A seat may have become thin long after the site went, and that must not begin the wait anew.
+        self.copies() >= self.replica.view.majority()
+            && absent_for.max(self.cx.io.now - away_since) < self.cx.io.tuning.site_grace
+    }
+
+    pub(super) fn drawbacks(&self, arc: usize, node: NodeId, location: &Location) -> Drawbacks {
+        let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
+        let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
+        Drawbacks {
+            was_out_of_reach: self.reconciler.setbacks.is_wary && self.was_out_of_reach(node),
+            restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
+            crowded_sites: sites,
+            restarts,
+            crowded_hosts: hosts,
+        }
+    }
+
+    fn was_out_of_reach(&self, node: NodeId) -> bool {
+        let Context { io, peers, .. } = self.cx;
+        peers.detector.has_reappeared_within(io.now, node, io.tuning.steady_after)
+    }
+
+    pub(super) fn drawbacks_of_member(&self, arc: usize) -> Drawbacks {
+        let member = self.member(arc);
+        self.drawbacks(arc, member.peer.id, &member.location)
+    }
+
+    pub(super) fn drawbacks_of(&self, arc: usize, candidate: &NodeDescriptor) -> Drawbacks {
+        self.drawbacks(arc, candidate.peer.id, &candidate.location)
+    }
+
+    /// A node that has another seat in the group is of no use for this one, nor is one that would not take it.
+    fn has_steady_node_for(&self, arc: usize, site: &str) -> bool {
+        let members = self.replica.view.members.iter().map(|member| (member.peer, &member.location));
+        let contacts = self.candidates.willing.iter().map(|contact| (contact.peer, &contact.location));
+        members
+            .chain(contacts)
+            .filter(|(peer, _)| self.replica.view.arc_of(peer.id).is_none_or(|seat| seat == arc))
+            .any(|(peer, location)| *location.site == *site && self.candidates.is_steady(peer.id))
+    }
+
+    /// If most of a group keep restarting, the cause is something that they share, such as their power or their
+    /// operator, and it says nothing against any one node. The dead do not count as steady, since a group cannot
+    /// give up a voter that it needs for its majority.
+    fn is_mostly_steady(&self) -> bool {
+        let view = &self.replica.view;
+        let is_reliable =
+            |peer: &Peer| self.candidates.is_steady(peer.id) && self.reconciler.is_healthy(self.cx, peer.id);
+        view.peers().filter(is_reliable).count() >= view.majority()
+    }
+
+    /// The best of the willing nodes that are `eligible`. A small segment goes to a spare if there is one. Otherwise a
+    /// failed node's segments scatter over the nodes that are not busy, which can copy them all at once and need not
+    /// pass them on.
+    pub(super) fn best_for(
+        &self,
+        arc: usize,
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<&'b Arc<NodeDescriptor>> {
+        let Replica { view, stats, .. } = self.replica;
+        let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
+        let willing = self.candidates.willing.iter().copied();
+        willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
+            let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
+            // Ties are broken by a hash, so that rival stewards agree and different segments do not.
+            let lot =
+                xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
+            let lacks_room = stats.bytes >= descriptor.terms.room;
+            (
+                self.drawbacks_of(arc, descriptor),
+                descriptor.keeps_restarting,
+                descriptor.is_sick,
+                lacks_room,
+                self.cx.health_of(descriptor.peer.id).has_slow_disk,
+                self.was_out_of_reach(descriptor.peer.id),
+                need,
+                lot,
+            )
+        })
+    }
+
+    /// Who should copy the segment for the seat on `arc`. A node that has begun to copy keeps the offer, even if a
+    /// better one has turned up.
+    pub(super) fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let is_free = |node| self.replica.view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc);
+        self.copier(arc).or_else(|| self.best_for(arc, is_free))
+    }
+
+    /// The node that has begun to copy the segment for the seat on `arc`, and may go on.
+    pub(super) fn copier(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let offer = self.reconciler.offer?;
+        let may_go_on = offer.arc == arc && !self.is_needed_elsewhere(offer.candidate.id, arc);
+        self.candidates.descriptor_of(offer.candidate).filter(|_| may_go_on)
+    }
+
+    /// Whether `node` may have to stand in for a seat other than `arc`. No view would give it a second one.
+    pub(super) fn is_needed_elsewhere(&self, node: NodeId, arc: usize) -> bool {
+        let is_voting = |other: usize| self.reconciler.is_voting(self.cx, self.member(other).peer.id);
+        self.replica.view.relievers_of(node).any(|other| other != arc && !is_voting(other))
+    }
+
+    /// Whether a majority of voters would stay if the seat changed hands. No view would allow it otherwise.
+    pub(super) fn can_spare(&self, arc: usize) -> bool {
+        let is_staying =
+            |&other: &usize| other != arc && self.reconciler.is_voting(self.cx, self.member(other).peer.id);
+        self.arcs().filter(is_staying).count() >= self.replica.view.majority()
+    }
+
+    pub(super) fn is_being_copied(&self, arc: usize) -> bool {
+        self.reconciler.offer.is_some_and(|offer| offer.arc == arc)
+    }
+}

@@ -1,0 +1,161 @@
+//! Decides which seat of a group needs a bulk copy: to repair the group, for a leave or for its spread.
+//!
+//! The first healthy member takes this on, and is called the steward. It is not elected and has no special rights:
+//! two stewards only make rival proposals, of which Paxos picks one.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::candidates::Candidates;
+use super::group::{Drawbacks, Group};
+use crate::membership::{Shortfall, fits};
+use crate::quorum::Context;
+use crate::reconciler::{Reconciler, SeatOffer};
+use crate::replica::Replica;
+use crate::types::transitions::{Absence, OfferCause};
+use crate::types::{Peer, Timestamp};
+use crate::wire::{Member, Reason};
+
+/// A thin member comes last, since it does not know the segment's size. Before it come those that have restarted,
+/// because an offer lapses when nobody renews it, and its copy is then lost.
+pub(crate) fn is_steward(
+    cx: &Context,
+    replica: &Replica,
+    reconciler: &Reconciler,
+    candidates: &Candidates,
+) -> bool {
+    let me = cx.io.me.peer.id;
+    let is_healthy = |member: &&Member| member.peer.id == me || reconciler.is_healthy(cx, member.peer.id);
+    let first = replica.view.members.iter().filter(is_healthy).min_by_key(|member| {
+        let node = member.peer.id;
+        (member.thin.is_some(), !candidates.is_steady(node), candidates.restarted.contains(&node))
+    });
+    replica.is_serving(cx.io.me) && first.is_some_and(|member| member.peer.id == me && member.thin.is_none())
+}
+
+impl<'a> Group<'a, '_> {
+    /// The seat that most needs a copy, why, and who should make it. `load` is what this node holds, in bytes.
+    pub fn vacancy(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
+        self.repair(load, now)
+            .or_else(|| self.leave())
+            .or_else(|| self.fullness())
+            .or_else(|| self.placement())
+            .or_else(|| self.sickness())
+    }
+
+    fn repair(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
+        let repairs =
+            self.arcs().filter_map(|arc| self.replacement(arc).or_else(|| self.fill(arc, load, now)));
+        // The seat that is being copied comes first, so that a second failure does not waste that copy. Then comes a
+        // seat without a vote, then one without a copy, and among equals the one that has been in need longest.
+        let (offer, _) = repairs.min_by_key(|(offer, needed_for)| {
+            let has_copy = offer.cause == OfferCause::Repair(Absence::Restarting);
+            (
+                !self.is_being_copied(offer.arc),
+                has_copy,
+                offer.cause == OfferCause::Fill,
+                Reverse(*needed_for),
+            )
+        })?;
+        Some(offer)
+    }
+
+    /// The offer that replaces a member which has failed, keeps restarting or cannot catch up, and for how long it has been needed.
+    fn replacement(&self, arc: usize) -> Option<(SeatOffer<'a>, Duration)> {
+        let (absence, absent_for) = match self.failure(arc) {
+            Some(failure) => failure,
+            None if self.restarts_too_often(arc) => (Absence::Restarting, Duration::ZERO),
+            None => (Absence::Stuck, self.stuck_for(arc)?),
+        };
+        let is_turning_thin = !self.is_being_copied(arc) && self.seating(arc).is_some();
+        if is_turning_thin || self.waits_for_site(&self.member(arc).location.site, absent_for) {
+            return None;
+        }
+        let candidate = self.candidate_for(arc)?;
+        Some((self.offer(arc, candidate.peer, self.urgency(), OfferCause::Repair(absence)), absent_for))
+    }
+
+    /// A worse placed node would soon have to give the seat back. A thin member that does not vote is relieved by a fill.
+    fn stuck_for(&self, arc: usize) -> Option<Duration> {
+        let member = self.member(arc);
+        let stalled_for = self.reconciler.setbacks.overdue(self.cx.io.now, member.peer.id)?;
+        let is_as_fit = self.drawbacks_of(arc, self.candidate_for(arc)?) <= self.drawbacks_of_member(arc);
+        (member.thin.is_none() && is_as_fit).then_some(stalled_for)
+    }
+
+    fn restarts_too_often(&self, arc: usize) -> bool {
+        let present = self.drawbacks_of_member(arc);
+        present.restarts && self.has_steadier_candidate(arc, present)
+    }
+
+    /// Whether a node that keeps restarting, and has these drawbacks, would have to give the seat up.
+    pub(super) fn has_steadier_candidate(&self, arc: usize, drawbacks: Drawbacks) -> bool {
+        self.candidate_for(arc).is_some_and(|candidate| {
+            !candidate.keeps_restarting && self.drawbacks_of(arc, candidate) < drawbacks
+        })
+    }
+
+    fn leave(&self) -> Option<SeatOffer<'a>> {
+        let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
+        Some(self.offer(arc, self.candidate_for(arc)?.peer, Reason::Leave, OfferCause::Leave))
+    }
+
+    /// A full member misses writes, and that is worse than a crowded site.
+    fn fullness(&self) -> Option<SeatOffer<'a>> {
+        let view = &self.replica.view;
+        let has_room = |node| {
+            self.candidates
+                .willing
+                .iter()
+                .any(|it| it.peer.id == node && self.replica.stats.bytes < it.terms.room)
+        };
+        let mut full = self.arcs().filter(|&arc| self.candidates.full.contains(&self.member(arc).peer.id));
+        full.find_map(|arc| {
+            let is_free =
+                |node| view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc) && has_room(node);
+            let candidate =
+                self.copier(arc).or_else(|| self.best_for(arc, is_free)).filter(|_| self.can_spare(arc))?;
+            Some(self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Fullness))
+        })
+    }
+
+    /// The move that improves the spread most, in a group in which nobody is missing or thin.
+    fn placement(&self) -> Option<SeatOffer<'a>> {
+        let view = &self.replica.view;
+        let shortfall = Shortfall::of_view(view);
+        if shortfall == Shortfall::default() || self.full != view.members.len() {
+            return None;
+        }
+        let moves = self.arcs().filter_map(|arc| {
+            let candidate = self.candidate_for(arc)?;
+            let is_fitter = self.drawbacks_of(arc, candidate) < self.drawbacks_of_member(arc);
+            is_fitter.then(|| (Shortfall::with(view, arc, &candidate.location), arc, candidate))
+        });
+        let (after, arc, candidate) =
+            moves.min_by_key(|(after, _, candidate)| (*after, !candidate.is_spare()))?;
+        (after < shortfall).then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Placement))
+    }
+
+    /// A sick member still votes, so nothing is urgent. Its seat moves only while all the others are there, and only to
+    /// a node that is well, has room, and spreads the group no worse.
+    fn sickness(&self) -> Option<SeatOffer<'a>> {
+        let members = &self.replica.view.members;
+        let mut sick = self.arcs().filter(|&arc| self.candidates.sick.contains(&members[arc].peer.id));
+        sick.find_map(|arc| {
+            let is_there =
+                |other: usize| other == arc || self.reconciler.is_healthy(self.cx, members[other].peer.id);
+            let candidate = self.candidate_for(arc)?;
+            let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
+            let is_better = !candidate.is_sick
+                && !candidate.keeps_restarting
+                && (has_begun || self.replica.stats.bytes < candidate.terms.room)
+                && fits(self.replica, arc, candidate);
+            (is_better && self.arcs().all(is_there))
+                .then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
+        })
+    }
+
+    pub(super) fn offer(&self, arc: usize, to: Peer, reason: Reason, cause: OfferCause) -> SeatOffer<'a> {
+        SeatOffer { replica: self.replica, arc, to, reason, cause, ceiling: None }
+    }
+}

@@ -1,0 +1,159 @@
+//! Decides the three things that happen to a thin seat.
+//!
+//! A silent member's seat goes to a thin member at once, which costs a change of view and hardly any copying. If the
+//! evicted member, the seat's *holder*, comes back, it takes the seat again just as cheaply. Otherwise the seat is
+//! filled by a bulk copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::group::Group;
+use crate::reconciler::{SeatOffer, ThinOffer};
+use crate::types::transitions::{Absence, OfferCause};
+use crate::types::{Peer, Timestamp};
+use crate::wire::NodeDescriptor;
+
+impl<'a, 'b> Group<'a, 'b> {
+    /// A holder may have much to fetch before it returns, and a silent member's seat must not wait for that.
+    pub fn thin_offers(&self) -> impl Iterator<Item = ThinOffer> + use<> {
+        let seating = self.arcs().find_map(|arc| self.seating(arc));
+        let homecoming = self.arcs().find_map(|arc| self.homecoming(arc));
+        seating.into_iter().chain(homecoming)
+    }
+
+    pub(super) fn seating(&self, arc: usize) -> Option<ThinOffer> {
+        // An operator may have given up more than the vouchers had.
+        let absence = self.silence(arc).filter(|absence| *absence != Absence::Lost)?;
+        let view = &self.replica.view;
+        let base = self.reconciler.base_for(&self.cx.io, view, arc)?;
+        let candidate = self.thin_candidate(arc)?;
+        let has_vote_to_spare =
+            self.arcs().filter(|&arc| self.silence(arc).is_none()).count() > view.majority();
+        let can_wait =
+            has_vote_to_spare && self.cx.peers.detector.is_site_away(&self.member(arc).location.site);
+        let member = self.member(arc).peer;
+        let cause = OfferCause::Thin(absence);
+        Some(ThinOffer {
+            arc,
+            member,
+            to: candidate.peer,
+            reason: self.urgency(),
+            cause,
+            base: Some(base),
+            can_wait,
+        })
+    }
+
+    /// A view goes on naming a predecessor that has long deleted its copy, and in a small ring nobody else may be free.
+    /// One that still has its copy declines, so it is asked only until it may be wanted for a bulk copy.
+    fn thin_candidate(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let view = &self.replica.view;
+        let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
+        let is_free = |node| {
+            view.arc_of(node).is_none()
+                && !view.is_holder(node)
+                && Some(node) != copier
+                && !self.cx.peers.detector.is_doubtful(node)
+        };
+        // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
+        let invited = self.reconciler.thin_offer.map(|(offer, _)| offer.to.id);
+        let stranger = self
+            .best_for(arc, |node| Some(node) == invited && !view.mentions(node))
+            .or_else(|| self.best_for(arc, |node| is_free(node) && !view.mentions(node)));
+        if stranger.is_some() || self.failure(arc).is_some() {
+            return stranger;
+        }
+        self.best_for(arc, |node| is_free(node) && !self.is_needed_elsewhere(node, arc))
+    }
+
+    fn homecoming(&self, arc: usize) -> Option<ThinOffer> {
+        let holder = self.returned_holder(arc)?;
+        let is_due = self.is_welcome(arc, holder)
+            && self.can_spare(arc)
+            && self.candidates.is_willing(holder.peer.id)
+            && !self.is_needed_elsewhere(holder.peer.id, arc);
+        let member = self.member(arc).peer;
+        is_due.then_some(ThinOffer {
+            arc,
+            member,
+            to: holder.peer,
+            reason: self.urgency(),
+            cause: OfferCause::Return,
+            base: None,
+            can_wait: true,
+        })
+    }
+
+    /// The holder of a thin seat, if it is running and has a copy.
+    fn returned_holder(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
+        let holder = self.member(arc).thin.as_ref()?.holder.id;
+        if !self.reconciler.is_talking(&self.cx.io, holder) {
+            return None;
+        }
+        self.candidates.present.iter().copied().find(|descriptor| descriptor.peer.id == holder)
+    }
+
+    /// A holder has first claim, unless it would only have to be replaced again.
+    fn is_welcome(&self, arc: usize, holder: &NodeDescriptor) -> bool {
+        let drawbacks = self.drawbacks_of(arc, holder);
+        let present = self.drawbacks_of_member(arc);
+        let is_unreliable =
+            drawbacks.restarts && (present < drawbacks || self.has_steadier_candidate(arc, drawbacks));
+        let is_sicker = holder.is_sick && !self.candidates.sick.contains(&self.member(arc).peer.id);
+        let keeps_vanishing = self.reconciler.evictions.keeps_vanishing(holder.peer.id);
+        let is_unfit = is_unreliable || (is_sicker || keeps_vanishing) && present <= drawbacks;
+        !holder.leaving && !is_unfit && self.replica.view.arc_of(holder.peer.id).is_none()
+    }
+
+    /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and for how long that has been away.
+    pub(super) fn fill(&self, arc: usize, load: u64, now: Timestamp) -> Option<(SeatOffer<'a>, Duration)> {
+        let io = &self.cx.io;
+        let thin = self.member(arc).thin.as_ref()?;
+        let away_for = Duration::from_micros(now.0.saturating_sub(thin.evicted_at.0));
+        let is_due = match self.returned_holder(arc) {
+            Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
+            // A holder that has taken another seat cannot return to this one.
+            None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
+            None => {
+                io.now - self.reconciler.last_heard(thin.holder.id) >= io.tuning.repair_after
+                    && away_for >= self.patience(load)
+                    && !self.waits_for_site(&thin.holder_location.site, away_for)
+            }
+        };
+        // A holder that is heard may still be unable to take its seat, for instance for lack of room.
+        let is_overdue = io.now - self.reconciler.opened > io.tuning.site_grace + io.tuning.reboot_grace;
+        if !is_due && !is_overdue {
+            return None;
+        }
+        Some((self.offer(arc, self.filler(arc)?, self.urgency(), OfferCause::Fill), away_for))
+    }
+
+    /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's
+    /// data again, so the wait never costs more than it may save.
+    fn patience(&self, load: u64) -> Duration {
+        let tuning = &self.cx.io.tuning;
+        if self.copies() + 1 < self.replica.view.members.len() {
+            return tuning.repair_after;
+        }
+        Duration::from_secs(load / tuning.copy_bandwidth.max(1))
+            .min(tuning.reboot_grace)
+            .max(tuning.repair_after)
+    }
+
+    /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
+    fn filler(&self, arc: usize) -> Option<Peer> {
+        let member = self.member(arc).peer;
+        if let Some(copier) = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc)) {
+            return Some(copier.peer);
+        }
+        let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
+        let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
+        let is_preferred = |other: &&Arc<NodeDescriptor>| {
+            !is_able || self.drawbacks_of(arc, other) < self.drawbacks_of_member(arc)
+        };
+        match other.filter(is_preferred) {
+            Some(other) => Some(other.peer),
+            None => is_able.then_some(member),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Fetches in the background the writes that a voter has missed, and so raises its resolved timestamp.
+//!
+//! Every commit was prepared at a majority. A member's closed timestamp says that it has applied all that it has voted
+//! for up to there, and will only propose later timestamps. So a majority of the members, this one included, have
+//! between them every write up to the lowest of their closed timestamps.
+
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::destination::Destination;
+use super::pull::Pull;
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::replica::{Failed, Replica, Server, whole_buckets};
+use crate::types::{Sender, Timestamp};
+use crate::wire::{Heartbeat, TxnId, View};
+
+/// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
+const LEAST_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(crate) struct AntiEntropy {
+    /// The latest view in which it has run.
+    view: Arc<View>,
+    pulls: Vec<Pull>,
+    resolved_ts: Timestamp,
+    /// Intents whose transactions the managers have forgotten, or that the group has settled. They are released after
+    /// the pulls: if one of them committed, a majority has applied it, and the pulls will bring its writes.
+    expired: Vec<TxnId>,
+}
+
+impl AntiEntropy {
+    /// `others` are the other voters that seem alive. Returns nothing if there is nothing to gain.
+    pub fn begin(
+        io: &mut Io,
+        replica: &Replica,
+        server: &Server,
+        mut others: Vec<(Sender, &Heartbeat)>,
+        is_quiescent: bool,
+    ) -> Option<Self> {
+        let participant = &server.participant;
+        others.sort_by_key(|(_, heartbeat)| std::cmp::Reverse(heartbeat.closed_ts));
+        let sources = others.get(..replica.view.majority() - 1)?;
+        let closed_ts = sources
+            .iter()
+            .map(|(_, heartbeat)| heartbeat.closed_ts)
+            .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
+        let resolved_ts = whole_buckets(closed_ts);
+        let expired =
+            participant.intents.expired().filter(|intent| intent.part.scope.overlaps(&replica.range));
+        let mut expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
+        // This node takes no abort for a disputed commit, but the other members may have. A majority that has resolved its
+        // time either has the writes or never will, and this replica must not store them alone.
+        let is_settled = |at| {
+            let beyond = others.iter().filter(|(_, heartbeat)| heartbeat.watermarks.resolved_ts >= at);
+            beyond.count() >= replica.view.majority()
+        };
+        let disputed = server.disputed_writers(&replica.range);
+        expired.extend(disputed.filter(|&(_, at)| is_settled(at)).map(|(id, _)| id));
+        let least_gain = if is_quiescent { LEAST_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
+        let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
+        let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
+        let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
+        let view = replica.view.clone();
+        (is_behind || !expired.is_empty()).then_some(Self { view, pulls, resolved_ts, expired })
+    }
+
+    /// Goes on under the view that `replica` has just adopted, if locks are waiting for it. Views may change more often than
+    /// the pulls take. What the sources had together stays with them, as long as they keep their runs and their seats.
+    pub fn carry_over(mut self, io: &Io, replica: &Replica) -> Option<Self> {
+        let (old, new) = (&self.view, &replica.view);
+        let stays = |node| {
+            let seat_in = |view: &View| {
+                view.member(node).map(|it| (it.incarnation, it.replica_id, it.thin.clone(), it.attendance))
+            };
+            seat_in(new) == seat_in(old)
+        };
+        let is_next = new.follows(old) && new.epoch == old.epoch.next() && new.range == old.range;
+        let all_stay = stays(io.me.peer.id) && self.pulls.iter().all(|pull| stays(pull.source.peer.id));
+        if self.expired.is_empty() || !replica.is_intact() || !is_next || !all_stay {
+            return None;
+        }
+        self.pulls.iter_mut().for_each(|pull| pull.carry_over(new));
+        Some(Self { view: new.clone(), ..self })
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
+        while let Some(pull) = self.pulls.last_mut() {
+            ready!(pull.advance(cx, destination))?;
+            self.pulls.pop();
+        }
+        Poll::Ready(destination.server.finish_anti_entropy(
+            &mut cx.io,
+            destination.key,
+            self.resolved_ts,
+            &self.expired,
+        ))
+    }
+}

@@ -1,0 +1,166 @@
+//! How a node takes over a seat: it is invited, copies the bulk while the old view still serves, and then proposes
+//! the view that names it. The copy is only a head start, and the node catches up once it is seated.
+//!
+//! A thin member does the same in two parts. It takes the seat without any copy, and is later invited to that seat
+//! again, to fill its copy and propose the view that calls it full.
+//!
+//! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat.
+
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use super::destination::Destination;
+use super::pull::Pull;
+use crate::io::Io;
+use crate::membership::{ViewChange, ViewChangeEnd, ViewProposal, fits, newcomer};
+use crate::quorum::Context;
+use crate::replica::Replica;
+use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
+use crate::wire::{Ballot, Invitation, NodeDescriptor, Origin, Reason, View};
+
+/// How long an invitation holds unless it is renewed.
+pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
+    5 * io.tuning.probe_interval
+}
+
+#[derive(Debug)]
+pub(crate) struct Handoff {
+    pub invitation: Invitation,
+    renewed: Instant,
+    pull: Pull,
+    /// Begins when the copy is done.
+    change: Option<ViewChange>,
+}
+
+#[derive(Debug)]
+pub(crate) enum HandoffEnd {
+    CopyFailed,
+    /// The segment is pledged to a merge, and may choose no view.
+    Pledged,
+    ViewChange(ViewChangeEnd),
+}
+
+impl Handoff {
+    pub fn new(now: Instant, invitation: Invitation) -> Self {
+        let mut pull = Pull::everything(invitation.source);
+        pull.is_leisurely = invitation.reason == Reason::Balance;
+        Self { pull, invitation, renewed: now, change: None }
+    }
+
+    pub fn has_advanced_since_renewal(&self) -> bool {
+        self.invitation.base.is_some() || self.pull.has_advanced_since(self.renewed)
+    }
+
+    /// A member that gives its seat away for balance must not slow a copy that the steward wants for a better reason.
+    pub fn is_renewed_by(&self, other: &Invitation) -> bool {
+        let own = &self.invitation;
+        own.arc == other.arc
+            && own.base.is_some() == other.base.is_some()
+            && (other.reason != Reason::Balance || own.reason == Reason::Balance)
+    }
+
+    pub fn gives_way_to(&self, other: &Invitation) -> bool {
+        self.is_copying() && other.base.is_none() && other.reason < self.invitation.reason
+    }
+
+    /// Goes on copying for another seat of the segment, since every seat needs the same data.
+    pub fn redirect(&mut self, now: Instant, invitation: Invitation) {
+        self.invitation = Invitation { source: self.invitation.source, ..invitation };
+        self.renew(now, invitation.reason);
+    }
+
+    pub fn renew(&mut self, now: Instant, reason: Reason) {
+        self.renewed = now;
+        self.invitation.reason = reason;
+        self.pull.is_leisurely = reason == Reason::Balance;
+    }
+
+    /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered, and
+    /// the source must have the same replica id and run, so that its data is what the copy began with. The catch-up
+    /// fetches whatever the copy misses.
+    pub fn carry_over(&mut self, replica: &Replica, descriptor: &NodeDescriptor) -> bool {
+        let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
+        let new = &replica.view;
+        let arc = usize::from(*arc);
+        let source_in =
+            |view: &View| view.member(source.peer.id).map(|seat| (seat.incarnation, seat.replica_id));
+        let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
+        self.pull.carry_over(new);
+        self.is_copying()
+            && replica.is_intact()
+            && new.range == old.range
+            && is_still_on_offer(new, arc, old.members[arc].replica_id, descriptor.peer.id)
+            && source_in(new) == source_in(old)
+            && (is_needed_wherever_it_lands || fits(replica, arc, descriptor))
+    }
+
+    /// Ready once the invitation has lapsed, which it cannot while the change of view is under way.
+    pub fn poll_lapse(&self, io: &mut Io) -> Poll<()> {
+        if self.change.is_some() {
+            return Poll::Pending;
+        }
+        io.sleep_until(self.renewed + invitation_lifetime(io))
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.change.is_none() && self.invitation.base.is_none()
+    }
+
+    pub fn report(&self) -> CopyReport {
+        let Invitation { view, arc, reason, .. } = &self.invitation;
+        let purpose = match reason {
+            Reason::Repair { .. } => Purpose::Repair,
+            Reason::Leave => Purpose::Leave,
+            Reason::Placement => Purpose::Placement,
+            Reason::Balance => Purpose::Balance,
+        };
+        CopyReport { start: view.range.start.clone(), arc: *arc, purpose }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        destination: &mut Destination,
+        descriptor: &NodeDescriptor,
+        rival: Ballot,
+    ) -> Poll<HandoffEnd> {
+        if self.change.is_none() {
+            if self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err() {
+                return Poll::Ready(HandoffEnd::CopyFailed);
+            }
+            destination.server.replicas.note_candidacy(&mut cx.io, &cx.testimony.lineage, destination.key);
+            let proposal = self.proposal(&mut cx.io, descriptor);
+            // An accepted proposal can be chosen at any later time, so not even a power cut may take that note back.
+            self.change =
+                ViewChange::begin(cx, &destination.server.replicas, destination.key, rival, proposal)
+                    .map(|change| change.after_sync(&mut cx.io));
+        }
+        match &mut self.change {
+            Some(change) => change.advance(cx).map(HandoffEnd::ViewChange),
+            None => Poll::Ready(HandoffEnd::Pledged),
+        }
+    }
+
+    fn proposal(&self, io: &mut Io, descriptor: &NodeDescriptor) -> ViewProposal {
+        let Invitation { view, arc, reason, base, .. } = &self.invitation;
+        let arc = usize::from(*arc);
+        let incumbent = &view.members[arc];
+        if incumbent.peer.id == descriptor.peer.id {
+            return ViewProposal::Fill { arc };
+        }
+        let mut newcomer = newcomer(io, descriptor, Origin::Excused);
+        newcomer.thin = base.map(|base| incumbent.thin_successor(base, io.timestamp()));
+        ViewProposal::Replace { arc, newcomer, reason: *reason }
+    }
+}
+
+/// Whether a copy by `candidate` is still of use under `view`. It was begun for the seat on `arc`, whose member then had
+/// `replica_id`. A thin member that has taken the seat meanwhile needs relief just as much.
+pub(crate) fn is_still_on_offer(view: &View, arc: usize, replica_id: ReplicaId, candidate: NodeId) -> bool {
+    let seat = &view.members[arc];
+    let is_same = seat.replica_id == replica_id;
+    match view.arc_of(candidate) {
+        None => is_same || seat.thin.is_some(),
+        Some(own) => own == arc && is_same && seat.thin.is_some(),
+    }
+}

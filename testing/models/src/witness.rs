@@ -1,5 +1,5 @@
 //! A view of three that has ended, and whose members come back on old disks, as in the protocol's `witness/lineage.rs`,
-//! `witness/testimony.rs` and `membership/vouching.rs`.
+//! `witness/state.rs` and `membership/vouching.rs`.
 //!
 //! Members have their own witnesses, so it is enough to follow the one in which the two quorums overlap. Its disk may be
 //! rolled back at any time and to any time, again and again. The next view replaces a member, so the acceptance counts

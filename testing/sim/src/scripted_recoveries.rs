@@ -1,6 +1,6 @@
 //! What a script's operator does.
 
-use torc_protocol::era::Outcome;
+use torc_protocol::era::RecoveryOutcome;
 use torc_protocol::keys::Key;
 
 use crate::scenario::Scenario;
@@ -19,7 +19,7 @@ impl Scenario {
     pub fn recover_via(&mut self, entrance: MachineId, operator: Operator) {
         let outcome = self.try_to_recover(entrance, operator);
         assert!(
-            matches!(outcome, Some(Outcome::Recovered { .. })),
+            matches!(outcome, Some(RecoveryOutcome::Recovered { .. })),
             "the recovery has ended with {outcome:?}"
         );
     }
@@ -28,11 +28,14 @@ impl Scenario {
     #[track_caller]
     pub fn assert_declined(&mut self, operator: Operator) {
         let outcome = self.try_to_recover(self.entrance(), operator);
-        assert!(matches!(outcome, Some(Outcome::Declined)), "the recovery has ended with {outcome:?}");
+        assert!(
+            matches!(outcome, Some(RecoveryOutcome::Declined)),
+            "the recovery has ended with {outcome:?}"
+        );
     }
 
     /// Gives `None`, and kills the command, if it takes longer than a promise allows.
-    pub fn try_to_recover(&mut self, entrance: MachineId, operator: Operator) -> Option<Outcome> {
+    pub fn try_to_recover(&mut self, entrance: MachineId, operator: Operator) -> Option<RecoveryOutcome> {
         let command = self.begin_recovery(entrance, operator);
         self.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some());
         self.kill_command(command);

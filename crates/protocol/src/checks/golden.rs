@@ -19,7 +19,7 @@ use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
-    Assignment, Errand, Holds, Intent, Packer, Packet, Pedigree, Retained, TxnRecordRow, Version,
+    Assignment, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, TxnRecordRow, Version,
 };
 use crate::witness::Lineage;
 
@@ -110,7 +110,7 @@ fn records_are_as_their_version_says() {
         .with::<Lineage>()
         .with::<Witnessed>()
         .with::<TombstoneRun>()
-        .with::<Errand>()
+        .with::<PendingMilestone>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()

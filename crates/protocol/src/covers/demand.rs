@@ -9,11 +9,11 @@ use crate::wire::PageCounts;
 const MESSAGES_PER_SEGMENT: f32 = 6.0;
 /// Further segments add nothing to a cover's worth. Otherwise a few scans of a large ring would justify sending all of
 /// its writers to one root, on whose majority they would then all depend.
-const MOST_SEGMENTS_COUNTED: u32 = 64;
+const MAX_SEGMENTS_COUNTED: u32 = 64;
 
 /// Counts that fade with time.
 #[derive(Clone, Debug)]
-pub(super) struct Demand {
+pub(super) struct CoverDemand {
     since: Instant,
     ascending_pages: f32,
     descending_pages: f32,
@@ -21,7 +21,7 @@ pub(super) struct Demand {
     distant_writers: f32,
 }
 
-impl Demand {
+impl CoverDemand {
     pub fn new(now: Instant) -> Self {
         Self { since: now, ascending_pages: 0.0, descending_pages: 0.0, distant_writers: 0.0 }
     }
@@ -82,7 +82,7 @@ impl Demand {
     }
 
     fn savings(&self, segments: u32) -> f32 {
-        self.pages() * MESSAGES_PER_SEGMENT * segments.min(MOST_SEGMENTS_COUNTED) as f32
+        self.pages() * MESSAGES_PER_SEGMENT * segments.min(MAX_SEGMENTS_COUNTED) as f32
     }
 }
 
@@ -91,9 +91,9 @@ mod tests {
     use super::*;
 
     /// After two minutes with so many pages and distant writers at each tick.
-    fn demand(pages: u32, writers: u32) -> Demand {
+    fn demand(pages: u32, writers: u32) -> CoverDemand {
         let tuning = Tuning::default();
-        let mut demand = Demand::presumed(Instant(0), &tuning);
+        let mut demand = CoverDemand::presumed(Instant(0), &tuning);
         for _ in 0..240 {
             demand.fade(&tuning);
             demand.add_pages(PageCounts { ascending: 0, descending: pages });

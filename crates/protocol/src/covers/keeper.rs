@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::task::Poll;
 
-use super::demand::Demand;
+use super::demand::CoverDemand;
 use super::nomination::Nomination;
 use super::opening::Opening;
 use super::stepping::Stepping;
@@ -24,7 +24,7 @@ const MAX_NOMINATIONS: usize = 2;
 const JOB_TIMEOUT: u32 = 120;
 
 #[derive(Debug)]
-enum Job {
+enum CoverJob {
     Opening(Box<Opening>),
     Closing(Box<Stepping>),
     Unlisting(Box<Unlisting>),
@@ -32,10 +32,10 @@ enum Job {
 
 /// A cover that one of this node's segments lists.
 #[derive(Debug)]
-struct Kept {
+struct ListedCover {
     /// It is counted only at the root.
-    demand: Demand,
-    job: Option<Job>,
+    demand: CoverDemand,
+    job: Option<CoverJob>,
     /// When the last job began.
     attended: Instant,
 }
@@ -43,10 +43,10 @@ struct Kept {
 #[derive(Debug, Default)]
 pub(crate) struct CoverKeeper {
     /// Listings without a cover.
-    nominees: BTreeMap<KeyRange, Demand>,
+    nominees: BTreeMap<KeyRange, CoverDemand>,
     /// Each with the time at which it began.
     nominations: BTreeMap<KeyRange, (Instant, Nomination)>,
-    kept: BTreeMap<Cover, Kept>,
+    kept: BTreeMap<Cover, ListedCover>,
 }
 
 impl CoverKeeper {
@@ -57,7 +57,7 @@ impl CoverKeeper {
             is_covered = true;
         }
         if !is_covered && (self.nominees.len() < MAX_NOMINEES || self.nominees.contains_key(&listing)) {
-            self.nominees.entry(listing).or_insert_with(|| Demand::new(now)).add_pages(pages);
+            self.nominees.entry(listing).or_insert_with(|| CoverDemand::new(now)).add_pages(pages);
         }
     }
 
@@ -76,7 +76,7 @@ impl CoverKeeper {
         }
         self.kept.retain(|cover, _| listers.contains_key(cover));
         for (cover, mut listers) in listers {
-            let kept = self.kept.entry(cover.clone()).or_insert_with(|| Kept::new(cx));
+            let kept = self.kept.entry(cover.clone()).or_insert_with(|| ListedCover::new(cx));
             let root = listers.iter().copied().find(|replica| replica.range.contains(&cover.root));
             listers.retain(|replica| is_steward(cx, replica));
             match root {
@@ -117,9 +117,9 @@ impl CoverKeeper {
     }
 }
 
-impl Kept {
+impl ListedCover {
     fn new(cx: &Context) -> Self {
-        let demand = Demand::presumed(cx.io.now, &cx.io.tuning);
+        let demand = CoverDemand::presumed(cx.io.now, &cx.io.tuning);
         Self { demand, job: None, attended: cx.io.now }
     }
 
@@ -128,40 +128,41 @@ impl Kept {
         let is_open = root.view.covers.open.contains(cover);
         let is_wanted = self.demand.sustains(&cx.io.tuning, cover.segments);
         self.job.take_if(|job| match job {
-            Job::Opening(_) => is_open || !is_wanted,
-            Job::Closing(_) => is_wanted || !is_steward,
-            Job::Unlisting(_) => true,
+            CoverJob::Opening(_) => is_open || !is_wanted,
+            CoverJob::Closing(_) => is_wanted || !is_steward,
+            CoverJob::Unlisting(_) => true,
         });
         if self.job.is_some() || !is_steward {
             return;
         }
         if !is_wanted {
-            self.job = Some(Job::Closing(Box::new(Stepping::new(
+            self.job = Some(CoverJob::Closing(Box::new(Stepping::new(
                 cover.root.clone(),
                 CoverStep::Close(cover.clone()),
             ))));
         } else if !is_open {
-            self.job = Some(Job::Opening(Box::new(Opening::new(cover.clone()))));
+            self.job = Some(CoverJob::Opening(Box::new(Opening::new(cover.clone()))));
         }
     }
 
     fn attend_to_others(&mut self, cx: &Context, cover: &Cover, stewarded: &[&Replica]) {
         let tuning = &cx.io.tuning;
         // This node may come to hold the root, and has not heard how much the cover is used.
-        self.demand = Demand::presumed(cx.io.now, tuning);
+        self.demand = CoverDemand::presumed(cx.io.now, tuning);
         let waited = cx.io.now - self.attended;
-        self.job
-            .take_if(|job| !matches!(job, Job::Unlisting(_)) || waited > tuning.probe_interval * JOB_TIMEOUT);
+        self.job.take_if(|job| {
+            !matches!(job, CoverJob::Unlisting(_)) || waited > tuning.probe_interval * JOB_TIMEOUT
+        });
         let seems_closed = cx.peers.views.view_at(&cover.root).is_some_and(|view| view.has_closed(cover));
         if self.job.is_none() && !stewarded.is_empty() && (seems_closed || waited > tuning.cover_memory / 2) {
             let segments = stewarded.iter().map(|replica| replica.range.start.clone()).collect();
-            self.job = Some(Job::Unlisting(Box::new(Unlisting::new(cover.clone(), segments))));
+            self.job = Some(CoverJob::Unlisting(Box::new(Unlisting::new(cover.clone(), segments))));
             self.attended = cx.io.now;
         }
     }
 }
 
-impl Job {
+impl CoverJob {
     fn advance(&mut self, cx: &mut Context) -> Poll<()> {
         match self {
             Self::Opening(opening) => opening.advance(cx),

@@ -7,9 +7,9 @@ pub(crate) use keeper::CoverKeeper;
 
 mod demand;
 mod drain;
+mod fan_out;
 mod keeper;
 mod nomination;
 mod opening;
 mod stepping;
-mod sweep;
 mod unlisting;

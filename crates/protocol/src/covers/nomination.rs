@@ -2,9 +2,9 @@
 
 use std::task::{Poll, ready};
 
-use super::demand::Demand;
+use super::demand::CoverDemand;
+use super::fan_out::{FanOut, Visit};
 use super::stepping::Stepping;
-use super::sweep::{Sweep, Visit};
 use crate::io::Io;
 use crate::membership::{CoverStep, MAX_LISTED};
 use crate::peers::Tile;
@@ -18,14 +18,14 @@ const RARELY: usize = 8;
 #[derive(Debug)]
 pub(super) struct Nomination {
     listing: KeyRange,
-    demand: Demand,
-    sweep: Sweep<Survey>,
+    demand: CoverDemand,
+    fan_out: FanOut<ActivityQuery>,
     first_step: Option<Stepping>,
 }
 
 impl Nomination {
-    pub fn new(listing: KeyRange, demand: Demand) -> Self {
-        Self { sweep: Sweep::new(listing.clone()), listing, demand, first_step: None }
+    pub fn new(listing: KeyRange, demand: CoverDemand) -> Self {
+        Self { fan_out: FanOut::new(listing.clone()), listing, demand, first_step: None }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
@@ -33,7 +33,7 @@ impl Nomination {
             if let Some(step) = &mut self.first_step {
                 return step.advance(cx);
             }
-            let surveyed = ready!(self.sweep.advance(cx, Survey::begin));
+            let surveyed = ready!(self.fan_out.advance(cx, ActivityQuery::begin));
             self.first_step = self.judge(cx, &surveyed);
             if self.first_step.is_none() {
                 return Poll::Ready(());
@@ -74,9 +74,9 @@ fn towards_the_past(surveyed: &[RangeActivity]) -> Option<Direction> {
 }
 
 #[derive(Debug)]
-struct Survey(Call);
+struct ActivityQuery(Call);
 
-impl Survey {
+impl ActivityQuery {
     fn begin(cx: &mut Context, tile: &Tile) -> Self {
         let members = cx.nearest_first(&tile.view, 0);
         let targets = members.iter().map(|member| (member.peer, Request::Survey(tile.range.clone())));
@@ -85,7 +85,7 @@ impl Survey {
     }
 }
 
-impl Visit for Survey {
+impl Visit for ActivityQuery {
     type Finding = RangeActivity;
 
     fn advance(&mut self, cx: &mut Context) -> Poll<Option<RangeActivity>> {

@@ -7,8 +7,8 @@
 use std::task::{Poll, ready};
 
 use super::drain::Drain;
+use super::fan_out::{FanOut, Visit};
 use super::stepping::Stepping;
-use super::sweep::{Sweep, Visit};
 use crate::membership::CoverStep;
 use crate::peers::Tile;
 use crate::quorum::Context;
@@ -18,13 +18,13 @@ use crate::wire::Cover;
 #[derive(Debug)]
 pub(super) struct Opening {
     cover: Cover,
-    sweep: Sweep<Enlistment>,
+    fan_out: FanOut<Enlistment>,
     last_step: Option<Stepping>,
 }
 
 impl Opening {
     pub fn new(cover: Cover) -> Self {
-        Self { sweep: Sweep::new(cover.range.clone()), cover, last_step: None }
+        Self { fan_out: FanOut::new(cover.range.clone()), cover, last_step: None }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<()> {
@@ -32,7 +32,8 @@ impl Opening {
             if let Some(step) = &mut self.last_step {
                 return step.advance(cx);
             }
-            let clocks = ready!(self.sweep.advance(cx, |cx, tile| Enlistment::begin(cx, tile, &self.cover)));
+            let clocks =
+                ready!(self.fan_out.advance(cx, |cx, tile| Enlistment::begin(cx, tile, &self.cover)));
             let highest = clocks.into_iter().max().unwrap_or_default();
             let floor = if cx.io.planted(Bug::OpenWithoutFloor) { Timestamp::ZERO } else { highest };
             let step = CoverStep::Open { cover: self.cover.clone(), floor };

@@ -1,6 +1,6 @@
 //! What the simulator may ask of a recovery, and no real driver does.
 
-use super::plan::Plan;
+use super::plan::EraPlan;
 use crate::types::{Era, KeyRange, Timestamp};
 
 /// As much of a plan as it takes to judge the answers of its era.
@@ -16,8 +16,8 @@ pub struct IssuedPlan {
     pub given_up: Vec<(KeyRange, Timestamp)>,
 }
 
-impl From<&Plan> for IssuedPlan {
-    fn from(Plan { summary, assignments, losses, .. }: &Plan) -> Self {
+impl From<&EraPlan> for IssuedPlan {
+    fn from(EraPlan { summary, assignments, losses, .. }: &EraPlan) -> Self {
         let views =
             assignments.iter().map(|it| &it.view).filter(|it| it.ancestry.given_up_at > Timestamp::ZERO);
         Self {

@@ -17,7 +17,7 @@ mod signer;
 pub use findings::{Forecast, Loss, LossKind, Obstacle};
 #[cfg(feature = "invariants")]
 pub use inspection::IssuedPlan;
-pub use recovery::{Options, Outcome, Recovery, Stage, Step};
+pub use recovery::{Options, Recovery, RecoveryOutcome, Stage, Step};
 
 pub use crate::types::identity::Era;
 pub use crate::types::report::EraReport;

@@ -13,7 +13,7 @@ use crate::types::{End, Era, Key, KeyRange, LEAP, Location, NodeId, Peer, Timest
 use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, Signature, View};
 
 #[derive(Debug)]
-pub(super) struct Plan {
+pub(super) struct EraPlan {
     pub summary: Arc<PlanSummary>,
     /// In the order of their keys, which they cover.
     pub assignments: Vec<Assignment>,
@@ -23,14 +23,14 @@ pub(super) struct Plan {
 }
 
 /// Keys that will be one segment. No source has a border within them.
-struct Piece<'a> {
+struct PlannedRange<'a> {
     range: KeyRange,
     /// The highest that any signer has heard of.
     epoch: Epoch,
     past: Past<'a>,
 }
 
-impl Plan {
+impl EraPlan {
     /// `last` sums up the newest plan that any signer has installed.
     pub fn new(era: Era, last: &PlanSummary, signers: &Signers, replicas: usize) -> Result<Self, Obstacle> {
         let too_few = |wanted: usize| Obstacle::TooFewNodes { needed: wanted - signers.len() };
@@ -44,7 +44,7 @@ impl Plan {
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
-        for Piece { range, epoch, past } in &pieces {
+        for PlannedRange { range, epoch, past } in &pieces {
             let mut view = View {
                 range: range.clone(),
                 epoch: epoch.next(),
@@ -86,7 +86,7 @@ impl Plan {
                 .collect(),
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
         });
-        let losses = pieces.into_iter().filter_map(|Piece { range, past, .. }| {
+        let losses = pieces.into_iter().filter_map(|PlannedRange { range, past, .. }| {
             Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources) })
         });
         Ok(Self { summary, assignments, losses: losses.collect(), silent: silent.into_values().collect() })
@@ -114,7 +114,7 @@ fn leap_from(clock: Timestamp, signers: &Signers) -> Timestamp {
 
 /// Judges the keys between each two borders of any replica, and joins the neighbours that are alike. So half a split stands,
 /// and a merge that a source has missed is undone.
-fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<Piece<'a>>, Obstacle> {
+fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<PlannedRange<'a>>, Obstacle> {
     let held = || {
         signers
             .values()
@@ -137,7 +137,7 @@ fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<Piece<'a>>, Obstacle> {
         signer.inventory.records.iter().for_each(|(range, epoch)| note_epoch(node, range, *epoch));
     }
 
-    let mut pieces: Vec<Piece> = Vec::new();
+    let mut pieces: Vec<PlannedRange> = Vec::new();
     for (index, start) in starts.iter().enumerate() {
         let end = starts.get(index + 1).cloned().map_or(End::Open, End::Before);
         let range = KeyRange { start: start.clone(), end };
@@ -145,7 +145,7 @@ fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<Piece<'a>>, Obstacle> {
         let past = Past::of(&range, &covering[index], &heard[index], signers)?;
         match pieces.last_mut().filter(|before| before.past == past) {
             Some(before) => (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch)),
-            None => pieces.push(Piece { range, epoch, past }),
+            None => pieces.push(PlannedRange { range, epoch, past }),
         }
     }
     Ok(pieces)
@@ -157,7 +157,7 @@ fn overlapping(starts: &[Key], range: &KeyRange) -> Range<usize> {
     first..starts.partition_point(|start| range.end.is_above(start)).max(first)
 }
 
-fn silent(signers: &Signers, pieces: &[Piece]) -> BTreeMap<NodeId, (Peer, Location)> {
+fn silent(signers: &Signers, pieces: &[PlannedRange]) -> BTreeMap<NodeId, (Peer, Location)> {
     let stays =
         pieces.iter().filter_map(|it| it.past.view).flat_map(|view| &view.members).flat_map(|it| it.stays());
     let witnesses = signers.values().flat_map(|it| it.inventory.witnesses.iter().cloned());
@@ -167,7 +167,11 @@ fn silent(signers: &Signers, pieces: &[Piece]) -> BTreeMap<NodeId, (Peer, Locati
 
 /// Follows the transactions that reach from one segment into another that has lost writes. Returns, for each segment, the
 /// intents whose commits its managers must announce again.
-fn trace_intents(signers: &Signers, pieces: &[Piece], views: &mut [View]) -> Vec<BTreeSet<IntentName>> {
+fn trace_intents(
+    signers: &Signers,
+    pieces: &[PlannedRange],
+    views: &mut [View],
+) -> Vec<BTreeSet<IntentName>> {
     let starts = Vec::from_iter(pieces.iter().map(|it| it.range.start.clone()));
     let ends = Vec::from_iter(views.iter().map(|view| view.ancestry.given_up_at));
     let mut unconfirmed = vec![BTreeSet::new(); pieces.len()];
@@ -176,7 +180,7 @@ fn trace_intents(signers: &Signers, pieces: &[Piece], views: &mut [View]) -> Vec
             let anchor = overlapping(&starts, &KeyRange::single(&intent.anchor)).start;
             let is_orphan = intent.id.at <= ends[anchor].min(views[anchor].txn_gc_ts);
             for index in overlapping(&starts, &intent.scope) {
-                let Piece { range, past, .. } = &pieces[index];
+                let PlannedRange { range, past, .. } = &pieces[index];
                 if past.sources.iter().all(|it| it.node() != node) {
                     continue;
                 }

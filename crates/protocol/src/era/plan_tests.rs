@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::findings::{LossKind, Obstacle};
-use super::plan::Plan;
+use super::plan::EraPlan;
 use super::signer::signers;
 use crate::types::{Era, Incarnation, KeyRange, LEAP, Location, NodeId, Peer, ReplicaId, Timestamp};
 use crate::wire::{
@@ -132,12 +132,12 @@ impl Disks {
         self.with(|disks| _ = disks.0.remove(&node))
     }
 
-    fn try_plan(&self) -> Result<Plan, Obstacle> {
+    fn try_plan(&self) -> Result<EraPlan, Obstacle> {
         let era = Era { number: self.1.era.number + 1, nonce: 1 };
-        Plan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values())), 5)
+        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values())), 5)
     }
 
-    fn plan(&self) -> Plan {
+    fn plan(&self) -> EraPlan {
         self.try_plan().unwrap()
     }
 

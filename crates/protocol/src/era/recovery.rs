@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::findings::{Forecast, Loss, Obstacle};
 #[cfg(feature = "invariants")]
 use super::inspection::IssuedPlan;
-use super::plan::Plan;
+use super::plan::EraPlan;
 use super::signer::signers;
 use crate::types::{End, Era, Instant, Key, KeyRange, NodeId, Peer, RingConfig};
 use crate::wire::{Action, Order, PlanSummary, Response, Share};
@@ -19,7 +19,7 @@ use crate::wire::{Action, Order, PlanSummary, Response, Share};
 /// How often an order is repeated before its node counts as silent.
 const ORDERS_PER_PATIENCE: u32 = 10;
 /// In multiples of the patience: how long a merge may stand still although all its signers answer.
-const LONGEST_STALL: u32 = 12;
+const MAX_STALL: u32 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -43,7 +43,7 @@ pub enum Step {
     /// Nothing more happens until [`Recovery::confirm`] is called.
     Confirm(Forecast),
     Entered(Stage),
-    Done(Outcome),
+    Done(RecoveryOutcome),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ pub enum Stage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
+pub enum RecoveryOutcome {
     Recovered {
         era: Era,
         losses: Vec<Loss>,
@@ -76,17 +76,17 @@ enum State {
     /// With the plan, if it has been made from sealed disks.
     Confirming {
         losses: Vec<Loss>,
-        plan: Option<Plan>,
+        plan: Option<EraPlan>,
     },
     Sealing(Era),
     Installing(Installation),
-    Releasing(Era, Outcome),
+    Releasing(Era, RecoveryOutcome),
     Done,
 }
 
 #[derive(Debug)]
 struct Installation {
-    plan: Plan,
+    plan: EraPlan,
     shares: BTreeMap<NodeId, Share>,
     is_merging: bool,
     /// The most replicas that have served so far, and since when.
@@ -95,7 +95,7 @@ struct Installation {
 
 /// One address at which a node may be.
 #[derive(Debug, Default)]
-struct Target {
+struct TargetAddress {
     client_address: Option<SocketAddr>,
     next_order: Instant,
     /// A share is large, so in between the node is only polled.
@@ -115,8 +115,8 @@ pub struct Recovery {
     ring: Option<RingConfig>,
     /// Of the newest era that is known to descend from that node's.
     last: Arc<PlanSummary>,
-    entrance: Target,
-    targets: BTreeMap<Peer, Target>,
+    entrance: TargetAddress,
+    targets: BTreeMap<Peer, TargetAddress>,
     /// The latest of each node that counts in this stage, and when it came.
     responses: BTreeMap<NodeId, (Response, Instant)>,
     /// The seal that nodes may have signed, as long as no plan has been issued under it.
@@ -137,7 +137,7 @@ impl Recovery {
             steps: vec![Step::Entered(Stage::Surveying)],
             ring: None,
             last: Arc::default(),
-            entrance: Target::default(),
+            entrance: TargetAddress::default(),
             targets: BTreeMap::new(),
             responses: BTreeMap::new(),
             open_seal: None,
@@ -167,7 +167,7 @@ impl Recovery {
                 (Some(ring), Some(inventory)) => {
                     (self.ring, self.last) = (Some(ring), inventory.summary.clone())
                 }
-                _ => return self.finish(now, Outcome::Refused(Obstacle::NoRing)),
+                _ => return self.finish(now, RecoveryOutcome::Refused(Obstacle::NoRing)),
             }
         }
         if response.ring != self.ring {
@@ -178,7 +178,7 @@ impl Recovery {
             &State::Sealing(seal) => {
                 let Some(inventory) = &response.inventory else { return };
                 if self.is_admitted(&response) && response.promised > seal {
-                    return self.finish(now, Outcome::Overtaken);
+                    return self.finish(now, RecoveryOutcome::Overtaken);
                 }
                 if inventory.summary.former.contains(&self.last.era) {
                     // A plan has been installed since the survey.
@@ -191,7 +191,7 @@ impl Recovery {
             }
             State::Installing(Installation { plan, shares, .. }) => {
                 if shares.contains_key(&response.peer.id) && response.promised > plan.summary.era {
-                    return self.finish(now, Outcome::Overtaken);
+                    return self.finish(now, RecoveryOutcome::Overtaken);
                 }
                 response.era == plan.summary.era
                     || response.seals.last() == Some(&plan.summary.era)
@@ -210,7 +210,7 @@ impl Recovery {
     pub fn confirm(&mut self, now: Instant, is_confirmed: bool) {
         let State::Confirming { losses, plan } = &mut self.state else { return };
         if !is_confirmed {
-            return self.finish(now, Outcome::Declined);
+            return self.finish(now, RecoveryOutcome::Declined);
         }
         self.confirmed.get_or_insert_default().append(losses);
         match plan.take() {
@@ -236,7 +236,10 @@ impl Recovery {
     fn note(&mut self, now: Instant, response: Response) {
         let awaited_until = now + self.short_wait();
         let mut add = |peer: Peer, client_address: Option<SocketAddr>| {
-            let target = self.targets.entry(peer).or_insert(Target { awaited_until, ..Target::default() });
+            let target = self
+                .targets
+                .entry(peer)
+                .or_insert(TargetAddress { awaited_until, ..TargetAddress::default() });
             target.client_address = client_address.or(target.client_address);
         };
         if let (Some(inventory), State::Surveying | State::Sealing(_)) = (&response.inventory, &self.state) {
@@ -287,7 +290,7 @@ impl Recovery {
         self.enter(now, Stage::Sealing, State::Sealing(seal), [self.options.patience, Duration::ZERO]);
     }
 
-    fn install(&mut self, now: Instant, plan: Plan) {
+    fn install(&mut self, now: Instant, plan: EraPlan) {
         // The last round was given up although nobody had died, so these nodes need more time to restart.
         if !self.issued.is_empty() && self.last.signatures.iter().all(|it| plan.summary.has_signer(it.node)) {
             self.options.patience *= 2;
@@ -301,7 +304,7 @@ impl Recovery {
     }
 
     /// Releases the nodes that have signed in vain, and then ends.
-    fn finish(&mut self, now: Instant, outcome: Outcome) {
+    fn finish(&mut self, now: Instant, outcome: RecoveryOutcome) {
         if let Some(seal) = self.open_seal.take() {
             self.enter(now, Stage::Releasing, State::Releasing(seal, outcome), [self.short_wait(); 2]);
         } else {
@@ -313,14 +316,14 @@ impl Recovery {
     /// Ends a survey, whose plan is only a forecast, or the sealing.
     fn make_plan(&mut self, now: Instant) {
         if let Err(obstacle) = self.find_last_era() {
-            return self.finish(now, Outcome::Refused(obstacle));
+            return self.finish(now, RecoveryOutcome::Refused(obstacle));
         }
         let is_sealed = matches!(self.state, State::Sealing(_));
         let responses =
             Vec::from_iter(self.responses.values().map(|(it, _)| it).filter(|it| self.is_admitted(it)));
         let own = self.open_seal.or(self.issued.last().copied());
         if own.is_some_and(|own| responses.iter().any(|it| it.promised > own)) {
-            return self.finish(now, Outcome::Overtaken);
+            return self.finish(now, RecoveryOutcome::Overtaken);
         }
         let stuck = unserved(responses.iter().copied().filter(|it| it.era == self.last.era), self.replicas());
         let is_forced = self.options.even_if_healthy && self.issued.is_empty();
@@ -328,11 +331,11 @@ impl Recovery {
             return self.finish(now, self.success());
         }
         let signers = signers(&responses);
-        let plan = match Plan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas())
-        {
-            Ok(plan) => plan,
-            Err(obstacle) => return self.finish(now, Outcome::Refused(obstacle)),
-        };
+        let plan =
+            match EraPlan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas()) {
+                Ok(plan) => plan,
+                Err(obstacle) => return self.finish(now, RecoveryOutcome::Refused(obstacle)),
+            };
         if self
             .confirmed
             .as_ref()
@@ -370,12 +373,14 @@ impl Recovery {
         self.ring.map_or(0, |ring| ring.replicas.into())
     }
 
-    fn success(&self) -> Outcome {
+    fn success(&self) -> RecoveryOutcome {
         match self.issued[..] {
-            [] => Outcome::NothingToRecover,
-            [.., era] => {
-                Outcome::Recovered { era, losses: self.losses.clone(), rounds: self.issued.len() as u32 }
-            }
+            [] => RecoveryOutcome::NothingToRecover,
+            [.., era] => RecoveryOutcome::Recovered {
+                era,
+                losses: self.losses.clone(),
+                rounds: self.issued.len() as u32,
+            },
         }
     }
 
@@ -409,7 +414,7 @@ impl Recovery {
         };
         if stuck.is_empty() && *is_merging {
             self.finish(now, self.success());
-        } else if shares.iter().any(is_missed) || now - progress.1 > patience * LONGEST_STALL {
+        } else if shares.iter().any(is_missed) || now - progress.1 > patience * MAX_STALL {
             if shares.keys().any(has_installed) {
                 self.last = plan.summary.clone();
             }

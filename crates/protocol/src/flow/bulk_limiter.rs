@@ -17,7 +17,7 @@ use crate::types::{Instant, RefusalReason};
 use crate::wire::{Caller, Reply, TxnId};
 
 /// A write that has waited this long is turned away at the next tick, so that it asks again in the current view.
-pub(crate) const LONGEST_STAY: Duration = Duration::from_millis(500);
+pub(crate) const MAX_STAY: Duration = Duration::from_millis(500);
 /// Costs and widths are in units of the smallest bulk write. No write takes up more than half of the widest limit.
 const WIDEST: usize = 16;
 const HIGHEST_COST: usize = 256;
@@ -25,8 +25,8 @@ const HIGHEST_COST: usize = 256;
 const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
 /// A permit that is overdue by this much may be lost, and no longer counts against the limit.
 const GRACE: Duration = Duration::from_millis(400);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-const MOST_WAITING: usize = 1 << 14;
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+const MAX_QUEUED: usize = 1 << 14;
 
 #[derive(Debug)]
 struct Claim {
@@ -64,9 +64,9 @@ impl BulkLimiter {
     pub fn on_permit_wanted(&mut self, io: &mut Io, caller: Caller, id: TxnId, bytes: usize, stay: Duration) {
         let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, HIGHEST_COST);
         self.granted.remove(&id);
-        self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(LONGEST_STAY) });
+        self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(MAX_STAY) });
         self.issue_permits(io);
-        let is_full = self.waiting.len() > MOST_WAITING;
+        let is_full = self.waiting.len() > MAX_QUEUED;
         if (stay.is_zero() || is_full) && self.waiting.remove(&id).is_some() {
             if is_full {
                 io.count_refusal(RefusalReason::ReplicaBulkQueue);
@@ -81,7 +81,7 @@ impl BulkLimiter {
         if let Some(Claim { until, .. }) = self.granted.remove(&id) {
             let lag = std::mem::take(&mut self.worst_lag);
             if now > until || lag > TARGET_LAG {
-                let pause = LONGEST_PAUSE.min((2 * (now - until)).max(8 * lag));
+                let pause = MAX_PAUSE.min((2 * (now - until)).max(8 * lag));
                 self.paused_until = self.paused_until.max(Some(now + pause));
                 self.width /= 2;
             } else {
@@ -94,7 +94,7 @@ impl BulkLimiter {
     /// Forgets lost permits, and turns away the writes that have waited too long.
     pub fn tick(&mut self, io: &mut Io) {
         let now = io.now;
-        self.granted.retain(|_, claim| now < claim.until + LONGEST_PAUSE);
+        self.granted.retain(|_, claim| now < claim.until + MAX_PAUSE);
         self.issue_permits(io);
         let overdue = self.waiting.extract_if(.., |_, claim| now > claim.until);
         for (_, claim) in overdue.collect::<Vec<_>>() {

@@ -13,9 +13,9 @@ use crate::wire::Symptoms;
 /// The time constant of the moving averages.
 const MEMORY: Duration = Duration::from_secs(6);
 /// One pause, however long, counts as no more than this.
-const LONGEST_TICK: Duration = Duration::from_secs(1);
+const MAX_TICK: Duration = Duration::from_secs(1);
 /// Likewise for one wait for the disk, so that a single stall is forgiven.
-const LONGEST_DISK_WAIT: Duration = Duration::from_millis(120);
+const MAX_DISK_WAIT: Duration = Duration::from_millis(120);
 /// A node is slow if it does this many times worse than two thirds of its peers, with a margin on top of that.
 const TIMES_THE_USUAL: u16 = 3;
 /// The margin covers chance, as when many connections are opened at once, and differences too small to matter.
@@ -26,7 +26,7 @@ const FINDINGS_NEEDED: u8 = 3;
 const TELLING_STALL: f32 = 0.04;
 /// After a pause, it takes about this long to read what has piled up, and to connect again.
 const DAZED_FOR: Duration = Duration::from_secs(2);
-const FEWEST_PEERS: usize = 2;
+const MIN_PEERS: usize = 2;
 /// Older symptoms of a peer may be from before a trouble that it shares.
 const COMPARED_FOR: Duration = Duration::from_secs(3);
 /// A node that uses this much of a core is late through its own work, which its window deals with.
@@ -102,20 +102,20 @@ impl Checkup {
         }
         self.ailment = finding.filter(|_| self.findings >= FINDINGS_NEEDED);
 
-        if overdue >= LONGEST_DISK_WAIT {
+        if overdue >= MAX_DISK_WAIT {
             self.dazed_until = now + DAZED_FOR;
         }
-        let weight = (now - last_tick).min(LONGEST_TICK).div_duration_f32(MEMORY);
+        let weight = (now - last_tick).min(MAX_TICK).div_duration_f32(MEMORY);
         let stalled =
-            overdue.saturating_sub(self.lateness.tolerance(now)).min(LONGEST_TICK).div_duration_f32(MEMORY);
+            overdue.saturating_sub(self.lateness.tolerance(now)).min(MAX_TICK).div_duration_f32(MEMORY);
         self.stalled_share = self.stalled_share * (1.0 - weight) + stalled;
         let late_share =
             self.lateness.end_tick(now, 1.0 - weight, |node| self.slow_peers.contains_key(&node));
         // A sync that spans a pause says nothing about the disk.
         if let Some(wait) = disk_wait
-            && overdue < LONGEST_DISK_WAIT
+            && overdue < MAX_DISK_WAIT
         {
-            let millis = wait.min(LONGEST_DISK_WAIT).as_secs_f32() * 1000.0;
+            let millis = wait.min(MAX_DISK_WAIT).as_secs_f32() * 1000.0;
             self.disk_millis += (millis - self.disk_millis) * weight;
         }
         let before = self.symptoms;
@@ -150,6 +150,6 @@ impl Checkup {
         let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, COMPARED_FOR).map(measure).collect();
         others.sort_unstable();
         // Idle peers show a shared trouble late, and they may be the majority.
-        others.len() >= FEWEST_PEERS && beyond_margin / TIMES_THE_USUAL >= others[2 * others.len() / 3]
+        others.len() >= MIN_PEERS && beyond_margin / TIMES_THE_USUAL >= others[2 * others.len() / 3]
     }
 }

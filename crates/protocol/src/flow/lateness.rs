@@ -26,8 +26,8 @@ const ECHOED_FOR: Duration = Duration::from_millis(250);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// In one tick, no peer counts for more than so many packets, or for more than so many late ones. Otherwise a single
 /// bad peer would make this node look bad.
-const MOST_PACKETS: u32 = 20;
-const MOST_LATE: u32 = 4;
+const MAX_PACKETS: u32 = 20;
+const MAX_LATE: u32 = 4;
 /// So many timely packets are always assumed, so that two or three late ones mean nothing on an idle node.
 const ASSUMED_PACKETS: u32 = 100;
 const PEERS_FOR_EACH_LEFT_OUT: usize = 24;
@@ -40,7 +40,7 @@ struct Count {
 }
 
 #[derive(Debug, Default)]
-struct Direction {
+struct OneWay {
     this_tick: Count,
     /// A sum in which earlier ticks fade. It is kept in `PARTS` of a packet.
     faded: Count,
@@ -58,8 +58,8 @@ struct Link {
     distance: Distance,
     /// Late packets from the peer that it has yet to be told of.
     unreported: u8,
-    inbound: Direction,
-    outbound: Direction,
+    inbound: OneWay,
+    outbound: OneWay,
 }
 
 #[derive(Debug, Default)]
@@ -69,12 +69,12 @@ pub(crate) struct Lateness {
     longest_turn: (Duration, Instant),
 }
 
-impl Direction {
+impl OneWay {
     fn end_tick(&mut self, kept: f32) {
         let Count { packets, late } = std::mem::take(&mut self.this_tick);
-        let late = late.saturating_mul(PARTS * MOST_PACKETS) / packets.max(MOST_PACKETS);
-        self.faded.packets = (self.faded.packets as f32 * kept) as u32 + PARTS * packets.min(MOST_PACKETS);
-        self.faded.late = (self.faded.late as f32 * kept) as u32 + late.min(PARTS * MOST_LATE);
+        let late = late.saturating_mul(PARTS * MAX_PACKETS) / packets.max(MAX_PACKETS);
+        self.faded.packets = (self.faded.packets as f32 * kept) as u32 + PARTS * packets.min(MAX_PACKETS);
+        self.faded.late = (self.faded.late as f32 * kept) as u32 + late.min(PARTS * MAX_LATE);
     }
 }
 
@@ -150,8 +150,8 @@ impl Lateness {
         let mut outbound = Vec::with_capacity(self.links.len());
         self.links.retain(|&node, link| {
             if is_slow(node) {
-                link.inbound = Direction::default();
-                link.outbound = Direction::default();
+                link.inbound = OneWay::default();
+                link.outbound = OneWay::default();
             } else {
                 link.inbound.end_tick(kept);
                 link.outbound.end_tick(kept);

@@ -16,10 +16,10 @@ use crate::types::{Instant, Key};
 use crate::wire::{View, ViewRef};
 
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-const MOST_STUCK: usize = 16;
+const MAX_STUCK: usize = 16;
 /// Longer than a call waits between its repeats.
 const STALLED_FOR: Duration = Duration::from_secs(2);
-const MOST_BULK_BYTES: usize = 256 << 20;
+const MAX_BULK_BYTES: usize = 256 << 20;
 
 /// Segments, by their first keys.
 pub(crate) type Segments = SmallVec<[Key; 1]>;
@@ -59,7 +59,7 @@ impl OpenRequests {
 
     /// Counts a request as a bulk write, if there is room for it.
     pub fn reserve_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
-        let has_room = self.bulk_bytes < MOST_BULK_BYTES;
+        let has_room = self.bulk_bytes < MAX_BULK_BYTES;
         if has_room && let Some(open) = self.requests.get_mut(&request) {
             open.bulk_bytes = bytes;
             self.bulk_bytes += bytes;
@@ -90,7 +90,7 @@ impl OpenRequests {
     }
 
     pub fn has_too_many_stuck(&self) -> bool {
-        self.stuck >= MOST_STUCK
+        self.stuck >= MAX_STUCK
     }
 
     pub fn is_stalled(&self, view: &View) -> bool {

@@ -22,7 +22,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
-struct Holding {
+struct HeldBytes {
     bytes: usize,
     since: Instant,
     /// When it last got something, or asked for room.
@@ -31,7 +31,7 @@ struct Holding {
 
 #[derive(Debug, Default)]
 pub(crate) struct ReadMemory {
-    holdings: BTreeMap<TaskId, Holding>,
+    holdings: BTreeMap<TaskId, HeldBytes>,
     total: usize,
 }
 
@@ -43,7 +43,7 @@ impl ReadMemory {
             return;
         }
         let holding =
-            self.holdings.entry(task).or_insert(Holding { bytes: 0, since: io.now, active_at: io.now });
+            self.holdings.entry(task).or_insert(HeldBytes { bytes: 0, since: io.now, active_at: io.now });
         if holding.bytes != bytes {
             self.total = self.total - holding.bytes + bytes;
             holding.bytes = bytes;
@@ -86,11 +86,11 @@ impl ReadMemory {
 
     fn oldest(&self, io: &Io) -> Option<TaskId> {
         let large = self.holdings.iter().filter(|(_, holding)| is_large(io, holding));
-        let rank = |holding: &Holding| (io.now - holding.active_at >= STALLED_AFTER, holding.since);
+        let rank = |holding: &HeldBytes| (io.now - holding.active_at >= STALLED_AFTER, holding.since);
         large.min_by_key(|(_, holding)| rank(holding)).map(|(&task, _)| task)
     }
 }
 
-fn is_large(io: &Io, holding: &Holding) -> bool {
+fn is_large(io: &Io, holding: &HeldBytes) -> bool {
     holding.bytes > io.tuning.read_memory_bytes / LARGE_SHARE
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use crate::types::{Ailment, Instant};
 
 /// The probation grows to this many times `Tuning::sick_after`. As long a time in good health wipes the record.
-const LONGEST_PROBATION: u32 = 256;
+const MAX_PROBATION: u32 = 256;
 
 /// One pause of the whole node, however long, counts as no more than this.
-const LONGEST_TICK: Duration = Duration::from_secs(2);
+const MAX_TICK: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Sickness {
@@ -32,7 +32,7 @@ impl Sickness {
 
     /// `is_alone` says whether the trouble is this node's own, and not one that many share.
     pub fn tick(&mut self, now: Instant, sick_after: Duration, ailment: Option<Ailment>, is_alone: bool) {
-        let elapsed = (now - self.last_tick).min(LONGEST_TICK);
+        let elapsed = (now - self.last_tick).min(MAX_TICK);
         self.last_tick = now;
         if ailment.is_some() {
             self.last_slow = now;
@@ -48,7 +48,7 @@ impl Sickness {
             self.slow_for = self.slow_for.saturating_sub(elapsed);
         }
         if self.slow_for >= sick_after {
-            let longest = sick_after * LONGEST_PROBATION;
+            let longest = sick_after * MAX_PROBATION;
             let is_relapse = now - self.recovered_at < longest;
             self.probation =
                 if is_relapse { (self.probation * 2).clamp(sick_after, longest) } else { sick_after };

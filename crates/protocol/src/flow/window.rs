@@ -167,7 +167,7 @@ impl WindowControl {
             self.tolerable_at = now;
         } else {
             self.aims_lower_until = now + AIMS_LOWER_FOR;
-            let has_done_all = self.halvings == Pressure::MOST_HALVINGS || is_narrow && !is_busy;
+            let has_done_all = self.halvings == Pressure::MAX_HALVINGS || is_narrow && !is_busy;
             if has_done_all && now - self.tolerable_at >= INCURABLE_AFTER {
                 self.incurable = self.delay;
             }
@@ -190,7 +190,7 @@ impl WindowControl {
             self.halvings = (Pressure::OPEN_WINDOW / first_window).log2();
         } else if !is_open && !is_draining {
             self.halvings =
-                (self.halvings + if is_narrow { step / caution } else { step }).min(Pressure::MOST_HALVINGS);
+                (self.halvings + if is_narrow { step / caution } else { step }).min(Pressure::MAX_HALVINGS);
         }
     }
 

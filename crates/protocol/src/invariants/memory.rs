@@ -12,7 +12,7 @@ use crate::types::Timestamp;
 
 /// What the last check saw, so that the next can tell whether anything has moved backwards.
 #[derive(Default)]
-pub struct Memory {
+pub struct LastCheck {
     replicas: Vec<SeenReplica>,
     ceiling: Timestamp,
     floor: Timestamp,
@@ -20,7 +20,7 @@ pub struct Memory {
     has_checked_runs: bool,
 }
 
-pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut Memory) -> Result<Vec<Fact>, String> {
+pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut LastCheck) -> Result<Vec<Fact>, String> {
     io.facts.switch_on();
     check_watermarks(server, memory)?;
     check_replicas(io, server, &mut memory.replicas)?;
@@ -38,7 +38,7 @@ pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut Memory) -> Result
 }
 
 /// The watermarks that all of a node's segments share.
-fn check_watermarks(server: &Server, memory: &mut Memory) -> Result<(), String> {
+fn check_watermarks(server: &Server, memory: &mut LastCheck) -> Result<(), String> {
     let ceiling = server.participant.ceiling;
     for (name, before, now) in [
         ("ceiling", &mut memory.ceiling, ceiling),

@@ -5,6 +5,6 @@ mod memory;
 mod replicas;
 mod require;
 
-pub use crate::io::facts::{Ballot, Digest, Fact, Run, Transaction};
-pub use memory::Memory;
+pub use crate::io::facts::{Fact, Fingerprint, OpaqueBallot, OpaqueTxnId, Run};
+pub use memory::LastCheck;
 pub(crate) use memory::check;

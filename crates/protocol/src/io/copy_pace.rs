@@ -11,7 +11,7 @@ const GENTLE: u64 = 8 << 20;
 /// A reply that takes this much longer than the peer's fastest has queued somewhere.
 const QUEUED: Duration = Duration::from_millis(12);
 /// A node that times fewer replies than this in a tick has no clients to speak of.
-const FEWEST_REPLIES: u32 = 32;
+const MIN_REPLIES: u32 = 32;
 /// Replies are few in a stall too, so that has to hold for this many ticks in a row.
 const QUIET_TICKS: u32 = 8;
 
@@ -89,7 +89,7 @@ impl CopyPace {
     pub fn tick(&mut self, interval: Duration) {
         let used = (self.bytes as f64 / interval.as_secs_f64()) as u64;
         let queued_percent = 100 * self.queued_replies / self.replies.max(1);
-        self.quiet_ticks = if self.replies < FEWEST_REPLIES { self.quiet_ticks.saturating_add(1) } else { 0 };
+        self.quiet_ticks = if self.replies < MIN_REPLIES { self.quiet_ticks.saturating_add(1) } else { 0 };
         // The limit follows what is really used, so that it is low again before the next copy begins.
         let limit = match queued_percent {
             _ if !self.has_clients() => u64::MAX,

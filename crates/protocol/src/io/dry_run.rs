@@ -5,9 +5,9 @@ use std::cell::RefCell;
 use crate::types::store::{Miss, Visitor};
 use crate::types::{Change, Direction, Head, Store, Table, Value};
 
-const MOST_MISSED_ROWS: usize = 1024;
+const MAX_MISSED_ROWS: usize = 1024;
 /// A reader that is told of no rows goes on to further scans, which the real read would seldom reach.
-const MOST_MISSED_SCANS: usize = 8;
+const MAX_MISSED_SCANS: usize = 8;
 
 /// Treats whatever is not in memory as absent, and notes it. Its answers are therefore wrong, and must be thrown away.
 pub(super) struct DryRun<'a> {
@@ -21,8 +21,8 @@ impl<'a> DryRun<'a> {
         let dry_run = Self { store, rows: RefCell::default(), scans: RefCell::default() };
         reads(&dry_run);
         let mut misses = dry_run.rows.into_inner();
-        misses.truncate(MOST_MISSED_ROWS);
-        misses.extend(dry_run.scans.into_inner().into_iter().take(MOST_MISSED_SCANS));
+        misses.truncate(MAX_MISSED_ROWS);
+        misses.extend(dry_run.scans.into_inner().into_iter().take(MAX_MISSED_SCANS));
         misses
     }
 }

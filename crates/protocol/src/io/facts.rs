@@ -9,19 +9,19 @@ use crate::wire::{Decision, Epoch, Prepare, Row, TxnId, View, Votes};
 
 /// Stands for a value whose type is private to the protocol. Equal values have equal digests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Digest(u64);
+pub struct Fingerprint(u64);
 
-impl Digest {
+impl Fingerprint {
     fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(&postcard::to_stdvec(value).expect("whatever is logged can be encoded")))
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Transaction(TxnId);
+pub struct OpaqueTxnId(TxnId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ballot(wire::Ballot);
+pub struct OpaqueBallot(wire::Ballot);
 
 /// One run of one node.
 pub type Run = (NodeId, Incarnation);
@@ -33,10 +33,10 @@ pub enum Fact {
         range: KeyRange,
         epoch: u64,
         members: Vec<Run>,
-        view: Digest,
+        view: Fingerprint,
         /// The covers that it lists, and the ranges of those that are open.
-        listed_covers: Vec<Digest>,
-        open_covers: Vec<(KeyRange, Digest)>,
+        listed_covers: Vec<Fingerprint>,
+        open_covers: Vec<(KeyRange, Fingerprint)>,
     },
     /// It has met a view that seems not to be of the same line as its own, or a claim to its keys.
     MetRival {
@@ -45,23 +45,23 @@ pub enum Fact {
     },
     /// It has accepted a proposal for a segment's next views. No two proposers share such a ballot.
     AcceptedViews {
-        ballot: Ballot,
-        views: Digest,
+        ballot: OpaqueBallot,
+        views: Fingerprint,
     },
     AcceptedVotes {
-        transaction: Transaction,
-        ballot: Ballot,
-        votes: Digest,
+        transaction: OpaqueTxnId,
+        ballot: OpaqueBallot,
+        votes: Fingerprint,
     },
     /// If the transaction commits, it writes these keys under locks that were granted in a segment with this range.
     Locked {
-        transaction: Transaction,
+        transaction: OpaqueTxnId,
         segment: KeyRange,
         keys: Vec<Key>,
     },
     /// It has acted on the outcome of a transaction. One that aborted has no timestamp.
     Decided {
-        transaction: Transaction,
+        transaction: OpaqueTxnId,
         at: Option<Timestamp>,
     },
     /// It knows this write to have committed.
@@ -93,21 +93,21 @@ pub enum Fact {
 /// The facts since the last check. Nothing is kept until the first, since Cargo also turns the
 /// feature on for the real nodes that a workspace's tests run.
 #[derive(Default)]
-pub(crate) struct Facts(Option<Vec<Fact>>);
+pub(crate) struct FactLog(Option<Vec<Fact>>);
 
-impl Facts {
+impl FactLog {
     pub fn adopted(&mut self, view: &View) {
         self.note(|| Fact::AdoptedView {
             range: view.range.clone(),
             epoch: view.epoch.0,
             members: view.members.iter().map(|member| (member.peer.id, member.incarnation)).collect(),
-            view: Digest::of(view),
-            listed_covers: view.covers.listed.iter().map(Digest::of).collect(),
+            view: Fingerprint::of(view),
+            listed_covers: view.covers.listed.iter().map(Fingerprint::of).collect(),
             open_covers: view
                 .covers
                 .open
                 .iter()
-                .map(|cover| (cover.range.clone(), Digest::of(cover)))
+                .map(|cover| (cover.range.clone(), Fingerprint::of(cover)))
                 .collect(),
         });
     }
@@ -117,20 +117,20 @@ impl Facts {
     }
 
     pub fn accepted_views(&mut self, ballot: wire::Ballot, views: &impl Serialize) {
-        self.note(|| Fact::AcceptedViews { ballot: Ballot(ballot), views: Digest::of(views) });
+        self.note(|| Fact::AcceptedViews { ballot: OpaqueBallot(ballot), views: Fingerprint::of(views) });
     }
 
     pub fn accepted_votes(&mut self, id: TxnId, ballot: wire::Ballot, votes: &Votes) {
         self.note(|| Fact::AcceptedVotes {
-            transaction: Transaction(id),
-            ballot: Ballot(ballot),
-            votes: Digest::of(votes),
+            transaction: OpaqueTxnId(id),
+            ballot: OpaqueBallot(ballot),
+            votes: Fingerprint::of(votes),
         });
     }
 
     pub fn locked(&mut self, prepare: &Prepare, view: &View) {
         self.note(|| Fact::Locked {
-            transaction: Transaction(prepare.id),
+            transaction: OpaqueTxnId(prepare.id),
             segment: view.range.clone(),
             keys: prepare.part.writes.iter().map(|write| write.key.clone()).collect(),
         });
@@ -141,7 +141,7 @@ impl Facts {
             Decision::Commit { at, .. } => Some(*at),
             Decision::Abort => None,
         };
-        self.note(|| Fact::Decided { transaction: Transaction(id), at });
+        self.note(|| Fact::Decided { transaction: OpaqueTxnId(id), at });
     }
 
     pub fn committed(&mut self, row: &Row) {

@@ -10,8 +10,8 @@ use crate::types::store::LoadTicket;
 
 /// One row may lead to another, as a version does to the one before it. But rows may also be evicted between two
 /// loads, so there has to be an end.
-const MOST_LOADS: u32 = 6;
-const MOST_ROWS: usize = 4096;
+const MAX_LOADS: u32 = 6;
+const MAX_ROWS: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Prefetch {
@@ -31,12 +31,11 @@ impl Prefetch {
         if self.awaited.is_some_and(|ticket| disk.is_loading(ticket)) {
             return self.awaited;
         }
-        let misses =
-            if self.loads < MOST_LOADS { DryRun::misses_of(disk.store(), reads) } else { Vec::new() };
+        let misses = if self.loads < MAX_LOADS { DryRun::misses_of(disk.store(), reads) } else { Vec::new() };
         if misses.is_empty() {
             *self = Self::default();
         } else {
-            self.awaited = Some(disk.load_soon(misses, rows.clamp(1, MOST_ROWS) << self.loads));
+            self.awaited = Some(disk.load_soon(misses, rows.clamp(1, MAX_ROWS) << self.loads));
             self.loads += 1;
         }
         self.awaited
@@ -44,6 +43,6 @@ impl Prefetch {
 
     /// Whether the reads will be made after this load, even if their rows are still missing.
     pub fn is_at_last_load(&self) -> bool {
-        self.loads >= MOST_LOADS
+        self.loads >= MAX_LOADS
     }
 }

@@ -55,7 +55,8 @@ impl Maintenance {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
             let mut heartbeat = server.heartbeat(&mut cx.io, replica);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
-            heartbeat.is_stalled = !heartbeat.voting && !reconciler.setbacks.has_advanced_lately(cx.io.now);
+            heartbeat.is_stalled =
+                !heartbeat.voting && !reconciler.failed_catch_ups.has_advanced_lately(cx.io.now);
             if heartbeat.voting {
                 heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
             }
@@ -149,11 +150,11 @@ impl Maintenance {
         let is_deserted = reconciler.healthy(cx).len() < view.majority()
             && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
         if is_deserted {
-            reconciler.setbacks.excuse_all();
+            reconciler.failed_catch_ups.excuse_all();
         } else if !view.has_thin_seat() && reconciler.all_healthy(cx, &view) {
-            reconciler.setbacks.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
+            reconciler.failed_catch_ups.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
         } else {
-            reconciler.setbacks.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
+            reconciler.failed_catch_ups.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
         }
         // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =

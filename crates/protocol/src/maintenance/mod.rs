@@ -7,6 +7,7 @@
 
 mod callers;
 mod comparing;
+mod copy_priority;
 mod descent;
 mod disputes;
 mod heartbeats;
@@ -14,9 +15,8 @@ mod invitations;
 mod leave;
 mod offers;
 mod position;
-mod precedence;
 mod scheduling;
-mod shortages;
+mod stalled_repairs;
 mod state;
 mod status;
 mod thin_offers;

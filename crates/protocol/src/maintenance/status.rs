@@ -34,11 +34,11 @@ impl Maintenance {
             view.arc_of(cx.io.me.peer.id).is_some() && (!is_healthy || view.has_thin_seat())
         };
         let short = replicas.iter().filter(is_short).map(|replica| replica.range.start.clone());
-        self.shortages.update(cx.io.now, short);
+        self.stalled_repairs.update(cx.io.now, short);
     }
 
     pub fn stalled_for(&self, io: &Io, replica: &Replica) -> Duration {
-        self.shortages.stalled_for(io.now, &replica.range.start)
+        self.stalled_repairs.stalled_for(io.now, &replica.range.start)
     }
 
     pub fn witness_verdict(&self, replica: &Replica) -> Option<WitnessVerdict> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::descent::{promisers, record_descent};
 use super::next_view::{Promise, next_views};
 use super::proposal::ViewProposal;
-use super::quorum::{Answer, is_quorum};
+use super::quorum::{AcceptorReply, is_quorum};
 use super::summary::{seat_changes, view_name};
 use super::vouching;
 use super::vouching::Unvouched;
@@ -149,7 +149,7 @@ impl ViewChange {
             match answered.reply {
                 Reply::PromisedView(ViewPromise { is_continuous, .. })
                 | Reply::AcceptedView { is_continuous } => {
-                    answers.push(Answer { node: answered.from.peer.id, is_continuous })
+                    answers.push(AcceptorReply { node: answered.from.peer.id, is_continuous })
                 }
                 Reply::Outbid(rival) => return Poll::Ready(ViewChangeEnd::Outbid(rival)),
                 _ => return Poll::Ready(ViewChangeEnd::UnexpectedReply),
@@ -166,7 +166,7 @@ impl ViewChange {
         if let Err(unvouched) = vouching::check(&view, &self.promises()) {
             if unvouched.witnesses == Some(WitnessVerdict::Awaited)
                 && matches!(self.proposal, ViewProposal::Reseat { .. })
-                && cx.testimony.has_just_begun()
+                && cx.witness_state.has_just_begun()
             {
                 self.phase = Phase::AwaitingWitnesses(cx.io.now + ASK_AGAIN_AFTER);
                 return self.advance(cx);

@@ -11,13 +11,13 @@ use crate::wire::View;
 
 /// A member's promise or acceptance.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Answer {
+pub(super) struct AcceptorReply {
     pub node: NodeId,
     pub is_continuous: bool,
 }
 
 /// The answers must come from distinct members of `view`.
-pub(super) fn is_quorum(view: &View, answers: &[Answer]) -> bool {
+pub(super) fn is_quorum(view: &View, answers: &[AcceptorReply]) -> bool {
     let continuous = answers.iter().filter(|answer| answer.is_continuous).count();
     let has_answered = |node| answers.iter().any(|answer| answer.node == node);
     // Only a recovery can excuse a member from a roll call.

@@ -13,7 +13,7 @@ const LIFETIME: u32 = 20;
 /// In probe intervals: how long a view's members get to show where it has come from, before a person is told.
 const PATIENCE: u32 = 8;
 /// The other line may have split the range into any number of segments, and a few are proof enough.
-const MOST_RIVALS: usize = 16;
+const MAX_RIVALS: usize = 16;
 
 #[derive(Debug)]
 struct Rival {
@@ -55,7 +55,7 @@ impl Rivals {
                 || !view.range.covers(&known.view.range)
                 || known.view.contradicts(view)
         });
-        let has_room = self.met.len() < MOST_RIVALS;
+        let has_room = self.met.len() < MAX_RIVALS;
         self.met.extend(has_room.then(|| Rival {
             view: view.clone(),
             first_met_at: now,

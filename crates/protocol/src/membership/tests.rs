@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::descent::promisers;
 use super::next_view::next_views;
 use super::proposal::ViewProposal;
-use super::quorum::{Answer, is_quorum};
+use super::quorum::{AcceptorReply, is_quorum};
 use super::summary::seat_changes;
 use crate::types::transitions::SeatChange;
 use crate::types::{Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp};
@@ -153,7 +153,7 @@ fn a_quorum_is_a_majority_of_continuous_members_or_a_roll_call() {
     for (view, pattern, expected) in table {
         let answered = (0..).zip(pattern.chars()).filter(|&(_, letter)| letter != '-');
         let answers: Vec<_> = answered
-            .map(|(node, letter)| Answer { node: NodeId(node), is_continuous: letter == 'C' })
+            .map(|(node, letter)| AcceptorReply { node: NodeId(node), is_continuous: letter == 'C' })
             .collect();
         assert_eq!(is_quorum(view, &answers), expected, "{pattern}");
     }

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::errands::Errands;
+use super::pending_milestones::PendingMilestones;
 use super::witnesses::locate;
 use crate::io::{Io, SYNCS_PER_PHASE};
 use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::{NodeId, Peer};
-use crate::wire::{Errand, Message, Milestone, Obstacle};
+use crate::wire::{Message, Milestone, PendingMilestone, WitnessObstacle};
 use crate::witness::HeldAcceptance;
 
 /// After so many ticks, others are asked to help although the witnesses do not seem dead yet.
@@ -24,9 +24,9 @@ const TICKS_TO_BE_WITNESSED: u64 = 20;
 
 /// What a helper said when it had passed on the milestone with this count.
 #[derive(Debug)]
-struct Attempt {
+struct HelperReport {
     count: u64,
-    obstacles: Vec<(NodeId, Obstacle)>,
+    obstacles: Vec<(NodeId, WitnessObstacle)>,
 }
 
 /// The nodes that are asked to pass this one's milestones on.
@@ -34,35 +34,45 @@ struct Attempt {
 pub(super) struct Helpers {
     /// The count that each has been given since the last tick.
     asked: BTreeMap<NodeId, u64>,
-    attempts: BTreeMap<NodeId, Attempt>,
+    attempts: BTreeMap<NodeId, HelperReport>,
 }
 
 impl Helpers {
     pub fn tick(&mut self, cx: &mut Context) {
         let overrun =
             cx.io.disk.overrun_of(SYNCS_PER_PHASE).div_duration_f32(cx.io.tuning.probe_interval) as u64;
-        let testimony = &mut cx.testimony;
-        testimony
+        let witness_state = &mut cx.witness_state;
+        witness_state
             .held_acceptances
-            .retain(|held| testimony.ticks < held.tick + TICKS_TO_BE_WITNESSED + overrun);
+            .retain(|held| witness_state.ticks < held.tick + TICKS_TO_BE_WITNESSED + overrun);
         self.asked.clear();
-        if testimony.held_acceptances.is_empty() {
+        if witness_state.held_acceptances.is_empty() {
             self.attempts.clear();
         }
     }
 
-    pub fn on_out_of_reach(&mut self, from: NodeId, latest: Milestone, obstacles: Vec<(NodeId, Obstacle)>) {
-        self.attempts.insert(from, Attempt { count: latest.count, obstacles });
+    pub fn on_out_of_reach(
+        &mut self,
+        from: NodeId,
+        latest: Milestone,
+        obstacles: Vec<(NodeId, WitnessObstacle)>,
+    ) {
+        self.attempts.insert(from, HelperReport { count: latest.count, obstacles });
     }
 
     /// Tells the proposers of the acceptances that need wait no longer.
-    pub fn release_acceptances(&mut self, cx: &mut Context, ring: &mut Ring, errands: &mut Errands) {
-        for held in std::mem::take(&mut cx.testimony.held_acceptances) {
+    pub fn release_acceptances(
+        &mut self,
+        cx: &mut Context,
+        ring: &mut Ring,
+        pending_milestones: &mut PendingMilestones,
+    ) {
+        for held in std::mem::take(&mut cx.witness_state.held_acceptances) {
             if self.must_wait(cx, ring, &held) {
-                cx.testimony.held_acceptances.push(held);
+                cx.witness_state.held_acceptances.push(held);
             } else {
-                leave_errand(cx, &held);
-                errands.hand_to(held.caller.peer);
+                leave_pending_milestone(cx, &held);
+                pending_milestones.hand_to(held.caller.peer);
                 let message = Message::Reply { call: held.caller.call, reply: held.reply };
                 cx.io.send_after(held.write, held.caller.peer, message);
             }
@@ -71,15 +81,15 @@ impl Helpers {
 
     fn must_wait(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) -> bool {
         // The milestone is passed only at the end of the turn.
-        if cx.testimony.lineage.latest().count < held.count {
+        if cx.witness_state.lineage.latest().count < held.count {
             return true;
         }
-        let awaited = cx.testimony.awaited_for(held);
+        let awaited = cx.witness_state.awaited_for(held);
         if awaited.is_empty() {
             return false;
         }
         let seem_dead = awaited.iter().all(|it| is_as_good_as_dead(cx, held, obstacle_to(cx, it.id)));
-        if seem_dead || cx.testimony.ticks >= held.tick + TICKS_ALONE {
+        if seem_dead || cx.witness_state.ticks >= held.tick + TICKS_ALONE {
             self.ask(cx, ring, held);
         }
         !(seem_dead && self.have_failed_too(cx, ring, held, &awaited))
@@ -88,7 +98,7 @@ impl Helpers {
     /// The proposer is awaited even if it seems dead, since the acceptance is of no use unless the two hear each other.
     /// A member that keeps restarting is not, for none of its runs may last long enough to suspect anybody.
     fn have_failed_too(&self, cx: &Context, ring: &Ring, held: &HeldAcceptance, awaited: &[Peer]) -> bool {
-        let has_failed = |attempt: &Attempt| {
+        let has_failed = |attempt: &HelperReport| {
             let obstacle_to = |node| attempt.obstacles.iter().find(|it| it.0 == node).map(|it| it.1);
             attempt.count >= held.count
                 && awaited.iter().all(|witness| is_as_good_as_dead(cx, held, obstacle_to(witness.id)))
@@ -102,17 +112,20 @@ impl Helpers {
     }
 
     fn ask(&mut self, cx: &mut Context, ring: &mut Ring, held: &HeldAcceptance) {
-        let (latest, saved) = (cx.testimony.lineage.latest(), cx.testimony.saved);
+        let (latest, saved) = (cx.witness_state.lineage.latest(), cx.witness_state.saved);
         for helper in helpers_for(&cx.io, held) {
             if self.asked.get(&helper.id).is_some_and(|&count| count >= held.count) {
                 continue;
             }
             self.asked.insert(helper.id, latest.count);
-            let testimony = &cx.testimony;
-            let unaware =
-                testimony.lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, latest.count));
+            let witness_state = &cx.witness_state;
+            let unaware = witness_state
+                .lineage
+                .witnesses()
+                .iter()
+                .filter(|it| !witness_state.has_heard(it, latest.count));
             let to = unaware.map(|it| locate(cx, ring, it.peer)).collect();
-            let trail = testimony.lineage.trail();
+            let trail = witness_state.lineage.trail();
             let helper = if helper == held.caller.peer { helper } else { locate(cx, ring, helper) };
             ring.watch(helper);
             cx.io.send_after(saved, helper, Message::PassOnMilestone { trail, to });
@@ -121,36 +134,36 @@ impl Helpers {
 }
 
 /// An old copy of this disk may list witnesses that seem dead now, or that have been dropped for that.
-fn leave_errand(cx: &mut Context, held: &HeldAcceptance) {
-    let testimony = &cx.testimony;
-    let lineage = &testimony.lineage;
-    let unaware = lineage.witnesses().iter().filter(|it| !testimony.has_heard(it, held.count));
+fn leave_pending_milestone(cx: &mut Context, held: &HeldAcceptance) {
+    let witness_state = &cx.witness_state;
+    let lineage = &witness_state.lineage;
+    let unaware = lineage.witnesses().iter().filter(|it| !witness_state.has_heard(it, held.count));
     let unreached = unaware.map(|it| it.peer).filter(|peer| obstacle_to(cx, peer.id).is_some());
     let witnesses = Vec::from_iter(unreached.chain(lineage.former_witnesses()));
     if witnesses.is_empty() {
         return;
     }
-    let (trail, saved) = (lineage.trail(), testimony.saved);
-    let errand = Errand { of: cx.io.me.peer, trail, witnesses, at: cx.io.timestamp() };
-    for peer in helpers_for(&cx.io, held).into_iter().chain([errand.of]) {
-        cx.io.send_after(saved, peer, Message::Errands(vec![errand.clone()]));
+    let (trail, saved) = (lineage.trail(), witness_state.saved);
+    let pending = PendingMilestone { of: cx.io.me.peer, trail, witnesses, at: cx.io.timestamp() };
+    for peer in helpers_for(&cx.io, held).into_iter().chain([pending.of]) {
+        cx.io.send_after(saved, peer, Message::Errands(vec![pending.clone()]));
     }
 }
 
 /// Why this node cannot expect the witness to confirm a milestone, if that is so.
-pub(super) fn obstacle_to(cx: &Context, witness: NodeId) -> Option<Obstacle> {
+pub(super) fn obstacle_to(cx: &Context, witness: NodeId) -> Option<WitnessObstacle> {
     if cx.peers.detector.suspects(witness) {
-        Some(Obstacle::Silence)
+        Some(WitnessObstacle::Silence)
     } else {
-        cx.health_of(witness).has_slow_disk.then_some(Obstacle::SlowDisk)
+        cx.health_of(witness).has_slow_disk.then_some(WitnessObstacle::SlowDisk)
     }
 }
 
-fn is_as_good_as_dead(cx: &Context, held: &HeldAcceptance, obstacle: Option<Obstacle>) -> bool {
+fn is_as_good_as_dead(cx: &Context, held: &HeldAcceptance, obstacle: Option<WitnessObstacle>) -> bool {
     match obstacle {
         None => false,
-        Some(Obstacle::Silence) => true,
-        Some(Obstacle::SlowDisk) => cx.testimony.ticks >= held.tick + TICKS_FOR_SLOW_DISKS,
+        Some(WitnessObstacle::Silence) => true,
+        Some(WitnessObstacle::SlowDisk) => cx.witness_state.ticks >= held.tick + TICKS_FOR_SLOW_DISKS,
     }
 }
 

@@ -19,8 +19,8 @@ const ROWS_PER_SYNC: usize = 16_384;
 /// A step of no more rows than this is taken however busy the turn is.
 const FEW_ROWS: usize = 128;
 /// Beyond either of these, steps are taken at once. The node then falls behind, which slows their senders down.
-const MOST_WAITING: usize = 4096;
-const MOST_WAITING_BYTES: usize = 64 << 20;
+const MAX_QUEUED: usize = 4096;
+const MAX_WAITING_BYTES: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct CommitQueue {
@@ -39,7 +39,7 @@ impl CommitQueue {
         // If a decision overtook its prepare, that would take locks which nobody releases until they are overdue.
         let follows_another = txn_of(&incoming.request)
             .is_some_and(|id| self.waiting.iter().any(|earlier| txn_of(&earlier.request) == Some(id)));
-        let has_room = self.waiting.len() < MOST_WAITING && self.bytes < MOST_WAITING_BYTES;
+        let has_room = self.waiting.len() < MAX_QUEUED && self.bytes < MAX_WAITING_BYTES;
         if has_room && (follows_another || is_busy && rows > FEW_ROWS) {
             self.bytes += incoming.request.weight();
             self.waiting.push_back(incoming);

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::era_state::{EraRow, Pending};
-use super::errands::ERRANDS_KEY;
 use super::identity::Founding;
+use super::pending_milestones::PENDING_MILESTONES_KEY;
 use super::restarts::STARTS_KEY;
 use super::state_machine::Node;
 use super::witness_duty::deletion_of_milestones;
@@ -186,7 +186,7 @@ impl Node {
     fn inventory(&mut self) -> Inventory {
         let clock = self.server.latest_timestamp(&mut self.cx.io);
         let (io, me) = (&self.cx.io, &self.ring.descriptor);
-        let lineage = &self.cx.testimony.lineage;
+        let lineage = &self.cx.witness_state.lineage;
         let contacts = self.ring.contacts.all().map(|it| (it.peer, Some(it.client_address)));
         Inventory {
             summary: self.eras.row.summary.clone(),
@@ -256,12 +256,12 @@ impl Node {
         io.jump_with_history(summary.began_at);
         self.server.begin_era(io, &assignments);
         // The plan has judged the disks as they are now, so only their future needs witnesses.
-        self.cx.testimony.lineage.keep_witnesses(|node| summary.has_signer(node));
-        self.cx.testimony.lineage.save(&mut io.disk);
+        self.cx.witness_state.lineage.keep_witnesses(|node| summary.has_signer(node));
+        self.cx.witness_state.lineage.save(&mut io.disk);
         let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
         io.disk.write(vec![
             deletion_of_milestones(),
-            forget(ERRANDS_KEY),
+            forget(PENDING_MILESTONES_KEY),
             forget(STARTS_KEY),
             Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
         ]);
@@ -301,7 +301,7 @@ impl Node {
         }
         let io = &mut self.cx.io;
         let members = self.server.replicas.iter().flat_map(|replica: &Replica| replica.view.peers());
-        let witnesses = self.cx.testimony.lineage.witnesses().iter().map(|witness| witness.peer);
+        let witnesses = self.cx.witness_state.lineage.witnesses().iter().map(|witness| witness.peer);
         let contacts = self.ring.contacts.all().map(|it| it.peer).chain(self.eras.callers.values().copied());
         let addresses = members
             .chain(witnesses)

@@ -1,7 +1,7 @@
 //! What the simulator may ask of a node, and no real driver does.
 
 use super::state_machine::Node;
-use crate::invariants::{Memory, check};
+use crate::invariants::{LastCheck, check};
 use crate::io::Fact;
 use crate::replica::{Replica, Server, versions};
 use crate::types::{Era, Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
@@ -13,7 +13,7 @@ type Run = (NodeId, u64);
 impl Node {
     /// Returns the facts since the last call, or the invariant that is broken. The first call
     /// should come before the node's first turn, and each run needs a `memory` of its own.
-    pub fn check_invariants(&mut self, memory: &mut Memory) -> Result<Vec<Fact>, String> {
+    pub fn check_invariants(&mut self, memory: &mut LastCheck) -> Result<Vec<Fact>, String> {
         check(&mut self.cx.io, &self.server, memory)
     }
 

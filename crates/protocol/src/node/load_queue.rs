@@ -11,12 +11,12 @@ use crate::types::store::LoadTicket;
 use crate::wire::{Caller, Request, ViewRef};
 
 /// A disk that is this far behind will not be in time, and further requests are left to the other members.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(500);
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
 /// So many may always wait, or a disk that is merely slow would serve nobody.
-const FEWEST_WAITING: usize = 32;
-const MOST_WAITING: usize = 2048;
-const MOST_WAITING_BYTES: usize = 64 << 20;
-const MOST_DECISIONS: usize = 8;
+const MIN_WAITING: usize = 32;
+const MAX_QUEUED: usize = 2048;
+const MAX_WAITING_BYTES: usize = 64 << 20;
+const MAX_DECISIONS: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Incoming {
@@ -26,7 +26,7 @@ pub(super) struct Incoming {
 }
 
 #[derive(Debug)]
-pub(super) struct Waiting {
+pub(super) struct AwaitingLoad {
     pub incoming: Incoming,
     pub prefetch: Prefetch,
     /// The other members may decide a transaction while its prepare waits here. If the decision went first, the prepare
@@ -36,27 +36,27 @@ pub(super) struct Waiting {
 
 #[derive(Debug, Default)]
 pub(super) struct LoadQueue {
-    waiting: BTreeMap<LoadTicket, Waiting>,
+    waiting: BTreeMap<LoadTicket, AwaitingLoad>,
     bytes: usize,
 }
 
 impl LoadQueue {
     pub fn is_full(&self, io: &Io) -> bool {
-        let is_behind = io.disk.load_backlog(io.now) > LONGEST_BACKLOG;
-        self.waiting.len() >= if is_behind { FEWEST_WAITING } else { MOST_WAITING }
-            || self.bytes >= MOST_WAITING_BYTES
+        let is_behind = io.disk.load_backlog(io.now) > MAX_BACKLOG;
+        self.waiting.len() >= if is_behind { MIN_WAITING } else { MAX_QUEUED }
+            || self.bytes >= MAX_WAITING_BYTES
     }
 
     pub fn holds(&self, caller: Caller) -> bool {
         self.waiting.values().any(|waiting| waiting.incoming.caller == caller)
     }
 
-    pub fn insert(&mut self, ticket: LoadTicket, waiting: Waiting) {
+    pub fn insert(&mut self, ticket: LoadTicket, waiting: AwaitingLoad) {
         self.bytes += waiting.incoming.request.weight();
         self.waiting.insert(ticket, waiting);
     }
 
-    pub fn remove(&mut self, ticket: LoadTicket) -> Option<Waiting> {
+    pub fn remove(&mut self, ticket: LoadTicket) -> Option<AwaitingLoad> {
         let waiting = self.waiting.remove(&ticket)?;
         self.bytes -= waiting.incoming.request.weight();
         Some(waiting)
@@ -67,13 +67,13 @@ impl LoadQueue {
         let Request::Decide { id, scope, writes: None, .. } = &incoming.request else {
             return Some(incoming);
         };
-        let is_its_prepare = |waiting: &&mut Waiting| match &waiting.incoming.request {
+        let is_its_prepare = |waiting: &&mut AwaitingLoad| match &waiting.incoming.request {
             Request::Prepare(prepare) => prepare.id == *id && prepare.part.scope.overlaps(scope),
             _ => false,
         };
         let Some(waiting) = self.waiting.values_mut().find(is_its_prepare) else { return Some(incoming) };
         // Any beyond these are repeats.
-        if waiting.decisions.len() < MOST_DECISIONS {
+        if waiting.decisions.len() < MAX_DECISIONS {
             waiting.decisions.push(incoming);
         }
         None

@@ -91,7 +91,7 @@ impl Node {
             bytes: replica.stats.bytes,
             ops_per_second: replica.load().work,
         });
-        let witnesses = cx.testimony.lineage.witnesses().iter();
+        let witnesses = cx.witness_state.lineage.witnesses().iter();
         Report {
             peer: descriptor.peer,
             client_address: descriptor.client_address,
@@ -132,7 +132,7 @@ impl Node {
 fn awaited_witnesses(cx: &Context, view: &View) -> Vec<(Peer, Location)> {
     let run =
         view.member(cx.io.me.peer.id).map(|seat| seat.incarnation).filter(|&run| !cx.io.disk.has_all_of(run));
-    let awaited = run.into_iter().flat_map(|run| cx.testimony.awaited(run, view));
+    let awaited = run.into_iter().flat_map(|run| cx.witness_state.awaited(run, view));
     awaited.map(|witness| (witness.peer, witness.location)).collect()
 }
 

@@ -11,7 +11,7 @@ use crate::witness::Witness;
 
 const KEY: &[u8] = b"resignations";
 /// To forget one is safe. At worst, a node that has missed it waits for that witness after a power cut.
-const MOST: usize = 512;
+const MAX_RESIGNATIONS: usize = 512;
 
 #[derive(Debug)]
 pub(super) struct Resignations {
@@ -35,7 +35,7 @@ impl Resignations {
         if self.includes(from.peer.id) {
             return;
         }
-        if self.heard.len() >= MOST
+        if self.heard.len() >= MAX_RESIGNATIONS
             && let Some((&oldest, _)) = self.heard.iter().min_by_key(|(_, (_, at))| *at)
         {
             self.heard.remove(&oldest);
@@ -63,7 +63,7 @@ impl Resignations {
                 group.sort();
                 groups.insert(group);
             }
-            let lists = runs.into_iter().filter_map(|run| cx.testimony.lineage.witnesses_since(run));
+            let lists = runs.into_iter().filter_map(|run| cx.witness_state.lineage.witnesses_since(run));
             let reliance_on = |witness: &Witness| {
                 if witness.peer.id == leaver.peer.id { Reliance::OnLeaver } else { Reliance::OnOthers }
             };

@@ -11,13 +11,13 @@ use super::load_queue::Incoming;
 use crate::types::{Instant, encoded_size};
 use crate::wire::{Decision, Prepare, Reply, Request, UploadId, Write};
 
-const MOST_BYTES: usize = 64 << 20;
+const MAX_BYTES: usize = 64 << 20;
 /// Each upload and each waiting prepare counts for this much more.
 const OVERHEAD_BYTES: usize = 16 << 10;
 /// A coordinator keeps querying the uploads that it still needs.
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// The largest request takes half as long to reach four members at 10 Mbit/s.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 struct Stored {
@@ -27,7 +27,7 @@ struct Stored {
 }
 
 #[derive(Debug)]
-struct Waiting {
+struct AwaitingUpload {
     upload: UploadId,
     prepare: Incoming,
     /// A majority may commit without this member. If that decision went first, the writes would be sent once more.
@@ -39,7 +39,7 @@ struct Waiting {
 #[derive(Debug, Default)]
 pub(super) struct UploadStore {
     stored: BTreeMap<UploadId, Stored>,
-    waiting: Vec<Waiting>,
+    waiting: Vec<AwaitingUpload>,
 }
 
 impl UploadStore {
@@ -85,13 +85,19 @@ impl UploadStore {
                 let bytes = encoded_size(&incoming.request) + OVERHEAD_BYTES;
                 let is_repeat = self.waiting.iter().any(|it| it.prepare.caller == incoming.caller);
                 if !is_repeat && self.has_room_for(bytes) {
-                    let until = now + LONGEST_WAIT;
-                    self.waiting.push(Waiting { upload, prepare: incoming, decision: None, bytes, until });
+                    let until = now + MAX_WAIT;
+                    self.waiting.push(AwaitingUpload {
+                        upload,
+                        prepare: incoming,
+                        decision: None,
+                        bytes,
+                        until,
+                    });
                 }
                 None
             }
             Request::Decide { id, scope, decision, writes: None } => {
-                let is_its_prepare = |waiting: &Waiting| {
+                let is_its_prepare = |waiting: &AwaitingUpload| {
                     matches!(&waiting.prepare.request, Request::PrepareUploaded { prepare, .. }
                         if prepare.id == *id && prepare.part.scope.overlaps(scope))
                 };
@@ -114,7 +120,7 @@ impl UploadStore {
 
     fn has_room_for(&self, bytes: usize) -> bool {
         let held = self.stored.values().map(|it| it.bytes).chain(self.waiting.iter().map(|it| it.bytes));
-        held.sum::<usize>() + bytes <= MOST_BYTES
+        held.sum::<usize>() + bytes <= MAX_BYTES
     }
 }
 

@@ -12,8 +12,8 @@ use crate::types::encoded_size;
 use crate::wire::{PullPosition, Request, TxnStateCursor};
 
 /// Any more long walks are lost, and will be repeated. So are short ones beyond these bytes.
-const MOST_WAITING: usize = 4096;
-const MOST_WAITING_BYTES: usize = 32 << 20;
+const MAX_QUEUED: usize = 4096;
+const MAX_WAITING_BYTES: usize = 32 << 20;
 /// A turn begins no further short walk once they have passed so many buckets. Each of a node's feeds may ask for one at once.
 const BUCKETS_PER_TURN: u64 = 4096;
 
@@ -65,7 +65,7 @@ impl ShortWalks {
             self.buckets_this_turn += buckets;
             return Some(incoming);
         }
-        if self.bytes < MOST_WAITING_BYTES {
+        if self.bytes < MAX_WAITING_BYTES {
             self.bytes += weigh(&incoming);
             self.waiting.push_back(incoming);
         }
@@ -99,7 +99,7 @@ impl LongWalks {
         if may_go {
             return Some(incoming);
         }
-        if self.waiting.len() < MOST_WAITING {
+        if self.waiting.len() < MAX_QUEUED {
             self.waiting.push_back(incoming);
         }
         None

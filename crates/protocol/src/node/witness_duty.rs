@@ -128,15 +128,16 @@ impl Node {
         // Its other contacts are told too, so that they can pass it on.
         let mut peers = BTreeSet::from_iter(self.ring.contacts.live(&self.cx).iter().map(|it| it.peer));
         let witnessed = self.witnessed_nodes();
-        peers
-            .extend(self.discharge.members_to_ask(&witnessed).map(|peer| locate(&self.cx, &self.ring, peer)));
+        peers.extend(
+            self.resignation_acks.members_to_ask(&witnessed).map(|peer| locate(&self.cx, &self.ring, peer)),
+        );
         peers.extend(witnessed);
         peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::Resignation));
     }
 
-    pub(super) fn is_discharged_as_witness(&self) -> bool {
+    pub(super) fn is_resignation_acknowledged(&self) -> bool {
         let group_size = self.identity.ring_config.map_or(0, |ring_config| ring_config.replicas.into());
-        self.discharge.is_granted(&self.witnessed_nodes(), group_size)
+        self.resignation_acks.is_granted(&self.witnessed_nodes(), group_size)
     }
 }
 

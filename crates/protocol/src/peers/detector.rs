@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::doubt::Doubt;
 use super::silences::Silences;
+use super::unresponsive::Unresponsive;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
 use crate::wire::{Health, Member, Pressure};
 
 /// Silence is counted in probes and not in time, so that a node which was paused does not suspect everyone else.
 const MISSED_PROBES: u32 = 3;
-const LEAST_TIMEOUT: Duration = Duration::from_millis(8);
+const MIN_TIMEOUT: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
 const DISTANT: Duration = Duration::from_millis(30);
@@ -32,7 +32,7 @@ const SETTLED_SAMPLES: u32 = 32;
 /// How long a peer is on probation after it has declined a request, taken a seat or restarted.
 const PROBATION: Duration = Duration::from_secs(2);
 /// One that has been away has a backlog to work off. Its probation lasts for a part of its absence, up to this.
-const LONGEST_PROBATION: Duration = Duration::from_secs(15);
+const MAX_PROBATION: Duration = Duration::from_secs(15);
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 /// A node has moved once it has been heard at one address alone for this long. Two processes that run on copies of
 /// one disk would keep alternating.
@@ -52,7 +52,7 @@ struct Observations {
     suspected_since: Option<Instant>,
     /// When it last answered after so many probes had gone unanswered that it was suspected.
     reappeared_at: Option<Instant>,
-    doubt: Option<Doubt>,
+    doubt: Option<Unresponsive>,
     probation_until: Instant,
     health: Health,
     silences: Silences,
@@ -105,7 +105,7 @@ impl Detector {
         peer.last_contact = now;
         peer.heard_at = Some(now);
         if let Some(doubt) = peer.doubt.take() {
-            let probation = (doubt.length(now) / 3).min(LONGEST_PROBATION);
+            let probation = (doubt.length(now) / 3).min(MAX_PROBATION);
             peer.probation_until = peer.probation_until.max(now + probation);
         }
         if peer.clock.0 != from.incarnation && peer.clock.0 != Incarnation::default() {
@@ -186,7 +186,7 @@ impl Detector {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
         if peer.doubt.is_none() && peer.heard_at.is_none_or(|heard_at| heard_at <= asked_at) {
-            peer.doubt = Some(Doubt::default());
+            peer.doubt = Some(Unresponsive::default());
             self.doubts = self.doubts.wrapping_add(1);
             if let Some((address, _)) = peer.address {
                 self.overdue.push(Peer { id: node, address });
@@ -199,7 +199,7 @@ impl Detector {
     }
 
     /// Makes the peer doubtful until it is next heard, if it is not already.
-    pub fn doubt(&mut self, now: Instant, node: NodeId) -> &mut Doubt {
+    pub fn doubt(&mut self, now: Instant, node: NodeId) -> &mut Unresponsive {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
         self.doubts = self.doubts.wrapping_add(u32::from(peer.doubt.is_none()));
@@ -391,7 +391,7 @@ impl Detector {
     pub fn timeout(&self, now: Instant, node: NodeId) -> Duration {
         let peak = self.round_trip(node).map_or(self.slow_round_trip, |round_trip| round_trip.peak);
         // Asking more replicas only adds to an overload.
-        (peak * 3 / 2 + LEAST_TIMEOUT) * if self.health_of(now, node).is_overloaded() { 3 } else { 1 }
+        (peak * 3 / 2 + MIN_TIMEOUT) * if self.health_of(now, node).is_overloaded() { 3 } else { 1 }
     }
 
     /// The part of the peer's timeout that allows for queueing, as opposed to distance.
@@ -422,7 +422,7 @@ impl Detector {
         distance.as_micros() / NEARNESS_STEP.as_micros()
     }
 
-    fn doubt_about(&self, node: NodeId) -> Option<&Doubt> {
+    fn doubt_about(&self, node: NodeId) -> Option<&Unresponsive> {
         self.peers.get(&node)?.doubt.as_ref()
     }
 

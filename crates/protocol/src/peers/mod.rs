@@ -1,10 +1,10 @@
 //! What a node has learned about others: who seems alive and near, and which view holds which keys.
 
 mod detector;
-mod doubt;
 mod knowledge;
 mod popular_pages;
 mod silences;
+mod unresponsive;
 mod view_cache;
 mod wide_pages;
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use crate::types::Instant;
 
-/// A gap is a silence if it is this many times as long as the usual one, and `SHORTEST_SILENCE` at least.
+/// A gap is a silence if it is this many times as long as the usual one, and `MIN_SILENCE` at least.
 const UNUSUAL: u64 = 8;
-const SHORTEST_SILENCE: Duration = Duration::from_millis(5);
+const MIN_SILENCE: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Silences {
@@ -36,7 +36,7 @@ impl Silences {
     }
 
     fn is_silence(&self, began: Instant, ended: Instant) -> bool {
-        ended.0.saturating_sub(began.0) > (UNUSUAL * self.usual_gap).max(SHORTEST_SILENCE.as_micros() as u64)
+        ended.0.saturating_sub(began.0) > (UNUSUAL * self.usual_gap).max(MIN_SILENCE.as_micros() as u64)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::wire::{Attendance, Merging};
 /// put up with first.
 const HISTORY_WINDOWS: u32 = 12;
 /// In probe intervals. However short the history is, a member that is there sends several heartbeats in this time.
-const SHORTEST_WAIT: u32 = 40;
+const MIN_WAIT: u32 = 40;
 
 /// The steward's next step for a member that stays away, if one is due.
 pub(crate) fn next_step(
@@ -27,7 +27,7 @@ pub(crate) fn next_step(
         return None;
     }
     let patience = (cx.io.tuning.history * HISTORY_WINDOWS)
-        .max(cx.io.tuning.probe_interval * SHORTEST_WAIT)
+        .max(cx.io.tuning.probe_interval * MIN_WAIT)
         .min(cx.io.tuning.vacate_after);
     let stays_away = |attendance| {
         view.members.iter().position(|member| {

@@ -135,7 +135,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
-            was_out_of_reach: self.reconciler.setbacks.is_wary && self.was_out_of_reach(node),
+            was_out_of_reach: self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node),
             restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,

@@ -78,7 +78,7 @@ impl<'a> Group<'a, '_> {
     /// A worse placed node would soon have to give the seat back. A thin member that does not vote is relieved by a fill.
     fn stuck_for(&self, arc: usize) -> Option<Duration> {
         let member = self.member(arc);
-        let stalled_for = self.reconciler.setbacks.overdue(self.cx.io.now, member.peer.id)?;
+        let stalled_for = self.reconciler.failed_catch_ups.overdue(self.cx.io.now, member.peer.id)?;
         let is_as_fit = self.drawbacks_of(arc, self.candidate_for(arc)?) <= self.drawbacks_of_member(arc);
         (member.thin.is_none() && is_as_fit).then_some(stalled_for)
     }

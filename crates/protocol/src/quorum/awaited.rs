@@ -10,7 +10,7 @@ use crate::wire::Request;
 /// A wait that is shorter than this part of the time after which requests are traced explains nothing.
 const NEGLIGIBLE: u32 = 16;
 /// For an overloaded peer. Its timeout alone would not do, since the replies that a pause has held up raise that.
-const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(250);
+const MAX_USUAL_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReplyState {
@@ -52,7 +52,7 @@ impl AwaitedReply {
         let is_local = node == cx.io.me.peer.id;
         let health = cx.health_of(node);
         // An overloaded peer can be paused or cut off like any other, and that is then the longer delay.
-        let is_overdue = now - self.asked_at > detector.timeout(now, node).min(LONGEST_USUAL_WAIT);
+        let is_overdue = now - self.asked_at > detector.timeout(now, node).min(MAX_USUAL_WAIT);
         if health.is_overloaded()
             && (is_local || !is_overdue || !detector.was_silent(now, node, self.asked_at))
         {

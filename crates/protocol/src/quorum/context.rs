@@ -13,21 +13,21 @@ use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
 use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Transaction};
 use crate::wire::{Health, Member, Residue, View};
-use crate::witness::Testimony;
+use crate::witness::WitnessState;
 
 pub(crate) struct Context {
     pub io: Io,
     pub peers: Peers,
     pub flow: Flow,
-    pub testimony: Testimony,
+    pub witness_state: WitnessState,
     /// The longest wait for a peer that calls have reported since a `Tracer` last looked.
     pub(super) longest_wait: Option<Wait>,
 }
 
 impl Context {
     pub fn new(io: Io) -> Self {
-        let testimony = Testimony::load(&io.disk, io.me.incarnation);
-        Self { io, testimony, peers: Peers::default(), flow: Flow::default(), longest_wait: None }
+        let witness_state = WitnessState::load(&io.disk, io.me.incarnation);
+        Self { io, witness_state, peers: Peers::default(), flow: Flow::default(), longest_wait: None }
     }
 
     pub fn health(&self) -> Health {

@@ -15,5 +15,5 @@ pub(crate) use facts::{Facts, Need, Seen};
 pub(crate) use fetch::Fetch;
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
 pub(crate) use round::timeout;
-pub(crate) use sharing::{LONGEST_GATHERING, SHORTEST_GATHERING, SharedPageCall, only_page};
+pub(crate) use sharing::{MAX_GATHERING, MIN_GATHERING, SharedPageCall, only_page};
 pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};

@@ -17,11 +17,11 @@ pub(super) struct ReplicaReply {
 /// The true rows of a slice, as far as the replies show them.
 pub(super) struct Rows {
     pub rows: Vec<Row>,
-    pub end: Ending,
+    pub end: PageEnd,
 }
 
 #[derive(PartialEq, Eq)]
-pub(super) enum Ending {
+pub(super) enum PageEnd {
     Whole,
     After(Key),
     /// Just before this key, which one replica has alive and another may have a later tombstone for.
@@ -37,7 +37,7 @@ struct ReplicaPage {
 
 /// What a key's absence from a page may mean.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Absence {
+enum MissingKey {
     Doubtful,
     Deleted,
 }
@@ -45,7 +45,7 @@ enum Absence {
 impl ReplicaPage {
     /// What it means that this page lacks a key which another shows at `version`. Returns nothing if this replica
     /// can only have missed that write.
-    fn meaning_of_absence(&self, version: Version) -> Option<Absence> {
+    fn meaning_of_absence(&self, version: Version) -> Option<MissingKey> {
         // One reply may date from before a deletion reached its replica, and another from after the tombstone was
         // collected.
         let may_have_tombstone = version.at <= self.tombstone_gc_ts || version.at < self.page.omitted;
@@ -53,9 +53,9 @@ impl ReplicaPage {
         if !version.is_live() || !may_have_tombstone {
             None
         } else if has_had_it {
-            Some(Absence::Deleted)
+            Some(MissingKey::Deleted)
         } else {
-            Some(Absence::Doubtful)
+            Some(MissingKey::Doubtful)
         }
     }
 }
@@ -109,7 +109,7 @@ fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<
     {
         return Some(Rows {
             rows: unpack(first)?,
-            end: first.page.last_key.clone().map_or(Ending::Whole, Ending::After),
+            end: first.page.last_key.clone().map_or(PageEnd::Whole, PageEnd::After),
         });
     }
 
@@ -135,19 +135,19 @@ fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<
                 verdict = verdict.max(Some(meaning));
             }
         }
-        if verdict == Some(Absence::Doubtful) && io.planted(Bug::DoubtMeansAlive) {
+        if verdict == Some(MissingKey::Doubtful) && io.planted(Bug::DoubtMeansAlive) {
             verdict = None;
         }
         match verdict {
-            Some(Absence::Deleted) => {}
-            Some(Absence::Doubtful) if io.planted(Bug::DoubtMeansDeleted) => {}
-            Some(Absence::Doubtful) => {
+            Some(MissingKey::Deleted) => {}
+            Some(MissingKey::Doubtful) if io.planted(Bug::DoubtMeansDeleted) => {}
+            Some(MissingKey::Doubtful) => {
                 io.count(Event::PageInDoubt);
-                return Some(Rows { rows, end: Ending::InDoubtOf(row.key.clone()) });
+                return Some(Rows { rows, end: PageEnd::InDoubtOf(row.key.clone()) });
             }
             None if with_value || !slice.values || !row.version.is_live() => rows.push(row.clone()),
             None => return None,
         }
     }
-    Some(Rows { rows, end: last_key.map_or(Ending::Whole, Ending::After) })
+    Some(Rows { rows, end: last_key.map_or(PageEnd::Whole, PageEnd::After) })
 }

@@ -1,7 +1,7 @@
 //! The progress of reading one range, page by page.
 
 use super::facts::{Need, Seen};
-use super::pages::{Ending, Rows};
+use super::pages::{PageEnd, Rows};
 use crate::types::{Detail, KeyRange, Timestamp};
 use crate::wire::Slice;
 
@@ -62,7 +62,7 @@ impl Scan {
         // A popular listing may lie in many small segments, and a short page should not take a round for every few.
         let missing = self.need.limit - self.seen.live;
         let likely = if missing <= SHORT_PAGE { 2 * missing / (rows.len() + 1) } else { 0 };
-        self.width = if end != Ending::Whole { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
+        self.width = if end != PageEnd::Whole { 1 } else { WIDEST.min(likely.max(self.width + 2)) };
         let seen = &mut self.seen;
         // A missing key may have been deleted as late as this, which can be above the read's timestamp.
         seen.newest = seen.newest.max(tombstone_gc_ts);
@@ -70,16 +70,16 @@ impl Scan {
             seen.live += usize::from(row.version.is_live());
             seen.newest = seen.newest.max(row.version.at);
             if seen.live >= self.need.limit {
-                end = Ending::After(row.key.clone());
+                end = PageEnd::After(row.key.clone());
                 rows.truncate(index + 1);
                 break;
             }
         }
-        self.is_in_doubt = matches!(end, Ending::InDoubtOf(_));
+        self.is_in_doubt = matches!(end, PageEnd::InDoubtOf(_));
         self.unread = match end {
-            Ending::Whole => self.unread.without(&slice.range).next().unwrap_or(KeyRange::NONE),
-            Ending::After(key) => self.unread.split_after(&key, slice.direction).1,
-            Ending::InDoubtOf(key) => self.unread.split_after(&key, slice.direction.reversed()).0,
+            PageEnd::Whole => self.unread.without(&slice.range).next().unwrap_or(KeyRange::NONE),
+            PageEnd::After(key) => self.unread.split_after(&key, slice.direction).1,
+            PageEnd::InDoubtOf(key) => self.unread.split_after(&key, slice.direction.reversed()).0,
         };
         if self.need.detail == Detail::Count {
             return 0;

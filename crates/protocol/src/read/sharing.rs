@@ -16,8 +16,8 @@ use crate::wire::{Reply, Request};
 
 /// A replica begins one read in a third of a round trip at most, within these bounds. A longer read can afford a longer
 /// wait.
-pub(crate) const SHORTEST_GATHERING: Duration = Duration::from_millis(8);
-pub(crate) const LONGEST_GATHERING: Duration = Duration::from_millis(14);
+pub(crate) const MIN_GATHERING: Duration = Duration::from_millis(8);
+pub(crate) const MAX_GATHERING: Duration = Duration::from_millis(14);
 
 /// The transaction's read, if all that it does is to read one page as it is now.
 pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
@@ -99,7 +99,7 @@ impl SharedPageCall {
 
     /// Whether the replica is overdue, and has been silent for a while. One that is merely slow keeps its callers.
     fn has_gone_silent(&self, cx: &mut Context) -> bool {
-        let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + SHORTEST_GATHERING) else {
+        let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + MIN_GATHERING) else {
             return false;
         };
         let is_overdue = cx.io.sleep_until(self.began + wait).is_ready() && self.replica != cx.io.me.peer.id;

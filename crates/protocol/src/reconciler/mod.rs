@@ -1,9 +1,9 @@
 //! What a member has heard from the others of one segment, and the job and the offers that it has under way there.
 
 mod evictions;
+mod failed_catch_ups;
 mod job;
 mod seat_offer;
-mod setbacks;
 mod settling;
 mod state;
 

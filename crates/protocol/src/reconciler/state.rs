@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::evictions::Evictions;
+use super::failed_catch_ups::FailedCatchUps;
 use super::job::Job;
 use super::seat_offer::ThinOffer;
-use super::setbacks::Setbacks;
 use super::settling::Settling;
 use crate::io::Io;
 use crate::membership::{Comparison, Rivals, view_name};
@@ -73,7 +73,7 @@ pub(crate) struct Reconciler {
     /// The same for a holder that returns.
     pub return_offer: Option<(ThinOffer, Instant)>,
     pub evictions: Evictions,
-    pub setbacks: Setbacks,
+    pub failed_catch_ups: FailedCatchUps,
     pub settling: Settling,
     pub collector: GarbageCollector,
     /// Whether a roll call has found most of the disks to be from before they held their seats. Waiting will not change that.
@@ -132,8 +132,8 @@ impl Reconciler {
         let has_replaced = old.offer.is_some_and(|offer| {
             offer.cause == OfferCause::Repair(Absence::Stuck) && view.arc_of(offer.member.id).is_none()
         });
-        self.setbacks = old.setbacks;
-        self.setbacks.note_view(view, has_replaced);
+        self.failed_catch_ups = old.failed_catch_ups;
+        self.failed_catch_ups.note_view(view, has_replaced);
         self.pins = old.pins;
         self.vouched = old.vouched;
         self.vouched.retain(|id, _| view.members.iter().any(|member| member.replica_id == *id));
@@ -185,7 +185,8 @@ impl Reconciler {
     /// After a power cut every member wants a new view, and one proposer gets it for all. Holds the next job back while
     /// another is at work, and returns whether it did. A rival that gets nowhere can do that only early in this run.
     pub fn defers_to_rival(cx: &mut Context, replica: &Replica) -> bool {
-        let is_rival = replica.promised().proposer.0 != cx.io.me.incarnation && cx.testimony.has_just_begun();
+        let is_rival =
+            replica.promised().proposer.0 != cx.io.me.incarnation && cx.witness_state.has_just_begun();
         let Some(asked_at) = replica.promised_at.filter(|_| is_rival) else { return false };
         cx.io.sleep_until(asked_at + two_phases(&cx.io) + cx.io.tuning.probe_interval / 2).is_pending()
     }
@@ -226,7 +227,11 @@ impl Reconciler {
             let vouched = self.vouched.entry(member.replica_id).or_default();
             *vouched = heartbeat.watermarks.resolved_ts.max(*vouched);
         }
-        self.setbacks.hear(now, from.peer.id, heartbeat.is_stalled && view.member(from.peer.id).is_some());
+        self.failed_catch_ups.hear(
+            now,
+            from.peer.id,
+            heartbeat.is_stalled && view.member(from.peer.id).is_some(),
+        );
         self.last_heard.insert(from.peer.id, now);
         self.heard.insert(from.peer.id, Heard { at: now, from, heartbeat });
     }

@@ -12,8 +12,8 @@ use crate::types::{Change, Table, Timestamp};
 
 const KEY: &[u8] = b"ceiling";
 const FIRST_TIME_KEY: &[u8] = b"first time";
-const LEAST_HEADROOM: Duration = Duration::from_millis(250);
-pub(super) const MOST_HEADROOM: Duration = Duration::from_secs(2);
+const MIN_HEADROOM: Duration = Duration::from_millis(250);
+pub(super) const MAX_HEADROOM: Duration = Duration::from_secs(2);
 /// How often the ring's time is logged while it is below the ceiling of an earlier run.
 pub(super) const PROGRESS_STEP: Duration = Duration::from_millis(100);
 
@@ -32,7 +32,7 @@ impl LoggedCeiling {
 
     /// A run that is still young may well be short, so its ceilings lie lower.
     pub(super) fn headroom(uptime: Duration) -> Duration {
-        (uptime / 2).clamp(LEAST_HEADROOM, MOST_HEADROOM)
+        (uptime / 2).clamp(MIN_HEADROOM, MAX_HEADROOM)
     }
 
     pub(super) fn log(io: &mut Io, reached: Timestamp, ceiling: Timestamp) -> SyncTicket {

@@ -16,7 +16,7 @@ use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, V
 use crate::wire::Version;
 
 /// Every source's status lists its holes. Beyond this many for one stretch of the history, neighbours share one.
-const MOST_HOLES: usize = 4096;
+const MAX_HOLES: usize = 4096;
 
 impl LostRows {
     fn includes(&self, row: &[u8]) -> bool {
@@ -54,7 +54,7 @@ fn keys_written_in(store: &dyn Store, LostRows { start, end, .. }: &LostRows) ->
     });
     let keys = Vec::from_iter(keys);
     let hull = |keys: &[Key]| KeyRange::single(&keys[0]).hull(&KeyRange::single(&keys[keys.len() - 1]));
-    keys.chunks(keys.len().div_ceil(MOST_HOLES).max(1)).map(hull).collect()
+    keys.chunks(keys.len().div_ceil(MAX_HOLES).max(1)).map(hull).collect()
 }
 
 /// Writes the lost entries of the change index and of the list of deletions again, for the versions that are left.

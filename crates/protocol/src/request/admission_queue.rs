@@ -18,7 +18,7 @@ use crate::read::Fetch;
 use crate::types::trace::Stage;
 use crate::types::{Instant, Key, RefusalReason, Transaction};
 
-const LONGEST_WAIT: Duration = Duration::from_millis(200);
+const MAX_WAIT: Duration = Duration::from_millis(200);
 /// Once a request has waited in vain, its segment is offered more than it will catch up on. For a while, others then
 /// wait only long enough to keep the window full.
 const WAIT_IN_A_FLOOD: Duration = Duration::from_millis(15);
@@ -129,7 +129,7 @@ impl AdmissionQueue {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
                     // A queue looks only at its oldest request's deadline.
-                    Err(_) if arrival.deadline < now + LONGEST_WAIT => {
+                    Err(_) if arrival.deadline < now + MAX_WAIT => {
                         arrival.refuse(cx, RefusalReason::WindowFull, answers)
                     }
                     Err(full) => {
@@ -183,7 +183,7 @@ impl Queue {
         } else if cx.io.now < self.flooded_until {
             WAIT_IN_A_FLOOD
         } else {
-            LONGEST_WAIT
+            MAX_WAIT
         };
         self.waiting.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait))
     }

@@ -10,7 +10,7 @@ use crate::types::{Direction, End, Key, KeyRange};
 use crate::wire::Row;
 
 #[derive(Clone, Debug)]
-struct Span {
+struct DraftSpan {
     end: End,
     /// In key order. It includes every key whose stored row the span has deleted.
     deleted: Vec<Key>,
@@ -22,7 +22,7 @@ pub(super) struct Draft {
     /// The keys of those rows that are no tombstones.
     live: BTreeSet<Key>,
     /// By their first keys. Every row lies in one.
-    spans: BTreeMap<Key, Span>,
+    spans: BTreeMap<Key, DraftSpan>,
 }
 
 impl Draft {
@@ -39,7 +39,7 @@ impl Draft {
         let span = match self.spans.range_mut::<Key, _>(..=key).next_back() {
             Some((_, span)) if span.end.is_above(key) => span,
             _ => {
-                let span = Span { end: KeyRange::single(key).end, deleted: Vec::new() };
+                let span = DraftSpan { end: KeyRange::single(key).end, deleted: Vec::new() };
                 self.spans.entry(key.clone()).or_insert(span)
             }
         };
@@ -59,7 +59,7 @@ impl Draft {
     pub fn clear(&mut self, range: &KeyRange, tombstones: Vec<Row>) {
         for gap in self.gaps_in(range) {
             let deleted = gap.slice_of(&tombstones, |row| &row.key).iter().map(|row| row.key.clone());
-            self.spans.insert(gap.start, Span { end: gap.end, deleted: deleted.collect() });
+            self.spans.insert(gap.start, DraftSpan { end: gap.end, deleted: deleted.collect() });
         }
         tombstones.into_iter().for_each(|row| self.write(row));
     }
@@ -102,7 +102,7 @@ impl Draft {
         (rows, count)
     }
 
-    fn spans_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = (&'a Key, &'a Span)> {
+    fn spans_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = (&'a Key, &'a DraftSpan)> {
         let before = self.spans.range::<Key, _>(..&range.start).next_back();
         let reaching_in = before.filter(|(_, span)| span.end.is_above(&range.start));
         reaching_in.into_iter().chain(self.spans.range::<Key, _>(range.bounds()))

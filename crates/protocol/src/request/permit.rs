@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use crate::flow::LONGEST_STAY;
+use crate::flow::MAX_STAY;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
@@ -144,7 +144,7 @@ fn median_key<'a>(io: &Io, transaction: &'a Transaction, total_cost: usize) -> O
 }
 
 fn queue_timeout(cx: &Context) -> Duration {
-    LONGEST_STAY + cx.io.tuning.probe_interval * 5 / 4 + 2 * cx.peers.detector.slow_round_trip()
+    MAX_STAY + cx.io.tuning.probe_interval * 5 / 4 + 2 * cx.peers.detector.slow_round_trip()
 }
 
 /// The keys that the transaction puts, each with what it costs a replica, in bytes.

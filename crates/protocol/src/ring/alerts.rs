@@ -10,7 +10,7 @@ use super::contacts::Contacts;
 use crate::io::Output;
 use crate::quorum::Context;
 use crate::types::{Event, Instant, NodeId};
-use crate::wire::{Alert, Lane, Message, Reach};
+use crate::wire::{Alert, AlertScope, Lane, Message};
 
 /// Each node adds an alert for busy nodes to this many of its packets.
 const PACKETS: u32 = 16;
@@ -22,7 +22,7 @@ const LIFETIME: u32 = 2;
 /// all alerts, that bounds their rate in the whole ring, where an overload would otherwise raise thousands.
 const SPACING: Duration = Duration::from_millis(30);
 const BURST: u32 = 32;
-const MOST_WAITING: usize = 512;
+const MAX_QUEUED: usize = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct Alerts {
@@ -37,10 +37,10 @@ pub(crate) struct Alerts {
 
 impl Alerts {
     /// Reports this node's own finding, unless another node has done so already.
-    pub fn raise(&mut self, cx: &mut Context, node: NodeId, reach: Reach) {
+    pub fn raise(&mut self, cx: &mut Context, node: NodeId, reach: AlertScope) {
         let now = cx.io.now;
         let is_known = cx.peers.detector.doubt(now, node).alerted_at(reach).is_some();
-        let are_too_many = reach == Reach::BusyNodes && self.spaced_until - now > SPACING * BURST;
+        let are_too_many = reach == AlertScope::BusyNodes && self.spaced_until - now > SPACING * BURST;
         if !is_known && !are_too_many {
             cx.io.count(Event::AlertRaised);
             let alert = Alert { node, witness: cx.io.me.peer.id, at: cx.io.timestamp(), reach };
@@ -70,15 +70,15 @@ impl Alerts {
     fn pass_on(&mut self, cx: &mut Context, alert: Alert) {
         let now = cx.io.now;
         *cx.peers.detector.doubt(now, alert.node).alerted_at(alert.reach) = Some(alert.at);
-        if self.riding.len() + self.waiting.len() >= MOST_WAITING {
+        if self.riding.len() + self.waiting.len() >= MAX_QUEUED {
             return;
         }
         match alert.reach {
-            Reach::BusyNodes => {
+            AlertScope::BusyNodes => {
                 self.riding.push((alert, PACKETS));
                 self.spaced_until = (self.spaced_until.max(now) + SPACING).min(now + SPACING * 2 * BURST);
             }
-            Reach::AllNodes => self.waiting.push(alert),
+            AlertScope::AllNodes => self.waiting.push(alert),
         }
     }
 

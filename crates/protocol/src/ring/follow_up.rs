@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::chord::Ring;
 use super::inquiries::Inquiry;
 use crate::quorum::Context;
-use crate::wire::{Alert, Reach};
+use crate::wire::{Alert, AlertScope};
 
 const PROBES: u32 = 3;
 /// A peer that has not been heard for this long may only be waiting for a new connection.
@@ -31,7 +31,7 @@ impl Ring {
     /// The members of the node's groups will have to act, so each checks for itself.
     pub fn on_alert(&mut self, cx: &mut Context, alert: Alert) {
         if self.alerts.hear(cx, alert)
-            && alert.reach == Reach::AllNodes
+            && alert.reach == AlertScope::AllNodes
             && let Some(partner) = self.partners.get(&alert.node)
             && self.inquiries.begin(cx, partner.peer, false)
         {
@@ -50,12 +50,12 @@ impl Ring {
         if inquiry.probes == PROBES {
             doubt.unanswered_since = Some(inquiry.began);
             if is_credible {
-                self.alerts.raise(cx, node, Reach::AllNodes);
+                self.alerts.raise(cx, node, AlertScope::AllNodes);
             }
             return;
         }
         if inquiry.is_for_request && is_credible {
-            self.alerts.raise(cx, node, Reach::BusyNodes);
+            self.alerts.raise(cx, node, AlertScope::BusyNodes);
         }
         if self.partners.contains_key(&node) || self.is_neighbour(node) {
             self.ping(cx, inquiry.peer);

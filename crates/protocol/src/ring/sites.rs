@@ -15,7 +15,7 @@ use crate::types::{NodeId, Peer};
 /// In probe intervals: how long a site stays away after most of its nodes are back.
 const LINGERS: u32 = 8;
 /// In probe intervals: nodes that are still missing this long after the first is back are taken to be lost.
-const LONGEST_RETURN: u32 = 120;
+const MAX_RETURN: u32 = 120;
 const PROBED_AT_ONCE: usize = 2;
 
 impl Ring {
@@ -52,7 +52,7 @@ impl Ring {
         }
         self.outages.retain(|site, outage| {
             let is_away = now - outage.most_missing_at < interval * LINGERS
-                && now - outage.all_missing_at < interval * LONGEST_RETURN;
+                && now - outage.all_missing_at < interval * MAX_RETURN;
             if !is_away {
                 cx.io.log(Transition::SiteBack { site: site.clone() });
             }

@@ -17,7 +17,7 @@ use crate::types::{Sender, Timestamp};
 use crate::wire::{Heartbeat, TxnId, View};
 
 /// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
-const LEAST_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
+const MIN_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct AntiEntropy {
@@ -58,7 +58,7 @@ impl AntiEntropy {
         };
         let disputed = server.disputed_writers(&replica.range);
         expired.extend(disputed.filter(|&(_, at)| is_settled(at)).map(|(id, _)| id));
-        let least_gain = if is_quiescent { LEAST_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
+        let least_gain = if is_quiescent { MIN_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
         let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
         let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
         let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();

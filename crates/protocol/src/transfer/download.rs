@@ -17,11 +17,11 @@ use crate::wire::{CallId, Reply, Request, View};
 const FIRST_PING_AFTER: Duration = Duration::from_millis(250);
 const PING_INTERVAL: Duration = Duration::from_millis(700);
 /// The source is given up if it leaves a ping unanswered for this long, or for the shorter time while it is suspected.
-const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-const LONGEST_SILENCE_OF_A_SUSPECT: Duration = Duration::from_millis(500);
-const MOST_REPEATS: u32 = 6;
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+const MAX_SILENCE_OF_A_SUSPECT: Duration = Duration::from_millis(500);
+const MAX_REPEATS: u32 = 6;
 /// In case only its bulk packets never arrive. At 10 Mbit/s this is enough for the largest chunks of all a node's copies.
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const MAX_WAIT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(super) struct Download {
@@ -69,7 +69,7 @@ impl Download {
 
     /// Ready once the answer has come.
     pub fn poll(&mut self, cx: &mut Context) -> Poll<Result<(), Failed>> {
-        if cx.io.sleep_until(self.asked_at + LONGEST_WAIT).is_ready() {
+        if cx.io.sleep_until(self.asked_at + MAX_WAIT).is_ready() {
             return Poll::Ready(Err(Failed));
         }
         match self.call.poll_count(cx, 1) {
@@ -96,7 +96,7 @@ impl Download {
     fn repeat(&mut self, cx: &mut Context) -> Result<(), Failed> {
         if self.was_carried_over() {
             self.call = ask(cx, &self.view, &self.key, self.source, &self.request);
-        } else if self.repeats < MOST_REPEATS {
+        } else if self.repeats < MAX_REPEATS {
             self.repeats += 1;
             self.call.repeat(cx);
         } else {
@@ -121,7 +121,7 @@ impl Download {
             };
             let Poll::Ready(polled) = ping.poll_count(cx, 1) else {
                 let is_suspect = cx.peers.detector.suspects(self.source.peer.id);
-                let patience = if is_suspect { LONGEST_SILENCE_OF_A_SUSPECT } else { LONGEST_SILENCE };
+                let patience = if is_suspect { MAX_SILENCE_OF_A_SUSPECT } else { MAX_SILENCE };
                 return if cx.io.sleep_until(self.ping_at + patience).is_ready() {
                     Err(Failed)
                 } else {
@@ -137,5 +137,5 @@ impl Download {
 }
 
 fn ask(cx: &mut Context, view: &Arc<View>, key: &Key, source: Sender, request: &Request) -> Call {
-    Call::each(cx, view, key, [(source.peer, request.clone())]).with_timeout(LONGEST_WAIT)
+    Call::each(cx, view, key, [(source.peer, request.clone())]).with_timeout(MAX_WAIT)
 }

@@ -128,7 +128,11 @@ impl Handoff {
             if self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err() {
                 return Poll::Ready(HandoffEnd::CopyFailed);
             }
-            destination.server.replicas.note_candidacy(&mut cx.io, &cx.testimony.lineage, destination.key);
+            destination.server.replicas.note_candidacy(
+                &mut cx.io,
+                &cx.witness_state.lineage,
+                destination.key,
+            );
             let proposal = self.proposal(&mut cx.io, descriptor);
             // An accepted proposal can be chosen at any later time, so not even a power cut may take that note back.
             self.change =

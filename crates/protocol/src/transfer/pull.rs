@@ -13,7 +13,7 @@ use crate::types::{Event, Instant, Sender, Store, Timestamp};
 use crate::wire::{Chunk, MAX_SCALE, Reply, Request, Row, View};
 
 /// However long a pause the source asks for, it gets no longer one than this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// Chunks shrink if they take longer than this, since other copies and anti-entropy have to queue behind them.
 const SLOW_CHUNK: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_WALKS: Duration = Duration::from_millis(4);
@@ -140,7 +140,7 @@ impl Pull {
                         throttle.spend(&mut cx.io, asked_at, bytes, chunk.rows.len());
                     }
                     // The round trip counts towards the pause that the source asks for.
-                    self.not_before = asked_at + chunk.pause.min(LONGEST_PAUSE);
+                    self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.arrived = Some(chunk);
                 }
                 Reply::Truncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),

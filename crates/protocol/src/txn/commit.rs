@@ -12,7 +12,7 @@ use super::finisher::{Finisher, log_recovery};
 use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
 use super::read_locks::ReadLocks;
-use super::recovery::Recovery;
+use super::recovery::TxnRecovery;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
@@ -31,7 +31,7 @@ pub(crate) enum Failure {
 enum Stage {
     Stamping(SequencerCall),
     Proposing(Box<Proposing>),
-    Recovering(Box<Recovery>),
+    Recovering(Box<TxnRecovery>),
 }
 
 #[derive(Debug)]
@@ -151,7 +151,7 @@ impl Commit {
                     return Poll::Ready(recovered.decision());
                 }
             }
-            self.stage = Stage::Recovering(Box::new(Recovery::new(self.id, self.anchor.clone())));
+            self.stage = Stage::Recovering(Box::new(TxnRecovery::new(self.id, self.anchor.clone())));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::task::{Poll, ready};
 
 use super::announcement::{Announcement, Unconfirmed};
 use super::read_locks::ReadLocks;
-use super::recovery::{Recovered, Recovery};
+use super::recovery::{Recovered, TxnRecovery};
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
@@ -17,7 +17,7 @@ use crate::wire::{Decision, Message, Request, Retained, TxnId};
 
 #[derive(Debug)]
 enum Stage {
-    Deciding(Box<Recovery>, RecoveryCause),
+    Deciding(Box<TxnRecovery>, RecoveryCause),
     Announcing(Announcement, Retention),
     Closing(Decision),
 }
@@ -45,7 +45,7 @@ impl Finisher {
             id,
             anchor: anchor.clone(),
             read_locks: None,
-            stage: Stage::Deciding(Box::new(Recovery::new(id, anchor)), cause),
+            stage: Stage::Deciding(Box::new(TxnRecovery::new(id, anchor)), cause),
         }
     }
 

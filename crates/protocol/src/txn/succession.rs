@@ -13,7 +13,7 @@ use crate::types::{Event, Incarnation, Instant, Sender, Timestamp};
 use crate::wire::{Appointment, Health, Message, NodeDescriptor, Remoteness, StampQuery};
 
 /// A sequencer that still answers is not replaced more often than this, since each change delays some readers.
-const SHORTEST_TENURE: Duration = Duration::from_secs(2);
+const MIN_TENURE: Duration = Duration::from_secs(2);
 /// How much longer than a round trip a sequencer has to answer a witness.
 const MARGIN: Duration = Duration::from_millis(25);
 
@@ -56,7 +56,7 @@ impl Succession {
         {
             take_over(cx, best, own, SuccessionCause::Silent);
         } else if own.is_clearly_below(best.remoteness)
-            && cx.io.now - cx.io.appointments.changed_at >= SHORTEST_TENURE
+            && cx.io.now - cx.io.appointments.changed_at >= MIN_TENURE
         {
             take_over(cx, best, own, SuccessionCause::BetterPlaced);
         }
@@ -112,7 +112,7 @@ impl Succession {
 
 /// When a cut heals, a node hears of the other side's sequencer before it has a connection to it.
 fn may_be_reconnecting(cx: &Context, ring: &Ring) -> bool {
-    ring.misses_a_site() && cx.io.now - cx.io.appointments.changed_at < SHORTEST_TENURE
+    ring.misses_a_site() && cx.io.now - cx.io.appointments.changed_at < MIN_TENURE
 }
 
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {

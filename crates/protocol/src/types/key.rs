@@ -15,47 +15,47 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 /// With its length and its tag, a short key then fills seven words.
-const LONGEST_INLINE: usize = 54;
+const MAX_INLINE: usize = 54;
 
 #[derive(Clone)]
-pub struct Key(Contents);
+pub struct Key(Repr);
 
 #[derive(Clone)]
-enum Contents {
-    Inline { length: u8, bytes: [u8; LONGEST_INLINE] },
+enum Repr {
+    Inline { length: u8, bytes: [u8; MAX_INLINE] },
     Shared(Bytes),
 }
 
 impl Key {
     /// The empty key, which comes before all others.
     pub const fn new() -> Self {
-        Self(Contents::Inline { length: 0, bytes: [0; LONGEST_INLINE] })
+        Self(Repr::Inline { length: 0, bytes: [0; MAX_INLINE] })
     }
 
     #[inline]
     pub fn copy_from_slice(key: &[u8]) -> Self {
-        if key.len() > LONGEST_INLINE {
-            return Self(Contents::Shared(Bytes::copy_from_slice(key)));
+        if key.len() > MAX_INLINE {
+            return Self(Repr::Shared(Bytes::copy_from_slice(key)));
         }
-        let mut bytes = [0; LONGEST_INLINE];
+        let mut bytes = [0; MAX_INLINE];
         bytes[..key.len()].copy_from_slice(key);
-        Self(Contents::Inline { length: key.len() as u8, bytes })
+        Self(Repr::Inline { length: key.len() as u8, bytes })
     }
 
     pub const fn from_static(key: &'static [u8]) -> Self {
-        Self(Contents::Shared(Bytes::from_static(key)))
+        Self(Repr::Shared(Bytes::from_static(key)))
     }
 
     /// The key that consists of `stem` and then `suffix`.
     pub fn joined(stem: &[u8], suffix: &[u8]) -> Self {
         let length = stem.len() + suffix.len();
-        if length > LONGEST_INLINE {
-            return Self(Contents::Shared([stem, suffix].concat().into()));
+        if length > MAX_INLINE {
+            return Self(Repr::Shared([stem, suffix].concat().into()));
         }
-        let mut bytes = [0; LONGEST_INLINE];
+        let mut bytes = [0; MAX_INLINE];
         bytes[..stem.len()].copy_from_slice(stem);
         bytes[stem.len()..length].copy_from_slice(suffix);
-        Self(Contents::Inline { length: length as u8, bytes })
+        Self(Repr::Inline { length: length as u8, bytes })
     }
 }
 
@@ -71,8 +71,8 @@ impl Deref for Key {
     #[inline]
     fn deref(&self) -> &[u8] {
         match &self.0 {
-            Contents::Inline { length, bytes } => &bytes[..usize::from(*length)],
-            Contents::Shared(bytes) => bytes,
+            Repr::Inline { length, bytes } => &bytes[..usize::from(*length)],
+            Repr::Shared(bytes) => bytes,
         }
     }
 }
@@ -137,21 +137,21 @@ key_from!(&[u8], &str, Vec<u8>, String);
 /// The key goes on sharing its memory, so that the rows of a page pass from the packet to the client without a copy.
 impl From<Bytes> for Key {
     fn from(key: Bytes) -> Self {
-        Self(Contents::Shared(key))
+        Self(Repr::Shared(key))
     }
 }
 
 impl FromIterator<u8> for Key {
     fn from_iter<I: IntoIterator<Item = u8>>(bytes: I) -> Self {
-        Self::copy_from_slice(&SmallVec::<[u8; LONGEST_INLINE]>::from_iter(bytes))
+        Self::copy_from_slice(&SmallVec::<[u8; MAX_INLINE]>::from_iter(bytes))
     }
 }
 
 impl From<Key> for Bytes {
     fn from(key: Key) -> Self {
         match key.0 {
-            Contents::Inline { .. } => Self::copy_from_slice(&key),
-            Contents::Shared(bytes) => bytes,
+            Repr::Inline { .. } => Self::copy_from_slice(&key),
+            Repr::Shared(bytes) => bytes,
         }
     }
 }
@@ -201,7 +201,7 @@ mod tests {
     #[test]
     fn a_key_behaves_as_its_bytes_at_every_length() {
         let strings: Vec<Vec<u8>> =
-            (0..2 * LONGEST_INLINE).flat_map(|length| [vec![0; length], vec![7; length]]).collect();
+            (0..2 * MAX_INLINE).flat_map(|length| [vec![0; length], vec![7; length]]).collect();
         for one in &strings {
             let key = Key::copy_from_slice(one);
             let encoded = postcard::to_stdvec(&key).unwrap();

@@ -286,10 +286,10 @@ pub struct Source {
 
 impl Source {
     /// Fewer bytes are as cheap to log again.
-    const SHORTEST: usize = 256;
+    const MIN_BYTES: usize = 256;
 
     pub(crate) fn of(table: Table, key: &[u8], bytes: Range<usize>) -> Option<Self> {
-        (bytes.len() >= Self::SHORTEST).then(|| Self { table, key: key.to_vec(), bytes })
+        (bytes.len() >= Self::MIN_BYTES).then(|| Self { table, key: key.to_vec(), bytes })
     }
 }
 

@@ -15,7 +15,7 @@ const MAX_BYTES_OF_ALL_FEEDS: usize = 64 << 20;
 const JOINED_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
-struct Kept {
+struct KeptBatch {
     batch: Arc<ChangeBatch>,
     bytes: usize,
     since: Instant,
@@ -24,7 +24,7 @@ struct Kept {
 #[derive(Debug)]
 pub(super) struct Backlog {
     /// Each begins where the one before it ends.
-    batches: VecDeque<Kept>,
+    batches: VecDeque<KeptBatch>,
     bytes: usize,
     /// Where the last batch ends, and the next will begin.
     pub head: Timestamp,
@@ -46,7 +46,7 @@ impl Backlog {
         self.head = batch.until;
         self.bytes += bytes;
         shared.backlog_bytes += bytes;
-        self.batches.push_back(Kept { batch, bytes, since: now });
+        self.batches.push_back(KeptBatch { batch, bytes, since: now });
     }
 
     pub fn has_more_than(&self, count: usize, after: Timestamp) -> bool {

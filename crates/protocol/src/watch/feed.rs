@@ -10,12 +10,12 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::reader::{Demand, Reader};
+use super::reader::{ChangeReader, Demand};
 use super::shared::SharedByFeeds;
-use super::upstream::{LONGEST_WAIT_OF_CHILD, Upstream};
+use super::upstream::{MAX_WAIT_OF_CHILD, Upstream};
 use crate::io::{Io, RequestId};
 use crate::quorum::Context;
-use crate::replica::LONGEST_SLEEP;
+use crate::replica::MAX_SLEEP;
 use crate::types::changes::{ChangeBatch, FollowError, Topic};
 use crate::types::{Event, Instant, Peer, Timestamp};
 use crate::wire::{Caller, Reply};
@@ -45,15 +45,15 @@ pub(crate) enum Follower {
 }
 
 #[derive(Debug)]
-struct Waiter {
+struct BatchWaiter {
     follower: Follower,
     after: Timestamp,
     deadline: Instant,
 }
 
 #[derive(Debug)]
-enum Source {
-    Replicas(Box<Reader>),
+enum FeedSource {
+    Replicas(Box<ChangeReader>),
     Peer(Upstream),
 }
 
@@ -61,8 +61,8 @@ enum Source {
 pub(crate) struct Feed {
     pub topic: Topic,
     backlog: Backlog,
-    source: Source,
-    waiters: Vec<Waiter>,
+    source: FeedSource,
+    waiters: Vec<BatchWaiter>,
     last_wanted: Instant,
     /// When each last asked.
     children: BTreeMap<Peer, Instant>,
@@ -79,7 +79,7 @@ impl Feed {
         Self {
             topic,
             backlog: Backlog::new(after),
-            source: Source::Replicas(Box::new(Reader::new(now))),
+            source: FeedSource::Replicas(Box::new(ChangeReader::new(now))),
             waiters: Vec::new(),
             last_wanted: now,
             children: BTreeMap::new(),
@@ -91,7 +91,7 @@ impl Feed {
     }
 
     pub fn bytes_held(&self) -> usize {
-        if let Source::Replicas(reader) = &self.source { reader.bytes_held() } else { 0 }
+        if let FeedSource::Replicas(reader) = &self.source { reader.bytes_held() } else { 0 }
     }
 
     /// Has it throw its next batch away when it next runs, and read that again later, for lack of memory.
@@ -107,7 +107,7 @@ impl Feed {
     /// Its head, if it has the changes after `after` or is about to get them.
     pub fn reach_from(&self, after: Timestamp) -> Option<Timestamp> {
         let head = self.backlog.head;
-        (self.backlog.start() <= after && after <= head + 2 * LONGEST_SLEEP).then_some(head)
+        (self.backlog.start() <= after && after <= head + 2 * MAX_SLEEP).then_some(head)
     }
 
     /// The feed must reach `after`, and be run afterwards.
@@ -118,17 +118,17 @@ impl Feed {
                 if let Err(reply) = self.adopt(io, caller.peer) {
                     return io.reply(caller, reply);
                 }
-                io.now + LONGEST_WAIT_OF_CHILD
+                io.now + MAX_WAIT_OF_CHILD
             }
         };
         self.last_wanted = io.now;
         if !serve(io, shared, &self.backlog, follower, after) {
-            self.waiters.push(Waiter { follower, after, deadline });
+            self.waiters.push(BatchWaiter { follower, after, deadline });
         }
     }
 
     fn adopt(&mut self, io: &mut Io, peer: Peer) -> Result<(), Reply> {
-        if matches!(&self.source, Source::Peer(upstream) if upstream.parent.id == peer.id) {
+        if matches!(&self.source, FeedSource::Peer(upstream) if upstream.parent.id == peer.id) {
             return Err(Reply::NotServing);
         }
         self.children.retain(|_, &mut asked| io.now - asked < CHILD_LASTS);
@@ -178,7 +178,7 @@ impl Feed {
         cx: &mut Context,
         shared: &mut SharedByFeeds,
     ) -> Poll<Result<Arc<ChangeBatch>, FollowError>> {
-        let demand_of = |waiter: &Waiter| match waiter.follower {
+        let demand_of = |waiter: &BatchWaiter| match waiter.follower {
             Follower::Client { wants_progress: true, .. } => Demand::Progress,
             _ => Demand::Changes,
         };
@@ -186,16 +186,16 @@ impl Feed {
         let head = self.backlog.head;
         loop {
             match &mut self.source {
-                Source::Replicas(reader) => {
+                FeedSource::Replicas(reader) => {
                     return reader.advance(cx, shared, &self.topic, head, demand).map_ok(Arc::new);
                 }
-                Source::Peer(upstream) => {
+                FeedSource::Peer(upstream) => {
                     if let Some(batch) =
                         ready!(upstream.advance(cx, &self.topic, head, demand != Demand::Nobody))
                     {
                         return Poll::Ready(Ok(batch));
                     }
-                    self.source = Source::Replicas(Box::new(Reader::new(cx.io.now)));
+                    self.source = FeedSource::Replicas(Box::new(ChangeReader::new(cx.io.now)));
                     self.busy_batches = 0;
                 }
             }
@@ -203,7 +203,7 @@ impl Feed {
     }
 
     fn hand_out(&mut self, cx: &mut Context, shared: &mut SharedByFeeds, batch: Arc<ChangeBatch>) {
-        if matches!(self.source, Source::Replicas(_)) && !batch.changes.is_empty() {
+        if matches!(self.source, FeedSource::Replicas(_)) && !batch.changes.is_empty() {
             self.join_tree_if_busy(cx, &batch);
         }
         self.backlog.push(shared, cx.io.now, batch);
@@ -222,13 +222,13 @@ impl Feed {
         if self.busy_batches >= BUSY_BATCHES
             && let Some(upstream) = Upstream::join(cx, &self.topic)
         {
-            self.source = Source::Peer(upstream);
+            self.source = FeedSource::Peer(upstream);
         }
     }
 
     /// The error is about the feed's head. Whoever waits beyond that may well be served by a new feed.
     fn end(&mut self, io: &mut Io, shared: &mut SharedByFeeds, error: FollowError) {
-        for Waiter { follower, after, .. } in self.waiters.drain(..) {
+        for BatchWaiter { follower, after, .. } in self.waiters.drain(..) {
             let error = match error {
                 FollowError::Collected { oldest, given_up_at } if after < oldest => {
                     FollowError::Collected { oldest: oldest.max(io.oldest_kept()), given_up_at }
@@ -246,7 +246,7 @@ impl Feed {
     }
 
     fn let_go(&mut self, io: &Io, shared: &mut SharedByFeeds) {
-        if let Source::Replicas(reader) = &mut self.source {
+        if let FeedSource::Replicas(reader) = &mut self.source {
             reader.let_go(io, shared);
         }
     }

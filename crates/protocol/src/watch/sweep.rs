@@ -23,7 +23,7 @@ pub(super) const CHUNKS_PER_BATCH: usize = 64;
 /// How many segments are asked at once after a wave has brought more than may be held.
 const NARROW_WAVE: usize = 4;
 /// A sweep that has taken this long ends where its full pages do, so that its followers hear of progress.
-const LONGEST_SWEEP: Duration = Duration::from_secs(2);
+const MAX_SWEEP: Duration = Duration::from_secs(2);
 /// What a call takes without its replies.
 const CALL_BYTES: usize = 1 << 10;
 /// What a row takes in a half-full tree without its key and value. For a deletion, that is nearly all.
@@ -56,14 +56,14 @@ pub(super) struct Swept {
 
 /// Some keys whose changes have yet to be read, from `after` to the end of the sweep.
 #[derive(Debug)]
-struct Piece {
+struct UnreadRange {
     range: KeyRange,
     after: Timestamp,
     /// Whether every replica is to send values, and not only the nearest.
     values_from_all: bool,
 }
 
-impl HasCall for (Piece, Call) {
+impl HasCall for (UnreadRange, Call) {
     fn call(&self) -> &Call {
         &self.1
     }
@@ -80,8 +80,8 @@ pub(super) struct Sweep {
     /// It only falls.
     until: Timestamp,
     limit: Limit,
-    unread: VecDeque<Piece>,
-    wave: Vec<(Piece, Call)>,
+    unread: VecDeque<UnreadRange>,
+    wave: Vec<(UnreadRange, Call)>,
     calls: usize,
     rows: BTreeMap<(Timestamp, Key), Row>,
     bytes: usize,
@@ -106,7 +106,7 @@ impl Sweep {
             after,
             until: goal,
             limit: Limit::Goal,
-            unread: ranges.into_iter().map(|range| Piece { range, after, values_from_all }).collect(),
+            unread: ranges.into_iter().map(|range| UnreadRange { range, after, values_from_all }).collect(),
             wave: Vec::new(),
             calls: 0,
             rows: BTreeMap::new(),
@@ -140,7 +140,7 @@ impl Sweep {
         ready!(take_in_reply(cx, &mut self.wave));
         loop {
             let mut outcomes = Vec::new();
-            let has_ended = |(_, call): &mut (Piece, Call)| {
+            let has_ended = |(_, call): &mut (UnreadRange, Call)| {
                 call.poll_majority(cx).map(|polled| outcomes.push(polled)).is_ready()
             };
             let ended: Vec<_> = self.wave.extract_if(.., has_ended).collect();
@@ -177,10 +177,12 @@ impl Sweep {
             };
             if let Some(beyond) = tiles.get(self.widest_wave) {
                 let range = KeyRange { start: beyond.range.start.clone(), end: piece.range.end.clone() };
-                self.unread.push_back(Piece { range, ..piece });
+                self.unread.push_back(UnreadRange { range, ..piece });
                 tiles.truncate(self.widest_wave);
             }
-            pieces.extend(tiles.into_iter().map(|tile| (Piece { range: tile.range, ..piece }, tile.view)));
+            pieces.extend(
+                tiles.into_iter().map(|tile| (UnreadRange { range: tile.range, ..piece }, tile.view)),
+            );
         }
         if pieces.is_empty() {
             return if self.unread.is_empty() { Poll::Ready(()) } else { Poll::Pending };
@@ -200,8 +202,8 @@ impl Sweep {
         Poll::Ready(())
     }
 
-    fn ask(&self, cx: &mut Context, piece: &Piece, view: &Arc<View>, max_bytes: usize) -> Call {
-        let Piece { ref range, after, values_from_all } = *piece;
+    fn ask(&self, cx: &mut Context, piece: &UnreadRange, view: &Arc<View>, max_bytes: usize) -> Call {
+        let UnreadRange { ref range, after, values_from_all } = *piece;
         let majority = view.majority();
         let rotation = cx.io.rng.usize(..view.members.len());
         let mut targets = Vec::new();
@@ -223,7 +225,7 @@ impl Sweep {
     }
 
     /// Unites a majority's pages, and notes what is left to read of the piece.
-    fn take_pages(&mut self, cx: &mut Context, piece: Piece, call: Call) -> Result<(), FollowError> {
+    fn take_pages(&mut self, cx: &mut Context, piece: UnreadRange, call: Call) -> Result<(), FollowError> {
         let mut pages = Vec::new();
         for answered in call.into_answers() {
             match answered.reply {
@@ -243,7 +245,7 @@ impl Sweep {
             pages.truncate(1);
         }
         let is_cut_short = pages.iter().any(|page| page.is_full);
-        if is_cut_short && reached > self.after && cx.io.now - self.began > LONGEST_SWEEP {
+        if is_cut_short && reached > self.after && cx.io.now - self.began > MAX_SWEEP {
             self.end_at(reached, Limit::Size);
         }
         let mut listed = Vec::new();
@@ -258,7 +260,7 @@ impl Sweep {
         self.has_found_too_much |= is_cut_short || lacks_values || self.bytes > frugal_bytes(&cx.io);
         if lacks_values {
             cx.io.count(Event::ValueRefetched);
-            self.unread.push_back(Piece { values_from_all: true, ..piece });
+            self.unread.push_back(UnreadRange { values_from_all: true, ..piece });
         } else if !cx.io.planted(Bug::ChangesEndWithFirstPage) {
             self.note_rest(cx, piece, reached, stops_before);
         }
@@ -275,17 +277,17 @@ impl Sweep {
     fn note_rest(
         &mut self,
         cx: &mut Context,
-        mut piece: Piece,
+        mut piece: UnreadRange,
         reached: Timestamp,
         stops_before: Option<Key>,
     ) {
         if let Some(border) = stops_before.filter(|border| piece.range.contains(border)) {
             cx.io.count(Event::ChangePageFull);
             let end = std::mem::replace(&mut piece.range.end, End::Before(border.clone()));
-            self.unread.push_back(Piece { range: KeyRange { start: border, end }, ..piece });
+            self.unread.push_back(UnreadRange { range: KeyRange { start: border, end }, ..piece });
         }
         if reached < self.until {
-            self.unread.push_back(Piece { after: reached, ..piece });
+            self.unread.push_back(UnreadRange { after: reached, ..piece });
         }
     }
 

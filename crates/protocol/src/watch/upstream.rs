@@ -9,13 +9,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use crate::quorum::Context;
-use crate::replica::LONGEST_SLEEP;
+use crate::replica::MAX_SLEEP;
 use crate::types::changes::{ChangeBatch, Topic};
 use crate::types::{Event, Instant, Peer, Timestamp};
 use crate::wire::{CallId, Message, Reply};
 
 /// How long a parent keeps a child waiting, before it says that it has nothing new.
-pub(super) const LONGEST_WAIT_OF_CHILD: Duration = Duration::from_millis(250);
+pub(super) const MAX_WAIT_OF_CHILD: Duration = Duration::from_millis(250);
 const MAX_REDIRECTIONS: u32 = 12;
 
 #[derive(Debug)]
@@ -54,7 +54,7 @@ impl Upstream {
                     return Poll::Ready(Some(batch));
                 }
                 // The parent may be cut off from the replicas, or be its own ancestor.
-                Reply::NoBatchYet if cx.io.now - self.last_progress < LONGEST_SLEEP * 3 / 2 => {}
+                Reply::NoBatchYet if cx.io.now - self.last_progress < MAX_SLEEP * 3 / 2 => {}
                 Reply::FollowInstead(child)
                     if self.redirections < MAX_REDIRECTIONS && child.id != cx.io.me.peer.id =>
                 {
@@ -71,7 +71,7 @@ impl Upstream {
         if is_wanted {
             let call = cx.io.new_call_id();
             let gives_up =
-                cx.io.now + LONGEST_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);
+                cx.io.now + MAX_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);
             cx.io.send(self.parent, Message::Follow { call, topic: topic.clone(), after });
             cx.io.wake_at(gives_up);
             self.asked = Some((call, gives_up));

@@ -11,11 +11,11 @@ pub(crate) struct Alert {
     pub witness: NodeId,
     /// When the witness gave up waiting. A packet that the node has sent later refutes the alert.
     pub at: Timestamp,
-    pub reach: Reach,
+    pub reach: AlertScope,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Reach {
+pub(crate) enum AlertScope {
     /// The node has missed a request and one probe. The alert travels only in packets that are going anyway.
     BusyNodes,
     /// It has missed several probes. The alert gets packets of its own, so that it also reaches idle nodes.

@@ -110,7 +110,7 @@ pub(crate) struct Pressure(u8);
 impl Pressure {
     /// The window of a node that is not overloaded. It keeps one segment from using up a coordinator's `max_requests`.
     pub const OPEN_WINDOW: f32 = 2048.0;
-    pub const MOST_HALVINGS: f32 = u8::MAX as f32 / Self::STEPS;
+    pub const MAX_HALVINGS: f32 = u8::MAX as f32 / Self::STEPS;
     const STEPS: f32 = 16.0;
 
     pub fn of_halvings(halvings: f32) -> Self {

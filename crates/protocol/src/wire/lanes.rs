@@ -18,11 +18,11 @@ impl Lane {
     /// The main lane is backed up once a packet has waited this long for its connection.
     pub const BACKED_UP_AFTER: Duration = Duration::from_millis(50);
     /// By then the caller has asked another member, or will ask again.
-    const LONGEST_WAIT: Duration = Duration::from_millis(500);
+    const MAX_WAIT: Duration = Duration::from_millis(500);
 
     /// Whether a packet that has waited this long behind others is dropped.
     pub fn has_expired(self, waited: Duration) -> bool {
-        self != Self::Bulk && waited > Self::LONGEST_WAIT
+        self != Self::Bulk && waited > Self::MAX_WAIT
     }
 }
 

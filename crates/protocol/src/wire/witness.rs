@@ -44,7 +44,7 @@ impl Trail {
 
 /// A milestone `of` a node that these witnesses have missed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Errand {
+pub(crate) struct PendingMilestone {
     pub of: Peer,
     pub trail: Trail,
     pub witnesses: Vec<Peer>,
@@ -53,7 +53,7 @@ pub(crate) struct Errand {
 
 /// Why a node cannot get a milestone onto a witness's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Obstacle {
+pub(crate) enum WitnessObstacle {
     Silence,
     SlowDisk,
 }

@@ -15,7 +15,7 @@ const KEY: &[u8] = b"lineage";
 /// So many runs are kept although no seat names them, since a view of which the node has yet to hear may do so.
 const SPARE_RUNS: usize = 16;
 /// A seat that has not had a new view for more runs than this needs an operator after a reboot.
-const MOST_RUNS: usize = 4096;
+const MAX_RUNS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Witness {
@@ -48,7 +48,7 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    pub const MOST_FORMER: usize = 30;
+    pub const MAX_FORMER: usize = 30;
 
     /// A start passes no milestone, so a copy that is started by mistake and stops again leaves no trace.
     pub fn load(disk: &Disk, run: Incarnation) -> Self {
@@ -58,7 +58,7 @@ impl Lineage {
         }
         let count = lineage.latest.count;
         lineage.present_stint().runs.push(Milestone { run, count });
-        lineage.forget_oldest(lineage.runs().count().saturating_sub(MOST_RUNS));
+        lineage.forget_oldest(lineage.runs().count().saturating_sub(MAX_RUNS));
         lineage
     }
 
@@ -156,7 +156,7 @@ impl Lineage {
             Vec::from_iter(self.witnesses().iter().map(|witness| (witness.peer, self.latest.count)));
         self.former.extend(dropped);
         self.former.retain(|(peer, _)| witnesses.iter().all(|witness| witness.peer.id != peer.id));
-        self.former.drain(..self.former.len().saturating_sub(Self::MOST_FORMER));
+        self.former.drain(..self.former.len().saturating_sub(Self::MAX_FORMER));
         let stint = self.present_stint();
         if stint.runs.len() == 1 {
             stint.witnesses = witnesses;

@@ -2,7 +2,7 @@
 //! `node/witnesses.rs`.
 
 mod lineage;
-mod testimony;
+mod state;
 
 pub(crate) use lineage::{Lineage, Witness};
-pub(crate) use testimony::{HeldAcceptance, Testimony};
+pub(crate) use state::{HeldAcceptance, WitnessState};

@@ -9,7 +9,9 @@ mod guards;
 use std::time::{Duration, Instant as WallInstant};
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
-use torc_protocol::era::{Forecast, Loss, LossKind, Obstacle, Options, Outcome, Recovery, Stage, Step};
+use torc_protocol::era::{
+    Forecast, Loss, LossKind, Obstacle, Options, Recovery, RecoveryOutcome, Stage, Step,
+};
 use torc_protocol::time::Instant;
 use torc_topology::Topology;
 
@@ -82,17 +84,19 @@ pub async fn run(args: Args) -> Result<()> {
     guards::check_ring(&topology).map_err(|reason| refusal(reason, topology.is_recovering()))?;
     let is_served = topology.uncovered.is_empty() && topology.segments.iter().all(|it| it.serves());
     let outcome = if is_served && !topology.is_recovering() {
-        Outcome::NothingToRecover
+        RecoveryOutcome::NothingToRecover
     } else {
         recover(&args, Courier::new(caller, &topology), &topology).await?
     };
     match outcome {
-        Outcome::NothingToRecover => println!("Every segment has a majority. There is nothing to recover."),
-        Outcome::Recovered { losses, .. } => println!("{}", summary(&losses)),
-        Outcome::Overtaken => {
+        RecoveryOutcome::NothingToRecover => {
+            println!("Every segment has a majority. There is nothing to recover.")
+        }
+        RecoveryOutcome::Recovered { losses, .. } => println!("{}", summary(&losses)),
+        RecoveryOutcome::Overtaken => {
             bail!("another `torc recover` has taken over; `torc status` shows how far it is")
         }
-        Outcome::Declined | Outcome::Refused(_) => unreachable!("those have become errors"),
+        RecoveryOutcome::Declined | RecoveryOutcome::Refused(_) => unreachable!("those have become errors"),
     }
     Ok(())
 }
@@ -108,7 +112,7 @@ async fn look(caller: &Caller, endpoints: &[String]) -> Result<Topology> {
     }
 }
 
-async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<Outcome> {
+async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<RecoveryOutcome> {
     let mut now = Instant::default();
     let begin = |now| {
         let options = Options { seed: getrandom::u64()?, patience: PATIENCE, even_if_healthy: false };
@@ -139,10 +143,10 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
                     is_committed |= matches!(next, Stage::Installing);
                     stage = next;
                 }
-                Step::Done(Outcome::Declined) => {
+                Step::Done(RecoveryOutcome::Declined) => {
                     return Err(refusal(objection.expect("this command has declined"), is_committed));
                 }
-                Step::Done(Outcome::Refused(obstacle)) => {
+                Step::Done(RecoveryOutcome::Refused(obstacle)) => {
                     let lacks_nodes = matches!(obstacle, Obstacle::TooFewNodes { .. });
                     // To start more nodes behind a partition would be the wrong remedy.
                     let silence = topology.likely_partition().filter(|_| lacks_nodes);

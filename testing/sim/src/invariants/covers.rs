@@ -1,14 +1,14 @@
 //! While a cover is open in the newest view of its root, the newest view of every key in its range lists it.
 
-use torc_protocol::invariants::Digest;
+use torc_protocol::invariants::Fingerprint;
 use torc_protocol::keys::KeyRange;
 
 #[derive(Clone)]
 pub struct ViewCovers {
     pub range: KeyRange,
     pub epoch: u64,
-    pub listed: Vec<Digest>,
-    pub open: Vec<(KeyRange, Digest)>,
+    pub listed: Vec<Fingerprint>,
+    pub open: Vec<(KeyRange, Fingerprint)>,
 }
 
 /// The newest view that any node has adopted for each key, cut down to the keys for which it is the newest.

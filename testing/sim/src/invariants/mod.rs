@@ -12,7 +12,7 @@ use std::fmt::Debug;
 use torc_protocol::Node;
 use torc_protocol::era::{Era, IssuedPlan};
 use torc_protocol::identity::RingId;
-use torc_protocol::invariants::{Ballot, Digest, Fact, Memory, Transaction};
+use torc_protocol::invariants::{Fact, Fingerprint, LastCheck, OpaqueBallot, OpaqueTxnId};
 use torc_protocol::time::Timestamp;
 
 use covers::{NewestViews, ViewCovers};
@@ -23,7 +23,7 @@ use views::{Views, Vouched};
 /// What is remembered of one run of one node.
 #[derive(Default)]
 pub struct RunRecord {
-    memory: Memory,
+    memory: LastCheck,
     vouched: Vouched,
 }
 
@@ -55,15 +55,15 @@ struct RingRecord {
     resolved: BTreeMap<Era, ResolvedTimestamps>,
     revisions: BTreeMap<Era, Revisions>,
     /// No era may decide otherwise than another has, whatever has been lost.
-    decisions: BTreeMap<Transaction, Option<Timestamp>>,
+    decisions: BTreeMap<OpaqueTxnId, Option<Timestamp>>,
 }
 
 #[derive(Default)]
 struct EraRecord {
     views: Views,
     newest_views: NewestViews,
-    proposed_views: BTreeMap<Ballot, Digest>,
-    proposed_votes: BTreeMap<(Transaction, Ballot), Digest>,
+    proposed_views: BTreeMap<OpaqueBallot, Fingerprint>,
+    proposed_votes: BTreeMap<(OpaqueTxnId, OpaqueBallot), Fingerprint>,
 }
 
 impl RingRecord {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use torc_protocol::invariants::Transaction;
+use torc_protocol::invariants::OpaqueTxnId;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
@@ -11,19 +11,19 @@ type Part = (KeyRange, Vec<Key>);
 
 #[derive(Default)]
 pub struct Revisions {
-    parts: BTreeMap<Transaction, Vec<Part>>,
-    commits: BTreeMap<Timestamp, Vec<Transaction>>,
+    parts: BTreeMap<OpaqueTxnId, Vec<Part>>,
+    commits: BTreeMap<Timestamp, Vec<OpaqueTxnId>>,
 }
 
 impl Revisions {
     /// A direct attempt that goes on as a relayed one may have its locks from later views than it first asked.
-    pub fn note_locks(&mut self, transaction: Transaction, segment: KeyRange, keys: Vec<Key>) {
+    pub fn note_locks(&mut self, transaction: OpaqueTxnId, segment: KeyRange, keys: Vec<Key>) {
         let parts = self.parts.entry(transaction).or_default();
         parts.retain(|(earlier, _)| !earlier.overlaps(&segment));
         parts.push((segment, keys));
     }
 
-    pub fn check_commit(&mut self, transaction: Transaction, at: Timestamp) -> Result<(), String> {
+    pub fn check_commit(&mut self, transaction: OpaqueTxnId, at: Timestamp) -> Result<(), String> {
         let others = self.commits.entry(at).or_default();
         if others.contains(&transaction) {
             return Ok(());

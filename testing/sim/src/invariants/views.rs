@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use torc_protocol::invariants::{Digest, Run};
+use torc_protocol::invariants::{Fingerprint, Run};
 use torc_protocol::keys::KeyRange;
 
 struct View {
     range: KeyRange,
     members: Vec<Run>,
-    digest: Digest,
+    digest: Fingerprint,
 }
 
 /// Every view that any node has adopted, by epoch.
@@ -21,7 +21,7 @@ impl Views {
         range: KeyRange,
         epoch: u64,
         members: Vec<Run>,
-        digest: Digest,
+        digest: Fingerprint,
     ) -> Result<(), String> {
         let views = self.0.entry(epoch).or_default();
         match views.iter().find(|view| view.range.overlaps(&range)) {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use torc_protocol::RequestId;
-use torc_protocol::era::{Forecast, LossKind, Options, Outcome, Recovery, Response, Stage, Step};
+use torc_protocol::era::{Forecast, LossKind, Options, Recovery, RecoveryOutcome, Response, Stage, Step};
 use torc_protocol::time::Instant;
 
 use super::process::Input;
@@ -32,7 +32,7 @@ pub struct Transcript {
     pub stages: Vec<Stage>,
     pub forecasts: Vec<Forecast>,
     /// A command that is killed never gets one.
-    pub outcome: Option<Outcome>,
+    pub outcome: Option<RecoveryOutcome>,
 }
 
 struct Command {

@@ -52,7 +52,7 @@ impl Blackout {
         (blackout, command)
     }
 
-    fn await_end(&mut self, command: CommandId) -> era::Outcome {
+    fn await_end(&mut self, command: CommandId) -> era::RecoveryOutcome {
         assert!(self.ring.step_until(3 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
         self.ring.transcript(command).outcome.clone().expect("it has ended")
     }
@@ -96,7 +96,7 @@ fn a_command_that_is_killed_is_finished_by_running_it_again() {
 fn the_command_repeats_by_itself_if_a_signer_is_lost() {
     at_every_step(|mut blackout, command| {
         blackout.ring.destroy(blackout.members[3]);
-        assert!(matches!(blackout.await_end(command), era::Outcome::Recovered { .. }));
+        assert!(matches!(blackout.await_end(command), era::RecoveryOutcome::Recovered { .. }));
         blackout.assert_nothing_is_lost();
     });
 }
@@ -107,7 +107,7 @@ fn a_signer_may_be_rebooted_at_any_step() {
         blackout.ring.crash(blackout.members[3]);
         blackout.ring.run_for(SECOND / 2);
         blackout.ring.start(blackout.members[3]);
-        assert!(matches!(blackout.await_end(command), era::Outcome::Recovered { .. }));
+        assert!(matches!(blackout.await_end(command), era::RecoveryOutcome::Recovered { .. }));
         blackout.assert_nothing_is_lost();
     });
 }
@@ -118,7 +118,7 @@ fn a_signer_may_be_rolled_back_to_before_its_seal() {
         let Some(copy) = blackout.ring.disk_before_seal(blackout.members[3]) else { return };
         blackout.ring.roll_back(blackout.members[3], copy);
         blackout.ring.start(blackout.members[3]);
-        assert!(matches!(blackout.await_end(command), era::Outcome::Recovered { .. }));
+        assert!(matches!(blackout.await_end(command), era::RecoveryOutcome::Recovered { .. }));
         blackout.assert_nothing_is_lost();
     });
 }
@@ -128,7 +128,10 @@ fn two_operators_who_race_leave_one_ring_and_nobody_out() {
     at_every_step(|mut blackout, first| {
         let second = blackout.ring.begin_recovery(blackout.members[2], LOSING_NOTHING);
         let outcomes = [first, second].map(|command| blackout.await_end(command));
-        assert!(outcomes.iter().any(|it| matches!(it, era::Outcome::Recovered { .. })), "{outcomes:?}");
+        assert!(
+            outcomes.iter().any(|it| matches!(it, era::RecoveryOutcome::Recovered { .. })),
+            "{outcomes:?}"
+        );
         blackout.ring.run_for(PROMISE);
         let ring = &blackout.ring;
         assert!(

@@ -166,7 +166,10 @@ fn a_recovery_does_not_wipe_a_member_that_holds_out_against_a_much_later_view() 
         assert!(ring.has_on_disk(members[0], "outside"));
         let outcome =
             ring.try_to_recover(inside[0], Operator { even_if_healthy: true, ..LOSING_RECENT_WRITES });
-        assert!(matches!(outcome, Some(era::Outcome::Refused(Obstacle::TwoLines { .. }))), "{outcome:?}");
+        assert!(
+            matches!(outcome, Some(era::RecoveryOutcome::Refused(Obstacle::TwoLines { .. }))),
+            "{outcome:?}"
+        );
     }
 }
 

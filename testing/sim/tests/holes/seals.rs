@@ -43,7 +43,7 @@ fn a_sealed_minority_can_be_joined_and_then_recovered() {
     ring.run_for(SECOND);
     (2..5).for_each(|node| ring.destroy(MachineId(node)));
     let outcome = ring.try_to_recover(ENTRANCE, LOSING_RECENT_WRITES);
-    assert_eq!(outcome, Some(era::Outcome::Refused(era::Obstacle::TooFewNodes { needed: 1 })));
+    assert_eq!(outcome, Some(era::RecoveryOutcome::Refused(era::Obstacle::TooFewNodes { needed: 1 })));
     (0..3).for_each(|_| _ = ring.add_machine());
     ring.run_for(PROMISE);
     ring.recover_via(ENTRANCE, LOSING_RECENT_WRITES);

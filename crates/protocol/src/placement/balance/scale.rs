@@ -10,7 +10,7 @@ const SEGMENTS_PER_SHARE: u64 = 3;
 const SEGMENTS_PER_DISK: u64 = 8;
 /// In units of light work: no share is smaller. A node with less is nearly idle, and every move leaves a stale view in
 /// the cache of every other node.
-const LEAST_SHARE: u64 = 5;
+const MIN_SHARE: u64 = 5;
 /// How far above its share a node's work may be before anything moves for its sake.
 const WORK_SLACK: f64 = 0.1;
 /// Measured work varies by about its square root, and the slack grows by this multiple of that.
@@ -38,7 +38,7 @@ impl Scale {
     pub fn new<'a>(tuning: &Tuning, descriptors: impl Iterator<Item = &'a NodeDescriptor> + Clone) -> Self {
         let total: Load = descriptors.clone().map(|descriptor| descriptor.load).sum();
         let count = descriptors.clone().count() as u64;
-        let least_work = (LEAST_SHARE * tuning.light_work).max(1);
+        let least_work = (MIN_SHARE * tuning.light_work).max(1);
         let mean_work = (total.work / count).max(least_work);
         // A hot spot that is too much for one node cannot be shared out, so it does not count towards the others'
         // shares. The bytes that its node has given away to make room for it do count.

@@ -22,10 +22,10 @@ use crate::wire::{Caller, FenceId, FenceToken, Reply, Request, View};
 const MAX_READERS: usize = 1 << 14;
 /// An attempt that fences more segments than this is wide.
 pub(crate) const FEW_SEGMENTS: usize = 8;
-const LONGEST_SETTLING: Duration = Duration::from_secs(5);
+const MAX_SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
-struct Reader {
+struct FenceWaiter {
     caller: Caller,
     ranges: Vec<KeyRange>,
     /// How many fences have failed it so far. Each makes the next one hold for longer.
@@ -51,7 +51,7 @@ struct SegmentFence {
 }
 
 #[derive(Debug)]
-struct Attempt {
+struct FenceAttempt {
     phase: Phase,
     fences: Vec<SegmentFence>,
     /// First the start of the youngest pending writer, then the snapshot's timestamp.
@@ -67,16 +67,16 @@ struct Attempt {
 #[derive(Debug, Default)]
 pub(crate) struct SharedSnapshots {
     /// The running attempt is for the first `served` of these.
-    readers: Vec<Reader>,
+    readers: Vec<FenceWaiter>,
     served: usize,
-    attempt: Option<Attempt>,
+    attempt: Option<FenceAttempt>,
     rests_until: Instant,
 }
 
 impl SharedSnapshots {
     pub fn add_reader(&mut self, io: &mut Io, caller: Caller, ranges: Vec<KeyRange>, failures: u32) {
         if self.readers.len() < MAX_READERS {
-            self.readers.push(Reader { caller, ranges, failures });
+            self.readers.push(FenceWaiter { caller, ranges, failures });
         } else {
             io.count_refusal(RefusalReason::ReplicaFenceReaders);
         }
@@ -93,7 +93,7 @@ impl SharedSnapshots {
                 let timeout = (cx.io.tuning.fence_timeout + 4 * cx.peers.detector.slow_round_trip())
                     * (2 + failures.min(16))
                     / 2;
-                self.attempt = Some(ready!(Attempt::begin(cx, &self.readers, timeout)));
+                self.attempt = Some(ready!(FenceAttempt::begin(cx, &self.readers, timeout)));
                 self.served = self.readers.len();
                 continue;
             };
@@ -121,8 +121,8 @@ impl SharedSnapshots {
     }
 }
 
-impl Attempt {
-    fn begin(cx: &mut Context, readers: &[Reader], timeout: Duration) -> Poll<Self> {
+impl FenceAttempt {
+    fn begin(cx: &mut Context, readers: &[FenceWaiter], timeout: Duration) -> Poll<Self> {
         let mut ranges: Vec<KeyRange> = readers
             .iter()
             .flat_map(|reader| &reader.ranges)
@@ -206,7 +206,7 @@ impl Attempt {
                 let cannot_finish = self.phase != Phase::Settle || fence.has_lost_a_holder(cx);
                 if is_superseded
                     || (cx.io.sleep_until(self.expires).is_ready() && cannot_finish && !complete)
-                    || cx.io.sleep_until(self.expires + LONGEST_SETTLING).is_ready()
+                    || cx.io.sleep_until(self.expires + MAX_SETTLING).is_ready()
                 {
                     return Poll::Ready(None);
                 }

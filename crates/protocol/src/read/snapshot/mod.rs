@@ -4,7 +4,7 @@ mod choice;
 mod fence_request;
 mod fencing;
 mod moves;
-mod reach;
+mod targets;
 
 pub(super) use choice::TimestampChoice;
 pub(crate) use fencing::{FEW_SEGMENTS, SharedSnapshots};

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::types::{Key, KeyRange, Sender, Timestamp};
 use crate::wire::TxnId;
 
-const MOST_AWAITED: usize = 256;
+const MAX_AWAITED: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lock {
@@ -67,5 +67,5 @@ pub(crate) fn ids<'a>(locks: impl Iterator<Item = &'a Lock>) -> Vec<TxnId> {
 /// The same for only the last few, which in a listing that grows are the youngest, and so the last to be decided. When
 /// commits stall, thousands of locks and of readers pile up. A replica that even looked at every pair would never catch up.
 pub(crate) fn last_ids<'a>(locks: impl DoubleEndedIterator<Item = &'a Lock>) -> Vec<TxnId> {
-    ids(locks.rev().take(MOST_AWAITED))
+    ids(locks.rev().take(MAX_AWAITED))
 }

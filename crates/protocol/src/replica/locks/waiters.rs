@@ -31,7 +31,7 @@ impl WaitingPrepare {
 }
 
 #[derive(Debug)]
-struct Waiter {
+struct LockWaiter {
     request: WaitingPrepare,
     /// The transaction that it waits for, or `None` once that has released its locks.
     behind: Option<TxnId>,
@@ -40,7 +40,7 @@ struct Waiter {
 
 #[derive(Debug, Default)]
 pub(crate) struct Waiters {
-    waiting: Vec<Waiter>,
+    waiting: Vec<LockWaiter>,
     some_are_free: bool,
 }
 
@@ -50,7 +50,7 @@ impl Waiters {
         self.waiting.retain(|waiter| waiter.request.caller != request.caller);
         let has_room = self.waiting.len() < MAX_WAITERS;
         if has_room {
-            self.waiting.push(Waiter { request, behind: Some(behind), since: now });
+            self.waiting.push(LockWaiter { request, behind: Some(behind), since: now });
         }
         has_room
     }
@@ -88,7 +88,7 @@ impl Waiters {
         self.refuse(io, |waiter| waiter.request.prepare.part.writes_in(ranges));
     }
 
-    fn refuse(&mut self, io: &mut Io, which: impl Fn(&Waiter) -> bool) {
+    fn refuse(&mut self, io: &mut Io, which: impl Fn(&LockWaiter) -> bool) {
         for waiter in self.waiting.extract_if(.., |waiter| which(waiter)) {
             io.reply(waiter.request.caller, Reply::Conflict);
         }

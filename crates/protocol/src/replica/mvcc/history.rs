@@ -13,7 +13,7 @@ use crate::types::{Change, Head, Heads, KeyRange, Source, Store, Table, Timestam
 /// After this many steps back along a key's versions, the search also works forwards from the wanted timestamp, one
 /// bucket for each step. Either way can be long: one if the key has many versions, the other if it was long
 /// unchanged.
-const LONGEST_WALK: usize = 8;
+const MAX_WALK: usize = 8;
 /// Both are long if it was first unchanged and then busy. So each such step also tries a bucket in between. Multiples of
 /// this, which is the golden ratio's share of 2^64, spread those tries evenly.
 const GOLDEN_STRIDE: u64 = 0x9E37_79B9_7F4A_7C15;
@@ -46,7 +46,7 @@ impl<'a> PastVersions<'a> {
 
     pub fn version_of(&mut self, key: &[u8], newest: Timestamp) -> Option<Value> {
         self.keys_asked += 1;
-        if self.keys_asked == LONGEST_WALK {
+        if self.keys_asked == MAX_WALK {
             self.is_empty =
                 self.superseded.scan(&Heads(self.store), &[], |_| ControlFlow::Break(())).is_none();
         }
@@ -75,7 +75,7 @@ impl<'a> FirstVersions<'a> {
         let until = end_of_bucket(at);
         let (asked, is_empty) = self.buckets.entry(until).or_default();
         *asked += 1;
-        if *asked == LONGEST_WALK {
+        if *asked == MAX_WALK {
             let after = whole_buckets(until.previous());
             let bucket = Timeline { table: Table::History, range: self.range, after, until };
             *is_empty = bucket.scan(&Heads(self.store), &[], |_| ControlFlow::Break(())).is_none();
@@ -100,7 +100,7 @@ pub(super) fn step_over(
             found => return (later, found),
         }
         steps += 1;
-        if steps >= LONGEST_WALK {
+        if steps >= MAX_WALK {
             let searched_from = searched_to;
             searched_to = end_of_bucket(searched_from.next()).min(later);
             later = first_in_bucket(store, key, searched_from, later);

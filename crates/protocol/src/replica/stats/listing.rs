@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use crate::types::KeyRange;
 
-/// A range counts once it leads all other ranges together by this many readers. Its lead is capped at `LONGEST_LEAD`.
+/// A range counts once it leads all other ranges together by this many readers. Its lead is capped at `MAX_LEAD`.
 const LEAD: u8 = 8;
-const LONGEST_LEAD: u8 = 32;
+const MAX_LEAD: u8 = 32;
 /// How long it is remembered without readers. That is long, since readers are refused in just the troubles in which
 /// it matters most.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ impl Listing {
             self.candidate = Some(range.clone());
         }
         if self.candidate.as_ref() == Some(range) && !is_anchored_elsewhere {
-            self.lead = LONGEST_LEAD.min(self.lead + 1);
+            self.lead = MAX_LEAD.min(self.lead + 1);
             self.unread_for = Duration::ZERO;
         } else {
             self.lead = self.lead.saturating_sub(1);
@@ -72,7 +72,7 @@ mod tests {
 
         let mut unread = listing.clone();
         unread.tick(2 * MEMORY);
-        (0..LONGEST_LEAD).for_each(|_| listing.note_read_conflict(&popular, true));
+        (0..MAX_LEAD).for_each(|_| listing.note_read_conflict(&popular, true));
         assert_eq!((unread.range(), listing.range()), (None, None));
     }
 }

@@ -16,9 +16,9 @@ const ROWS_PER_WORK: u64 = 10;
 /// The rate is the mean of so many ticks, without the busiest and the idlest third. So a burst or a
 /// passing scan, which would be over before anything could move, counts for nothing.
 const TICKS_KEPT: usize = 18;
-/// A sample is closed at the first tick at which it has this many keys. It is thinned when it reaches `MOST_KEYS`.
-const FEWEST_KEYS: usize = 48;
-const MOST_KEYS: usize = 128;
+/// A sample is closed at the first tick at which it has this many keys. It is thinned when it reaches `MAX_KEYS`.
+const MIN_KEYS: usize = 48;
+const MAX_KEYS: usize = 128;
 /// The recent samples say where the work is now, and the others where it has been for a while.
 const RECENT_SAMPLES: usize = 3;
 const SAMPLES_KEPT: usize = 8;
@@ -88,7 +88,7 @@ impl Traffic {
         while self.next_draw < self.total {
             // A copy, since the key may be a slice of a large packet.
             self.drawn.push(Key::copy_from_slice(key));
-            if self.drawn.len() >= MOST_KEYS {
+            if self.drawn.len() >= MAX_KEYS {
                 self.drawn = self.drawn.drain(..).step_by(2).collect();
                 self.thinning += 1;
             }
@@ -109,7 +109,7 @@ impl Traffic {
         let third = TICKS_KEPT / 3;
         sorted.sort_by(f64::total_cmp);
         self.rate = sorted[third..2 * third].iter().sum::<f64>() / third as f64;
-        if self.drawn.len() >= FEWEST_KEYS {
+        if self.drawn.len() >= MIN_KEYS {
             let mut sample = std::mem::take(&mut self.drawn);
             sample.sort();
             if self.samples.len() == SAMPLES_KEPT {
@@ -117,7 +117,7 @@ impl Traffic {
             }
             self.samples.push_back(sample);
             self.thinning = self.thinning.saturating_sub(2);
-            if let Some((old, new)) = self.old_and_new().filter(|(old, _)| old.len() >= FEWEST_KEYS / 2) {
+            if let Some((old, new)) = self.old_and_new().filter(|(old, _)| old.len() >= MIN_KEYS / 2) {
                 let spot = find_spot(old, new).or_else(|| spot_in(self.listing.range()?, new));
                 self.has_enough_samples = true;
                 self.spot = spot;
@@ -140,7 +140,7 @@ impl Traffic {
 
     /// Whether it has been watched for long enough to tell a spot from a busy range.
     pub fn is_charted(&self) -> bool {
-        self.has_enough_samples && self.keys().count() >= FEWEST_KEYS / 2
+        self.has_enough_samples && self.keys().count() >= MIN_KEYS / 2
     }
 
     /// The spot, if there is one, and its work a second.

@@ -20,7 +20,7 @@ use crate::wire::Cover;
 const FEW_SEGMENTS: usize = 2;
 
 #[derive(Debug, Default)]
-pub(super) struct Reach {
+pub(super) struct SnapshotTargets {
     /// Since when it has relied on a root outside its ranges.
     has_gone_afar_at: Option<Instant>,
     /// Such a root was too busy or out of reach, although the ranges themselves may not be.
@@ -38,7 +38,7 @@ struct ScanReach {
     is_covered: bool,
 }
 
-impl Reach {
+impl SnapshotTargets {
     /// The slices of an attempt. Its timestamp must be taken afterwards, so that it is above the covers' floors.
     pub fn locate(&mut self, cx: &mut Context, scans: &[Scan]) -> Poll<Slices> {
         let mut found = Vec::new();

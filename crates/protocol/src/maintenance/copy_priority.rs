@@ -4,13 +4,13 @@ use crate::reconciler::Job;
 use crate::wire::Reason;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Precedence {
+pub(super) struct CopyPriority {
     most_urgent: Option<Reason>,
     /// A learner's seat has no vote, so its catch-up goes before any copy that is no repair.
     is_catching_up: bool,
 }
 
-impl Precedence {
+impl CopyPriority {
     pub fn among<'a>(jobs: impl Iterator<Item = &'a Job> + Clone) -> Self {
         let reasons = jobs.clone().filter_map(|job| match job {
             Job::Handoff(handoff) if handoff.is_copying() => Some(handoff.invitation.reason),

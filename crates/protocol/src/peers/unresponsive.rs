@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use crate::types::{Instant, Timestamp};
-use crate::wire::Reach;
+use crate::wire::AlertScope;
 
 /// However long a peer has been silent, a request that would have used it tries it this often.
 const SLOWEST_TRY: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
-pub(crate) struct Doubt {
+pub(crate) struct Unresponsive {
     /// When this node sent the first of the probes that the peer has left unanswered, once there have been enough.
     pub unanswered_since: Option<Instant>,
     /// Whether another node has said that it gets no answer either.
@@ -21,17 +21,17 @@ pub(crate) struct Doubt {
     next_try: Instant,
 }
 
-impl Doubt {
+impl Unresponsive {
     /// How long this node has gone on asking the peer in vain.
     pub fn length(&self, now: Instant) -> Duration {
         let since = self.first_try.into_iter().chain(self.unanswered_since).min();
         since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    pub fn alerted_at(&mut self, reach: Reach) -> &mut Option<Timestamp> {
+    pub fn alerted_at(&mut self, reach: AlertScope) -> &mut Option<Timestamp> {
         match reach {
-            Reach::BusyNodes => &mut self.busy_nodes_alerted_at,
-            Reach::AllNodes => &mut self.all_nodes_alerted_at,
+            AlertScope::BusyNodes => &mut self.busy_nodes_alerted_at,
+            AlertScope::AllNodes => &mut self.all_nodes_alerted_at,
         }
     }
 

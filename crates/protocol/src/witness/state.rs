@@ -14,14 +14,14 @@ use crate::wire::{Caller, Milestone, Reply, Standing, View};
 /// After a reboot, once enough of a few witnesses have confirmed, the others and every contact get this many ticks to object.
 const TICKS_FOR_OBJECTIONS: u64 = 4;
 /// With so many witnesses outside a view, the word of most of them is enough without that wait.
-const PLENTY: usize = 8;
+const WITNESSES_TO_SKIP_WAIT: usize = 8;
 /// A node waits at most this many ticks for its witnesses' first answers, since a kill must never need an operator.
 const TICKS_FOR_FIRST_ANSWERS: u64 = 2;
 /// By this tick of a run, witnesses that started with it and have slow disks have confirmed it.
 const TICKS_TO_BE_CONFIRMED: u64 = 4 * TICKS_FOR_OBJECTIONS;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Answer {
+pub(crate) struct WitnessReply {
     pub at: Instant,
     /// When it first answered in this run.
     first_tick: u64,
@@ -43,12 +43,12 @@ pub(crate) struct HeldAcceptance {
 }
 
 #[derive(Debug)]
-pub(crate) struct Testimony {
+pub(crate) struct WitnessState {
     pub lineage: Lineage,
     /// The last write of the lineage since the start. Witnesses are told nothing until it is synced.
     pub saved: SyncTicket,
     /// The last answer that each node has given directly.
-    pub answers: BTreeMap<NodeId, Answer>,
+    pub answers: BTreeMap<NodeId, WitnessReply>,
     /// What each node has last said that it holds, by any path. All of these are in the lineage, or have made it disown
     /// its earlier runs.
     held: BTreeMap<NodeId, Milestone>,
@@ -61,7 +61,7 @@ pub(crate) struct Testimony {
     pub ticks: u64,
 }
 
-impl Testimony {
+impl WitnessState {
     pub fn load(disk: &Disk, run: Incarnation) -> Self {
         let lineage = Lineage::load(disk, run);
         Self {
@@ -79,7 +79,7 @@ impl Testimony {
     /// Only an answer that has come directly helps to vouch for a seat, since other questions go along with those.
     pub fn note_answer(&mut self, now: Instant, from: NodeId) {
         let first_tick = self.answers.get(&from).map_or(self.ticks, |last| last.first_tick);
-        self.answers.insert(from, Answer { at: now, first_tick, has_resigned: false });
+        self.answers.insert(from, WitnessReply { at: now, first_tick, has_resigned: false });
     }
 
     /// Returns whether what the witness holds shows that this disk is an old copy.
@@ -153,7 +153,7 @@ impl Testimony {
     fn is_confirmed_by(&self, witnesses: &[Witness], view: &View) -> bool {
         let needed = || outside(witnesses, view);
         if needed().next().is_some() {
-            let is_plenty = needed().count() >= PLENTY;
+            let is_plenty = needed().count() >= WITNESSES_TO_SKIP_WAIT;
             let wait = if is_plenty { 0 } else { TICKS_FOR_OBJECTIONS };
             let answers = needed().filter_map(|witness| self.answers.get(&witness.peer.id));
             let ripe = answers.filter(|answer| self.ticks >= answer.first_tick + wait);

@@ -9,7 +9,7 @@ use crate::types::{Direction, Instant, KeyRange};
 
 const VISITS_AT_ONCE: usize = 128;
 
-/// What a sweep does at one segment.
+/// What a fan-out does at one segment.
 pub(super) trait Visit {
     type Finding;
 
@@ -18,14 +18,14 @@ pub(super) trait Visit {
 }
 
 #[derive(Debug)]
-pub(super) struct Sweep<V: Visit> {
+pub(super) struct FanOut<V: Visit> {
     /// Each with the earliest time of its visit, and in that order.
     unvisited: VecDeque<(Instant, KeyRange)>,
     visits: Vec<(KeyRange, V)>,
     findings: Vec<(KeyRange, V::Finding)>,
 }
 
-impl<V: Visit> Sweep<V> {
+impl<V: Visit> FanOut<V> {
     pub fn new(range: KeyRange) -> Self {
         Self { unvisited: [(Instant(0), range)].into(), visits: Vec::new(), findings: Vec::new() }
     }

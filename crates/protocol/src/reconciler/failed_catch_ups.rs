@@ -16,7 +16,7 @@ const PROGRESS_LASTS: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(35);
 
 #[derive(Debug, Default)]
-pub(crate) struct Setbacks {
+pub(crate) struct FailedCatchUps {
     own_progress: Option<Instant>,
     stalled_since: BTreeMap<NodeId, Instant>,
     short_since: Option<Instant>,
@@ -28,7 +28,7 @@ pub(crate) struct Setbacks {
     replacements: u32,
 }
 
-impl Setbacks {
+impl FailedCatchUps {
     /// Views may change more often than the patience lasts, so the wait goes on.
     pub fn note_view(&mut self, view: &View, has_replaced: bool) {
         self.stalled_since.retain(|&node, _| view.member(node).is_some());

@@ -9,20 +9,20 @@ use crate::types::{NodeId, Peer};
 use crate::wire::Reliance;
 
 #[derive(Debug, Default)]
-pub(super) struct Discharge {
+pub(super) struct ResignationAcks {
     /// The latest answer of each node.
-    answers: BTreeMap<NodeId, Answer>,
+    answers: BTreeMap<NodeId, ResignationAck>,
 }
 
 #[derive(Debug)]
-struct Answer {
+struct ResignationAck {
     reliance: Reliance,
     groups: BTreeSet<Vec<Peer>>,
 }
 
-impl Discharge {
+impl ResignationAcks {
     pub fn note_answer(&mut self, from: NodeId, reliance: Reliance, groups: BTreeSet<Vec<Peer>>) {
-        self.answers.insert(from, Answer { reliance, groups });
+        self.answers.insert(from, ResignationAck { reliance, groups });
     }
 
     /// A roll call can do without the witnesses of a minority of a group's seats. Members that this node does not witness count

@@ -19,9 +19,9 @@ struct Shortage {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Shortages(BTreeMap<Key, Shortage>);
+pub(super) struct StalledRepairs(BTreeMap<Key, Shortage>);
 
-impl Shortages {
+impl StalledRepairs {
     /// `short` are the segments whose groups are short now.
     pub fn update(&mut self, now: Instant, short: impl Iterator<Item = Key>) {
         let mut ended = std::mem::take(&mut self.0);
@@ -49,11 +49,11 @@ mod tests {
     #[test]
     fn only_the_end_of_a_shortage_that_is_as_old_counts_as_progress() {
         let at = |seconds| Instant(0) + Duration::from_secs(seconds);
-        let mut shortages = Shortages::default();
+        let mut stalled_repairs = StalledRepairs::default();
         for (seconds, short) in [(0, &["a", "b"][..]), (100, &["a"]), (200, &["a", "c"]), (300, &["a"])] {
-            shortages.update(at(seconds), short.iter().map(|&key| Key::from(key)));
+            stalled_repairs.update(at(seconds), short.iter().map(|&key| Key::from(key)));
         }
-        let stalls = ["a", "b"].map(|key| shortages.stalled_for(at(400), &Key::from(key)).as_secs());
+        let stalls = ["a", "b"].map(|key| stalled_repairs.stalled_for(at(400), &Key::from(key)).as_secs());
         assert_eq!(stalls, [300, 0]);
     }
 }

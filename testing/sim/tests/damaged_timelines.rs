@@ -42,7 +42,7 @@ fn assert_nothing_is_lost(ring: &mut Scenario, members: [MachineId; 3]) {
 #[test]
 fn a_lost_change_index_is_made_again_and_brings_a_lagging_member_up_to_date() {
     let (mut ring, members @ [a, b, c]) = trio();
-    let copying = [RequestKind::Prepare, RequestKind::Decide, RequestKind::Apply, RequestKind::Pull];
+    let copying = [RequestKind::Prepare, RequestKind::Decide, RequestKind::ApplyVersions, RequestKind::Pull];
     lose(&mut ring, move |packet| (packet.to == c || packet.from == c) && carries_any(packet, &copying));
     write_keys(&mut ring, a);
     for (node, shares) in [(a, 0.0..0.7), (b, 0.3..1.0)] {

@@ -146,7 +146,9 @@ fn it_would_if_the_holder_let_go_of_its_copy() {
     let leave = |ring: &mut Scenario, id| {
         ring.pause(id);
         ring.run_for(3 * SECOND);
-        lose(ring, move |packet| packet.to == id && packet.carries(torc_protocol::MessageKind::Invite));
+        lose(ring, move |packet| {
+            packet.to == id && packet.carries(torc_protocol::MessageKind::SeatInvitation)
+        });
         ring.resume(id);
     };
     assert!(cost_of_an_absence(None, leave, |ring, _| heal(ring)) < BULK / 10);
@@ -432,7 +434,7 @@ fn a_seat_that_turns_thin_late_does_not_begin_the_wait_for_its_site_anew() {
             ring.destroy(node);
         }
     }
-    lose(&mut ring, |packet| packet.carries(torc_protocol::MessageKind::Invite));
+    lose(&mut ring, |packet| packet.carries(torc_protocol::MessageKind::SeatInvitation));
     ring.run_for(100 * SECOND);
     heal(&mut ring);
     ring.run_for(90 * SECOND);

@@ -40,7 +40,8 @@ fn watch_packets(
     let log = seen.clone();
     ring.intercept(move |envelope| {
         log.borrow_mut().extend(envelope.packet.kinds().map(|kind| (kind, envelope.to)));
-        let has_versions = envelope.packet.kinds().any(|kind| kind == Kind::Request(RequestKind::Apply));
+        let has_versions =
+            envelope.packet.kinds().any(|kind| kind == Kind::Request(RequestKind::ApplyVersions));
         if loses_versions && has_versions { Fate::Drop } else { Fate::Deliver }
     });
     move |wanted| seen.borrow().iter().filter(|(kind, _)| *kind == wanted.into()).map(|&(_, to)| to).collect()
@@ -57,7 +58,7 @@ fn three_members_lock_and_accept_and_all_five_get_the_write() {
     assert_eq!(lockers.len(), 3);
     assert_eq!(receivers(RequestKind::AcceptVotes), lockers);
     assert_eq!(receivers(RequestKind::Decide), lockers);
-    assert_eq!(&receivers(RequestKind::Apply) | &lockers, members.into_iter().collect());
+    assert_eq!(&receivers(RequestKind::ApplyVersions) | &lockers, members.into_iter().collect());
     assert_eq!(ring.events().get(Event::VersionsSynchronized), 0);
     assert_eq!(ring.events().get(Event::CommitRecovered), 0);
     ring.judge().unwrap();

@@ -171,7 +171,7 @@ fn a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others() {
     let (mut ring, _) = ring_of_many_segments();
     // A writer that stays undecided keeps every watch of its key from beginning.
     let deciding =
-        [RequestKind::Vote, RequestKind::PromiseVotes, RequestKind::AcceptVotes, RequestKind::Decide];
+        [RequestKind::DirectVote, RequestKind::PromiseVotes, RequestKind::AcceptVotes, RequestKind::Decide];
     ring.intercept(move |envelope| {
         if deciding.iter().any(|&kind| envelope.carries(kind)) { Fate::Drop } else { Fate::Deliver }
     });

@@ -29,7 +29,7 @@ impl Drain {
         }
         let mut highest = Timestamp::ZERO;
         for reply in self.0.replies() {
-            let Reply::Settled { clock } = *reply else { return Poll::Ready(None) };
+            let Reply::WritersSettled { clock } = *reply else { return Poll::Ready(None) };
             highest = highest.max(clock);
         }
         Poll::Ready(Some(highest))

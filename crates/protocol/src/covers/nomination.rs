@@ -79,7 +79,7 @@ struct ActivityQuery(Call);
 impl ActivityQuery {
     fn begin(cx: &mut Context, tile: &Tile) -> Self {
         let members = cx.nearest_first(&tile.view, 0);
-        let targets = members.iter().map(|member| (member.peer, Request::Survey(tile.range.clone())));
+        let targets = members.iter().map(|member| (member.peer, Request::CoverActivity(tile.range.clone())));
         let timeout = cx.io.tuning.probe_interval;
         Self(Call::hedged(cx, &tile.view, &tile.range.start, targets, 1).with_timeout(timeout))
     }
@@ -91,7 +91,7 @@ impl Visit for ActivityQuery {
     fn advance(&mut self, cx: &mut Context) -> Poll<Option<RangeActivity>> {
         _ = ready!(self.0.poll_count(cx, 1));
         match self.0.replies().next() {
-            Some(&Reply::Surveyed(activity)) => Poll::Ready(Some(activity)),
+            Some(&Reply::CoverActivity(activity)) => Poll::Ready(Some(activity)),
             _ => Poll::Ready(None),
         }
     }

@@ -70,7 +70,7 @@ impl Maintenance {
             findings.push((version, finding));
         }
         if !findings.is_empty() {
-            cx.io.send(asker, Message::Findings { earlier, findings });
+            cx.io.send(asker, Message::VersionFindings { earlier, findings });
         } else if let Some(cached) =
             cx.peers.views.view_at(&earlier.key).filter(|it| it.epoch > earlier.epoch)
         {

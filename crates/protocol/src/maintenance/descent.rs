@@ -44,7 +44,7 @@ impl Maintenance {
     pub fn on_ask_pedigree(io: &mut Io, replicas: &Replicas, asker: Peer, segment: ViewRef) {
         if let Some(replica) = replicas.get(&segment.key).filter(|it| it.view.id() == segment.id()) {
             let (pedigree, is_whole) = (replica.pedigree(io), replica.has_whole_pedigree);
-            io.send(asker, Message::Pedigree { segment, pedigree, is_whole });
+            io.send(asker, Message::ViewPedigree { segment, pedigree, is_whole });
         }
     }
 
@@ -80,7 +80,7 @@ impl Maintenance {
         if let Some(replica) = replicas.get(&later.key).filter(|it| it.view.epoch > earlier.epoch) {
             let found = replica.pedigree(&cx.io).find(earlier);
             if found.is_some() || replica.has_whole_pedigree {
-                cx.io.send(asker, Message::Descent { later: replica.view.clone(), earlier, found });
+                cx.io.send(asker, Message::ViewDescent { later: replica.view.clone(), earlier, found });
             }
         }
         if let Some(cached) = cx.peers.views.view_at(&later.key).filter(|it| it.epoch > later.epoch) {
@@ -112,7 +112,7 @@ impl Maintenance {
 fn ask(cx: &mut Context, replica: &Replica, members: impl IntoIterator<Item = Peer>) {
     for peer in members {
         let peer = cx.peers.detector.locate(cx.io.now, peer);
-        cx.io.send(peer, Message::AskPedigree(replica.segment()));
+        cx.io.send(peer, Message::AskViewPedigree(replica.segment()));
     }
 }
 

@@ -36,7 +36,7 @@ impl Maintenance {
                 let is_certain = is_later || !is_put_off && replica.is_at_odds_with(view);
                 // The group may be waiting for this node, so the first question does not wait for a tick.
                 if reconciler.rivals.meet(io.now, view, is_certain) && !is_certain {
-                    let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
+                    let question = Message::AskViewDescent { later: view.name(), earlier: replica.view.id() };
                     view.peers().for_each(|peer| io.send(peer, question.clone()));
                 }
             }
@@ -98,7 +98,7 @@ impl Maintenance {
         for (key, reconciler) in &mut self.reconcilers {
             let Some(replica) = replicas.get(key).filter(|replica| replica.has_stake(me)) else { continue };
             for peer in reconciler.rivals.take_due(&cx.io, replica) {
-                let claim = Message::Claim {
+                let claim = Message::ViewClaim {
                     view: replica.view.clone(),
                     is_complete: replica.is_complete(me),
                     is_outlived: replica.outlived.is_some(),
@@ -107,7 +107,7 @@ impl Maintenance {
             }
             for view in reconciler.rivals.in_doubt() {
                 for peer in view.peers() {
-                    let question = Message::AskDescent { later: view.name(), earlier: replica.view.id() };
+                    let question = Message::AskViewDescent { later: view.name(), earlier: replica.view.id() };
                     cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question);
                 }
             }

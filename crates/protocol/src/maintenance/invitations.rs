@@ -46,12 +46,12 @@ impl Maintenance {
         match &mut reconciler.job {
             Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
-                    io.send(from.peer, Message::StillCopying(key.clone()));
+                    io.send(from.peer, Message::SeatStillCopying(key.clone()));
                     if invitation.reason == Reason::Leave && handoff.is_copying() {
                         invitation
                             .view
                             .peers()
-                            .for_each(|peer| io.send(peer, Message::CopyingForLeave(key.clone())));
+                            .for_each(|peer| io.send(peer, Message::SeatCopyingForLeave(key.clone())));
                     }
                 }
                 handoff.renew(io.now, invitation.reason)
@@ -67,7 +67,7 @@ impl Maintenance {
             None | Some(Job::AntiEntropy(_)) if is_wanted => {
                 reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
             }
-            _ => return io.send(from.peer, Message::Decline(key, descriptor.clone())),
+            _ => return io.send(from.peer, Message::SeatDeclined(key, descriptor.clone())),
         }
         self.balancer.expect(io, key.clone(), invitation.load);
         server.replicas.expect_traffic(&key, invitation.load.work);

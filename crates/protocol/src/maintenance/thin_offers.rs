@@ -65,6 +65,6 @@ impl Maintenance {
             Some(_) => {}
         }
         let invitation = Invitation { base, ..invitation(replica, arc, reason, cx.io.me) };
-        cx.io.send(candidate, Message::Invite(invitation));
+        cx.io.send(candidate, Message::SeatInvitation(invitation));
     }
 }

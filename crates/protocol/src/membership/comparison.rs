@@ -124,7 +124,7 @@ impl Comparison {
             }
         }
         for (peer, versions) in by_peer {
-            let question = Message::AskVersions { earlier: replica.segment(), versions };
+            let question = Message::AskVersionFindings { earlier: replica.segment(), versions };
             cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question);
         }
     }

@@ -128,7 +128,7 @@ impl Helpers {
             let trail = witness_state.lineage.trail();
             let helper = if helper == held.caller.peer { helper } else { locate(cx, ring, helper) };
             ring.watch(helper);
-            cx.io.send_after(saved, helper, Message::PassOnMilestone { trail, to });
+            cx.io.send_after(saved, helper, Message::WitnessPassOnMilestone { trail, to });
         }
     }
 }
@@ -146,7 +146,7 @@ fn leave_pending_milestone(cx: &mut Context, held: &HeldAcceptance) {
     let (trail, saved) = (lineage.trail(), witness_state.saved);
     let pending = PendingMilestone { of: cx.io.me.peer, trail, witnesses, at: cx.io.timestamp() };
     for peer in helpers_for(&cx.io, held).into_iter().chain([pending.of]) {
-        cx.io.send_after(saved, peer, Message::Errands(vec![pending.clone()]));
+        cx.io.send_after(saved, peer, Message::WitnessPendingMilestones(vec![pending.clone()]));
     }
 }
 

@@ -30,7 +30,7 @@ impl Node {
     pub fn order(&mut self, now: Instant, request: RequestId, to: Option<Peer>, order: Order) {
         self.cx.io.now = now;
         if let Some(peer) = to.filter(|peer| peer.id != self.identity.id) {
-            self.post(peer, Message::Order { request: request.0, order });
+            self.post(peer, Message::EraOrder { request: request.0, order });
         } else if let Some(response) = self.obey(order) {
             self.when_synced(Pending::Output(Output::Ordered { request, response }));
         }
@@ -68,23 +68,23 @@ impl Node {
         let mut has_summary = false;
         let is_for_eras = |message: &mut Message| {
             use Message::*;
-            matches!(message, Order { .. } | Response { .. } | Era(_) | Enquiry | Report(_))
+            matches!(message, EraOrder { .. } | EraResponse { .. } | EraShare(_) | AskReport | Report(_))
         };
         for message in Vec::from_iter(packet.messages.extract_if(.., is_for_eras)) {
             match message {
-                Message::Order { request, order } => {
+                Message::EraOrder { request, order } => {
                     if let Some(response) = self.obey(order) {
-                        self.post(from, Message::Response { request, response });
+                        self.post(from, Message::EraResponse { request, response });
                     }
                 }
-                Message::Response { request, response } => {
+                Message::EraResponse { request, response } => {
                     self.notices.push(Output::Ordered { request: RequestId(request), response })
                 }
-                Message::Era(share) => {
+                Message::EraShare(share) => {
                     has_summary = true;
                     self.hear_of_era(from, ring, share);
                 }
-                Message::Enquiry => {
+                Message::AskReport => {
                     self.send_to(Some(from.id), from.address, Message::Report(Box::new(self.report())))
                 }
                 Message::Report(report) => self.notices.push(Output::Report(report)),
@@ -106,7 +106,7 @@ impl Node {
 
     /// A new node enrols only together with the summary, so that every node of an era can name the former ones.
     fn join_era(&mut self, packet: &Packet) -> bool {
-        let [Message::Era(Share { summary, .. })] = &packet.messages[..] else { return false };
+        let [Message::EraShare(Share { summary, .. })] = &packet.messages[..] else { return false };
         self.cx.io.disk.begin_batch();
         if self.is_welcome(packet) {
             self.eras.row = EraRow::of(summary.clone(), summary.era);
@@ -290,7 +290,7 @@ impl Node {
             assignments = self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
             assignments.retain(|it| it.view.mentions(to.id));
         }
-        self.post(to, Message::Era(Share { summary, assignments }));
+        self.post(to, Message::EraShare(Share { summary, assignments }));
     }
 
     /// Runs at every tick. A sealed node asks around, in case the others have gone on without telling it.
@@ -310,7 +310,7 @@ impl Node {
             .chain(self.ring.seeds().iter().copied());
         if let Some(address) = io.rng.choice(BTreeSet::from_iter(addresses)) {
             let share = Share { summary: self.eras.row.summary.clone(), assignments: Vec::new() };
-            self.send_to(None, address, Message::Era(share));
+            self.send_to(None, address, Message::EraShare(share));
         }
     }
 
@@ -336,7 +336,7 @@ impl Node {
                 Pending::Output(output) => output,
                 Pending::Message(to, address, message) => {
                     // Shares and inventories are large, and must not expire behind each other.
-                    let is_large = matches!(message, Message::Order { .. } | Message::Response { .. });
+                    let is_large = matches!(message, Message::EraOrder { .. } | Message::EraResponse { .. });
                     let lane = if is_large { Lane::Bulk } else { Lane::Main };
                     let packet = Packet { to, messages: vec![message], ..blank.clone() };
                     Output::Send { to: address, packet, lane }

@@ -61,7 +61,7 @@ impl PendingMilestones {
     /// Tries the witnesses that have been heard, and one of the others.
     pub fn tick(&mut self, cx: &mut Context, ring: &Ring, resignations: &Resignations) {
         for heir in std::mem::take(&mut self.heirs).into_iter().filter(|_| !self.all.is_empty()) {
-            cx.io.send(heir, Message::Errands(self.all.clone()));
+            cx.io.send(heir, Message::WitnessPendingMilestones(self.all.clone()));
         }
         let ticks = cx.witness_state.ticks;
         if !ticks.is_multiple_of(ROTATION) {
@@ -85,7 +85,7 @@ impl PendingMilestones {
                 || cx.peers.detector.heard_within(cx.io.now, node, pause)
             {
                 for (witness, PendingMilestone { of, trail, .. }) in pending_milestones {
-                    let message = Message::PassedOnMilestone { of: *of, trail: trail.clone() };
+                    let message = Message::WitnessPassedOnMilestone { of: *of, trail: trail.clone() };
                     cx.io.send(locate(cx, ring, witness), message);
                 }
             }

@@ -18,7 +18,7 @@ impl Node {
     /// Asks the node at `address` for its report, once. It may come as an [`Output::Report`](crate::Output).
     pub fn enquire(&mut self, now: Instant, address: SocketAddr) {
         self.cx.io.now = now;
-        self.send_to(None, address, Message::Enquiry);
+        self.send_to(None, address, Message::AskReport);
     }
 
     pub fn set_vitals(&mut self, vitals: Vitals) {

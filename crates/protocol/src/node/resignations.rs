@@ -68,7 +68,7 @@ impl Resignations {
                 if witness.peer.id == leaver.peer.id { Reliance::OnLeaver } else { Reliance::OnOthers }
             };
             let reliance = lists.flatten().flatten().map(reliance_on).max().unwrap_or(Reliance::None);
-            let answer = Message::ResignationHeard { leaver: leaver.incarnation, reliance, groups };
+            let answer = Message::WitnessResignationAck { leaver: leaver.incarnation, reliance, groups };
             cx.io.send_synced(leaver.peer, answer);
         }
     }

@@ -40,7 +40,7 @@ impl Node {
             return;
         }
         for address in self.addresses_of_other_runs() {
-            self.cx.io.outbox.send_to_address(address, Message::AreYouRunning { asked_at: self.cx.io.now });
+            self.cx.io.outbox.send_to_address(address, Message::AskTwinRunning { asked_at: self.cx.io.now });
         }
     }
 
@@ -51,13 +51,13 @@ impl Node {
             match *message {
                 _ if self.duplicate_check.has_yielded => {}
                 // If each asks the other, only one answers, so that the other's question stays good.
-                Message::AreYouRunning { .. } if is_asking_there && other.incarnation > me.incarnation => {}
-                Message::AreYouRunning { asked_at } if other.incarnation != me.incarnation => {
+                Message::AskTwinRunning { .. } if is_asking_there && other.incarnation > me.incarnation => {}
+                Message::AskTwinRunning { asked_at } if other.incarnation != me.incarnation => {
                     self.duplicate_check.answered_at = self.cx.io.now;
-                    let answer = Message::StillRunning { asker: other.incarnation, asked_at };
+                    let answer = Message::TwinRunning { asker: other.incarnation, asked_at };
                     self.cx.io.outbox.send_to_address(other.peer.address, answer);
                 }
-                Message::StillRunning { asker, asked_at }
+                Message::TwinRunning { asker, asked_at }
                     if is_asking_there
                         && asker == me.incarnation
                         && asked_at > self.duplicate_check.answered_at =>

@@ -59,7 +59,7 @@ impl UploadStore {
     }
 
     pub fn query(&mut self, now: Instant, id: UploadId) -> Reply {
-        let Some(stored) = self.stored.get_mut(&id) else { return Reply::Missing };
+        let Some(stored) = self.stored.get_mut(&id) else { return Reply::WritesMissing };
         stored.until = now + KEPT_FOR;
         Reply::Uploaded
     }

@@ -29,14 +29,14 @@ impl Node {
         let row: Option<Witnessed> = io.disk.load(Table::Meta, &key_of(from.peer.id));
         let held = row.as_ref().map(|row| row.milestone).filter(|&held| !latest.replaces(held, seen));
         let milestone = held.unwrap_or(latest);
-        let answer = Message::Witnessed { asker: from.incarnation, held: milestone };
+        let answer = Message::WitnessAck { asker: from.incarnation, held: milestone };
         // An asker that has just started waits to hear that there is no objection. It need not wait for this disk too,
         // and goes on telling its milestone until the second answer has come.
         if let Some(Witnessed { milestone: earlier, .. }) = row
             && latest.run != from.incarnation
             && latest.replaces(earlier, None)
         {
-            io.send(from.peer, Message::Witnessed { asker: from.incarnation, held: earlier });
+            io.send(from.peer, Message::WitnessAck { asker: from.incarnation, held: earlier });
         }
         if row.is_some_and(|row| row.milestone == milestone && row.peer == from.peer) {
             // The asker may have just started, and be waiting for this.
@@ -47,7 +47,7 @@ impl Node {
             self.cx.io.send_synced_soon(Urgency::Unhurried, from.peer, answer);
         }
         if self.ticks_since_leave > 0 {
-            self.cx.io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Resignation);
+            self.cx.io.send_synced_soon(Urgency::Unhurried, from.peer, Message::WitnessResignation);
         }
     }
 
@@ -58,10 +58,10 @@ impl Node {
         for witness in to {
             let witness = locate(cx, ring, witness);
             ring.watch(witness);
-            cx.io.send(witness, Message::PassedOnMilestone { of, trail: trail.clone() });
+            cx.io.send(witness, Message::WitnessPassedOnMilestone { of, trail: trail.clone() });
             witnesses.extend(obstacle_to(cx, witness.id).map(|obstacle| (witness.id, obstacle)));
         }
-        cx.io.send(of, Message::OutOfReach { latest: trail.latest, witnesses });
+        cx.io.send(of, Message::WitnessesOutOfReach { latest: trail.latest, witnesses });
     }
 
     pub(super) fn on_passed_on_milestone(&mut self, via: Peer, of: Peer, trail: &Trail) {
@@ -70,10 +70,10 @@ impl Node {
         let to = Sender { peer: of, incarnation: trail.latest.run };
         if let Some(held) = row.map(|row| row.milestone).filter(|&held| !trail.replaces(held)) {
             let write = self.witnessed.get(&of.id).copied().unwrap_or(self.started);
-            io.send_after(write, via, Message::PassBackWitnessed { to, held });
+            io.send_after(write, via, Message::WitnessPassBackAck { to, held });
         } else {
             self.remember(Witnessed { peer: of, milestone: trail.latest });
-            let answer = Message::PassBackWitnessed { to, held: trail.latest };
+            let answer = Message::WitnessPassBackAck { to, held: trail.latest };
             self.cx.io.send_synced_soon(Urgency::Unhurried, via, answer);
         }
     }
@@ -103,7 +103,7 @@ impl Node {
     pub(super) fn on_silent_witnesses(&mut self, from: Peer, mut nodes: Vec<NodeId>) {
         nodes.retain(|&node| self.resignations.includes(node));
         if !nodes.is_empty() {
-            self.cx.io.send(from, Message::Resigned(nodes));
+            self.cx.io.send(from, Message::ResignedWitnesses(nodes));
         }
     }
 
@@ -132,7 +132,7 @@ impl Node {
             self.resignation_acks.members_to_ask(&witnessed).map(|peer| locate(&self.cx, &self.ring, peer)),
         );
         peers.extend(witnessed);
-        peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::Resignation));
+        peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::WitnessResignation));
     }
 
     pub(super) fn is_resignation_acknowledged(&self) -> bool {

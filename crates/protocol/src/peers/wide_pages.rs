@@ -51,7 +51,7 @@ impl WidePages {
         for (listing, Tally { pages, addressee, .. }) in self.0.extract_if(.., |_, tally| tally.due <= now) {
             let view = views.view_at(&addressee).cloned();
             for member in view.iter().flat_map(|view| view.peers()) {
-                io.send_unhurried(member, Message::WidePages { listing: listing.clone(), pages });
+                io.send_unhurried(member, Message::CoverUsage { listing: listing.clone(), pages });
             }
             // The pages themselves may never go to that segment, and so never find that its view has changed.
             if view.is_none() || io.rng.u8(..8) == 0 {

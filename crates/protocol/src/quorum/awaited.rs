@@ -90,7 +90,7 @@ pub(super) fn delay_if_held(request: &Request) -> Delay {
     match request {
         Request::Fetch { .. } | Request::Read { .. } => Delay::BehindWriter,
         Request::Prepare(_) | Request::PrepareUploaded { .. } => Delay::LockOrDisk,
-        Request::SharePage(_) | Request::Establish { .. } | Request::Permit { .. } => Delay::PeerWorking,
+        Request::SharePage(_) | Request::FencedSnapshot { .. } | Request::Permit { .. } => Delay::PeerWorking,
         _ => Delay::Disk,
     }
 }

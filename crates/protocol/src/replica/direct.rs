@@ -56,7 +56,7 @@ impl DirectVotes {
         let segment =
             ViewRef { key: prepare.anchor.clone(), epoch: voting.managers_epoch, line: voting.managers_line };
         for &manager in &voting.managers {
-            let request = Request::Vote(Box::new(vote.clone()));
+            let request = Request::DirectVote(Box::new(vote.clone()));
             io.send_synced(manager, Message::Forwarded { caller, segment: segment.clone(), request });
         }
     }

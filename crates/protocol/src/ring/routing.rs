@@ -65,7 +65,7 @@ impl Ring {
         if let Some(next) = self.next_hop(cx, &target) {
             cx.io.send(
                 next.peer,
-                Message::Announce { view, arc, passed_at: self.descriptor.position.clone() },
+                Message::AnnounceView { view, arc, passed_at: self.descriptor.position.clone() },
             );
         }
     }

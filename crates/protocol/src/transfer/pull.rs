@@ -143,7 +143,7 @@ impl Pull {
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.arrived = Some(chunk);
                 }
-                Reply::Truncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
+                Reply::ChangeIndexTruncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
                 _ => return Poll::Ready(Err(Failed)),
             }
         }

@@ -46,7 +46,7 @@ impl Unconfirmed {
             let rows: Arc<[Row]> = writes.filter_map(|write| decision.row(write)).collect();
             if !rows.is_empty() {
                 let bystanders = view.peers().filter(|&peer| is_bystander(peer));
-                Call::tell(&mut cx.io, view, &range.start, bystanders, Request::Apply(rows));
+                Call::tell(&mut cx.io, view, &range.start, bystanders, Request::ApplyVersions(rows));
             }
         }
         let request = decide(id, range, decision, None);
@@ -128,7 +128,7 @@ impl Announcement {
                 part.call = None;
                 continue;
             }
-            let is_missing = |reply: &Reply| matches!(reply, Reply::Missing);
+            let is_missing = |reply: &Reply| matches!(reply, Reply::WritesMissing);
             // Another line never had the locks, so its resolved timestamps do not wait for these writes.
             match part.prepare.as_ref().filter(|(_, locked)| !call.view().may_be_rival_of(locked)) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
@@ -208,7 +208,7 @@ mod tests {
         let decision = Decision::Commit { at: Timestamp(1), key_metas: Vec::new() };
         part.announce(&mut cx, &Tile { range: KeyRange::ALL, view: view_of(line) }, prepare.id, &decision);
         std::iter::from_fn(|| cx.io.outbox.next_loopback())
-            .any(|message| matches!(message, Message::Request { request: Request::Apply(_), .. }))
+            .any(|message| matches!(message, Message::Request { request: Request::ApplyVersions(_), .. }))
     }
 
     /// A cache that has overflowed may be filled again with the rival.

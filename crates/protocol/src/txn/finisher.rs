@@ -94,7 +94,11 @@ impl Finisher {
                     for manager in ready!(cx.view_of(&self.anchor)).peers() {
                         cx.io.send_unhurried(
                             manager,
-                            Message::Finished { id, anchor: self.anchor.clone(), decision: decision.clone() },
+                            Message::TxnFinished {
+                                id,
+                                anchor: self.anchor.clone(),
+                                decision: decision.clone(),
+                            },
                         );
                     }
                     return Poll::Ready(());
@@ -122,7 +126,7 @@ impl Retention {
                 Self::NotBefore(due) => {
                     ready!(cx.io.sleep_until(*due));
                     let managers = ready!(cx.view_of(anchor));
-                    let request = Request::Retain(Arc::new(announcement.to_retain(anchor)));
+                    let request = Request::RetainCommit(Arc::new(announcement.to_retain(anchor)));
                     Self::Asked(Box::new(Call::everyone(cx, &managers, anchor, request)))
                 }
                 Self::Asked(call) => match ready!(call.poll_majority(cx)) {

@@ -140,7 +140,7 @@ impl Upload {
             delivery.progress = match io.take_reply(delivery.call) {
                 Some((_, Reply::Uploaded)) => Progress::Stored,
                 Some((_, Reply::NoRoom)) => Progress::Refused,
-                Some((_, Reply::Missing)) if delivery.progress != Progress::Refused => return false,
+                Some((_, Reply::WritesMissing)) if delivery.progress != Progress::Refused => return false,
                 _ => delivery.progress,
             };
             true

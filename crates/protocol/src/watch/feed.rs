@@ -286,7 +286,7 @@ fn answer(
         (Follower::Client { request, .. }, result) => shared.answer(request, result),
         (Follower::Child(caller), Ok(batch)) if fits_a_reply(io, &batch) => {
             if !io.declines_for_unsent_replies(caller) {
-                io.reply(caller, Reply::Batch(batch));
+                io.reply(caller, Reply::FeedBatch(batch));
             }
         }
         (Follower::Child(caller), Ok(_)) => io.reply(caller, Reply::NotServing),

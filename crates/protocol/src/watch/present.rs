@@ -170,7 +170,7 @@ impl Present {
                 }
             }
             for reply in call.replies() {
-                if let Reply::Settled { clock } = *reply {
+                if let Reply::WritersSettled { clock } = *reply {
                     cx.io.clock.hear(cx.io.now, clock);
                 }
             }

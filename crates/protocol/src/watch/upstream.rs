@@ -48,7 +48,7 @@ impl Upstream {
             };
             self.asked = None;
             match reply {
-                Reply::Batch(batch) if batch.after == after && batch.until > after => {
+                Reply::FeedBatch(batch) if batch.after == after && batch.until > after => {
                     cx.io.count(Event::BatchFromPeer);
                     self.last_progress = cx.io.now;
                     return Poll::Ready(Some(batch));
@@ -72,7 +72,7 @@ impl Upstream {
             let call = cx.io.new_call_id();
             let gives_up =
                 cx.io.now + MAX_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);
-            cx.io.send(self.parent, Message::Follow { call, topic: topic.clone(), after });
+            cx.io.send(self.parent, Message::FollowFeed { call, topic: topic.clone(), after });
             cx.io.wake_at(gives_up);
             self.asked = Some((call, gives_up));
         }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::message::{Message, Packet};
+use super::message::Message;
+use super::packet::Packet;
 
 /// Each lane has a connection of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -58,7 +58,7 @@ pub fn start_an_old_survivor(
     }
     // An objection to the old disk would hide a flaw in the rules for tokens, which must hold without one.
     let hides_objections = dice.chance(0.75);
-    lose(world, move |it| hides_objections && it.to == witness && it.carries(MessageKind::Witnessed));
+    lose(world, move |it| hides_objections && it.to == witness && it.carries(MessageKind::WitnessAck));
     for _ in 0..dice.among(1..=2) {
         world.kill(witness);
         world.start(witness);

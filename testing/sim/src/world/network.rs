@@ -25,7 +25,7 @@ impl Envelope {
         self.packet.kinds().map(fault_target)
     }
 
-    /// `Read`, `Fetch` and `Refetch` count as one kind, and so do `Decide` and `Apply`, and both forms of `Prepare`.
+    /// `Read`, `Fetch` and `Refetch` count as one kind, and so do `Decide` and `ApplyVersions`, and both forms of `Prepare`.
     pub fn carries(&self, kind: impl Into<Kind>) -> bool {
         let wanted = fault_target(kind.into());
         self.kinds().any(|carried| carried == wanted)
@@ -38,7 +38,7 @@ fn fault_target(kind: Kind) -> Kind {
     match kind {
         Kind::Request(RequestKind::Fetch | RequestKind::Refetch) => Kind::Request(RequestKind::Read),
         Kind::Request(RequestKind::PrepareUploaded) => Kind::Request(RequestKind::Prepare),
-        Kind::Request(RequestKind::Apply) => Kind::Request(RequestKind::Decide),
+        Kind::Request(RequestKind::ApplyVersions) => Kind::Request(RequestKind::Decide),
         Kind::Message(MessageKind::Request | MessageKind::Forwarded | MessageKind::Reply) => {
             panic!("{kind:?} would match no packet: name the request or the reply inside it")
         }

@@ -83,7 +83,7 @@ fn a_put_commits_although_no_vote_reaches_a_manager() {
                 Request::of([put("a", value)])
             })
         };
-        lose(&mut ring, |packet| packet.carries(RequestKind::Vote));
+        lose(&mut ring, |packet| packet.carries(RequestKind::DirectVote));
         if !reads_first && has_old_view(&ring, coordinator, "a") {
             put_at_once(&mut ring, "by an old view");
             ring.run_for(AFTERMATH);
@@ -113,7 +113,7 @@ impl Leg {
             Self::Prepare => {
                 (packet.carries(RequestKind::Prepare) && packet.from == coordinator).then_some(packet.to)
             }
-            Self::Vote => packet.carries(RequestKind::Vote).then_some(packet.to),
+            Self::Vote => packet.carries(RequestKind::DirectVote).then_some(packet.to),
             Self::Acceptance => packet.carries(ReplyKind::AcceptedBundle).then_some(packet.from),
             Self::VoteAgainst => packet.carries(ReplyKind::VotedAgainst).then_some(packet.from),
         }

@@ -14,7 +14,9 @@ fn announcements_do_not_circle_while_nodes_leave() {
         write(&mut ring, MachineId(0), |attempt| Request::of((0..32).map(|n| row(attempt, n))));
     }
     ring.settle();
-    ring.intercept(|packet| if packet.carries(MessageKind::Announce) { Fate::Echo } else { Fate::Deliver });
+    ring.intercept(
+        |packet| if packet.carries(MessageKind::AnnounceView) { Fate::Echo } else { Fate::Deliver },
+    );
     for leaver in (0..3).map(MachineId) {
         ring.add_machine();
         ring.leave(leaver);

@@ -39,7 +39,7 @@ fn recover_a_commit_from_one_witness(is_direct: bool) {
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries(RequestKind::PromiseVotes);
-            let has_votes = carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::Vote]);
+            let has_votes = carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::DirectVote]);
             let is_acceptance = carries_any(envelope, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle]);
             match (envelope.from, envelope.to) {
                 (_, to) if envelope.carries(RequestKind::Prepare) && to == recoverer => Fate::Hold,
@@ -135,7 +135,7 @@ fn a_coordinator_that_is_only_slow_keeps_its_commit() {
 fn write_where_a_commit_in_doubt_has_read(is_direct: bool, does_coordinator_restart: bool) {
     let (mut ring, [_, anchor], coordinator) = ring_with_groups_apart(is_direct);
     read(&mut ring, coordinator, Span::new("a", "zz"));
-    lose(&mut ring, |envelope| carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::Vote]));
+    lose(&mut ring, |envelope| carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::DirectVote]));
     ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "in doubt")]), PROMISE);
     ring.run_for(SECOND / 3);
     anchor[..2].iter().for_each(|&member| ring.kill(member));

@@ -25,11 +25,11 @@ struct Dispute {
 
 /// No seat moves.
 fn is_always_lost(packet: &Envelope) -> bool {
-    carries_any(packet, &[MessageKind::Invite, MessageKind::Claim])
+    carries_any(packet, &[MessageKind::SeatInvitation, MessageKind::ViewClaim])
 }
 
 fn tells_outcome(packet: &Envelope) -> bool {
-    finishes_commits(packet) || packet.carries(MessageKind::Finished)
+    finishes_commits(packet) || packet.carries(MessageKind::TxnFinished)
 }
 
 fn crosses(side: &[MachineId]) -> impl Fn(&Envelope) -> bool + Clone + use<> {
@@ -38,7 +38,7 @@ fn crosses(side: &[MachineId]) -> impl Fn(&Envelope) -> bool + Clone + use<> {
 }
 
 fn finishes_commits(packet: &Envelope) -> bool {
-    carries_any(packet, &[RequestKind::Decide, RequestKind::Retain, RequestKind::PromiseVotes])
+    carries_any(packet, &[RequestKind::Decide, RequestKind::RetainCommit, RequestKind::PromiseVotes])
 }
 
 /// The filler splits the keys in two, and records last as long as usual.
@@ -465,7 +465,7 @@ fn a_rebooted_member_holds_out_for_every_part_of_a_commit_that_it_has_accepted()
         woken.iter().for_each(|&node| ring.crash(node));
         let side = woken.clone();
         lose(&mut ring, move |it| {
-            carries_any(it, &[MessageKind::Relay, MessageKind::Invite])
+            carries_any(it, &[MessageKind::Relay, MessageKind::SeatInvitation])
                 || it.from != it.to && side.contains(&it.from) && side.contains(&it.to)
         });
         woken.iter().for_each(|&node| ring.start(node));

@@ -24,7 +24,7 @@ fn two_views_of_one_epoch(seed: u64) -> (Scenario, Vec<MachineId>, Vec<MachineId
     let cut_off = |ring: &mut Scenario, side: Vec<MachineId>| {
         lose(ring, move |it| {
             side.contains(&it.from) != side.contains(&it.to)
-                || it.carries(MessageKind::Invite)
+                || it.carries(MessageKind::SeatInvitation)
                 || it.to == unaware && it.carries(MessageKind::Views)
         });
     };

@@ -170,7 +170,7 @@ fn many_copies_are_deleted_at_once_although_the_cache_is_tiny() {
     (0..2).for_each(|_| _ = ring.add_machine());
     ring.run_for(40 * PROMISE);
     ring.settle();
-    lose(&mut ring, |it| it.carries(torc_protocol::MessageKind::Invite));
+    lose(&mut ring, |it| it.carries(torc_protocol::MessageKind::SeatInvitation));
     ring.start(former);
     ring.empty_cache(former);
     ring.run_for(4 * PROMISE);

@@ -61,7 +61,7 @@ fn a_member_asks_again_for_only_a_few_pedigrees_at_a_time() {
     let answers = Rc::new(Cell::new(0));
     let counted = answers.clone();
     lose(&mut ring, move |it| {
-        let pedigrees = it.kinds().filter(|&kind| kind == MessageKind::Pedigree.into()).count();
+        let pedigrees = it.kinds().filter(|&kind| kind == MessageKind::ViewPedigree.into()).count();
         counted.set(counted.get() + pedigrees);
         pedigrees > 0
     });
@@ -76,7 +76,7 @@ fn a_member_asks_again_for_only_a_few_pedigrees_at_a_time() {
     answers.set(0);
     let counted = answers.clone();
     lose(&mut ring, move |it| {
-        counted.set(counted.get() + usize::from(it.carries(MessageKind::AskPedigree)));
+        counted.set(counted.get() + usize::from(it.carries(MessageKind::AskViewPedigree)));
         false
     });
     ring.run_for(PROMISE);

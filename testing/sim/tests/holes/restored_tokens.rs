@@ -22,7 +22,7 @@ fn restore_a_snapshot(seed: u64, nodes: usize, is_running: bool, later: Duration
     write_key(&mut ring, a, "first");
     ring.run_for(PROMISE);
     ring.ignore_invariants();
-    lose(&mut ring, |envelope| envelope.carries(torc_protocol::MessageKind::Invite));
+    lose(&mut ring, |envelope| envelope.carries(torc_protocol::MessageKind::SeatInvitation));
     [c, d].into_iter().for_each(|node| ring.kill(node));
     ring.run_for(2 * PROMISE);
     if !is_running {

@@ -65,12 +65,12 @@ fn return_to_a_bare_majority(seed: u64) -> Option<()> {
     let Stage { mut ring, managers, .. } = stage(seed)?;
     let collector = managers[4];
     let is_unheard = move |it: &Envelope| it.from == collector && it.carries(MessageKind::Heartbeats);
-    lose(&mut ring, move |it| is_unheard(it) || it.carries(MessageKind::Invite));
+    lose(&mut ring, move |it| is_unheard(it) || it.carries(MessageKind::SeatInvitation));
     raise_floors(&mut ring, managers[0]);
     ring.kill(collector);
 
-    let is_closing = |it: &Envelope| it.carries(MessageKind::Finished);
-    lose(&mut ring, move |it| is_closing(it) || it.carries(MessageKind::Invite));
+    let is_closing = |it: &Envelope| it.carries(MessageKind::TxnFinished);
+    lose(&mut ring, move |it| is_closing(it) || it.carries(MessageKind::SeatInvitation));
     ring.release(|_| true);
     let before = ring.events().get(Event::CommitRecovered);
     ring.step_until(PROMISE, |ring| ring.events().get(Event::CommitRecovered) > before).then_some(())?;
@@ -107,7 +107,7 @@ fn go_back_and_forth(seed: u64) -> Option<[bool; 2]> {
     let Stage { mut ring, managers, others } = stage(seed)?;
     let (acceptor, collector) = (managers[3], managers[4]);
     let copy = |ring: &Scenario, node| ring.copy_disk(node).expect("it has a disk");
-    let is_unwanted = |it: &Envelope| is_recovery(it) || it.carries(MessageKind::Invite);
+    let is_unwanted = |it: &Envelope| is_recovery(it) || it.carries(MessageKind::SeatInvitation);
     let all_vote = |ring: &Scenario| managers.iter().all(|&node| votes_at_a(ring, node));
 
     // The acceptor misses the write that raises the floors, so it alone accepts the bundle.
@@ -115,7 +115,7 @@ fn go_back_and_forth(seed: u64) -> Option<[bool; 2]> {
     lose(&mut ring, move |it| is_cut_off(it) || is_unwanted(it));
     raise_floors(&mut ring, managers[0]);
     let before_accepting = copy(&ring, acceptor);
-    lose(&mut ring, move |it| is_cut_off(it) && !it.carries(RequestKind::Vote) || is_unwanted(it));
+    lose(&mut ring, move |it| is_cut_off(it) && !it.carries(RequestKind::DirectVote) || is_unwanted(it));
     ring.release(|_| true);
     ring.run_for(SECOND / 6);
     if open_records(&ring, acceptor) == 0 {
@@ -135,7 +135,7 @@ fn go_back_and_forth(seed: u64) -> Option<[bool; 2]> {
     managers.iter().for_each(|&node| ring.crash(node));
     ring.roll_back(acceptor, after_accepting);
     ring.roll_back(collector, before_collecting);
-    let is_closing = |it: &Envelope| it.carries(MessageKind::Finished);
+    let is_closing = |it: &Envelope| it.carries(MessageKind::TxnFinished);
     lose(&mut ring, is_unwanted);
     managers.iter().for_each(|&node| ring.start(node));
     wait_until(&mut ring, "all vote after the first cut", all_vote);

@@ -182,7 +182,7 @@ fn views_from_before_a_merge() {
         assert!(ring.settle().groups.len() > 1);
         let mut past = Past::copied_from(ring);
         // The copies know of the new nodes, but no seat has moved to those yet.
-        lose(&mut past.ring, |envelope| envelope.carries(MessageKind::Invite));
+        lose(&mut past.ring, |envelope| envelope.carries(MessageKind::SeatInvitation));
         (0..10).for_each(|_| _ = past.ring.add_machine());
         let mut past = Past::copied_from(past.ring);
         heal(&mut past.ring);

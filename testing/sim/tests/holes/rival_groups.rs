@@ -35,7 +35,7 @@ impl Divided {
         write_key(&mut self.ring, self.inside[0], "inside");
         write_key(&mut self.ring, self.outside[0], "outside");
         // The groups are told apart by the sides of their members, so no seat may cross over before they have stopped.
-        lose(&mut self.ring, |it| it.carries(MessageKind::Invite));
+        lose(&mut self.ring, |it| it.carries(MessageKind::SeatInvitation));
         self.ring.run_for(3 * PROMISE);
         heal(&mut self.ring);
     }
@@ -161,7 +161,7 @@ fn a_recovery_does_not_wipe_a_member_that_holds_out_against_a_much_later_view() 
         let members = Vec::from_iter(outside.iter().copied().filter(is_seated));
         ring.run_for(PROMISE);
         members[1..].iter().for_each(|&node| ring.destroy(node));
-        lose(&mut ring, |it| it.carries(MessageKind::Invite));
+        lose(&mut ring, |it| it.carries(MessageKind::SeatInvitation));
         ring.run_for(6 * PROMISE);
         assert!(ring.has_on_disk(members[0], "outside"));
         let outcome =
@@ -198,7 +198,7 @@ fn no_number_of_power_cuts_ends_a_halt() {
     either_can_be_kept(&["before", "inside"], |seed| {
         let mut divided = outgrown_ring(seed, 1);
         let everyone = divided.ring.running();
-        lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+        lose(&mut divided.ring, |it| it.carries(MessageKind::SeatInvitation));
         cut_power_often(&mut divided.ring, &everyone);
         divided.assert_halted();
         heal(&mut divided.ring);
@@ -344,7 +344,7 @@ fn a_node_that_returns_after_all_its_fellows_have_gone_gives_way_by_itself() {
 fn assert_outranked_through_restarts(Divided { mut ring, inside, .. }: Divided) {
     // Without a write of its own, it would simply give way after a restart.
     write_key(&mut ring, inside[0], "inside");
-    lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+    lose(&mut ring, |it| carries_any(it, &[MessageKind::ViewClaim, MessageKind::SeatInvitation]));
     ring.run_for(PROMISE);
     let mut ring = Divided::cut(ring, inside.clone()).ring;
     let rival_epoch = Topology::of(&ring).group_of("before").epoch;
@@ -365,7 +365,7 @@ fn a_member_that_has_seen_a_higher_rival_does_not_report_that_it_votes() {
     for seed in SEEDS {
         let Divided { mut ring, inside, .. } = woken_majority(seed, 0);
         write_key(&mut ring, inside[0], "inside");
-        lose(&mut ring, |it| carries_any(it, &[MessageKind::Claim, MessageKind::Invite]));
+        lose(&mut ring, |it| carries_any(it, &[MessageKind::ViewClaim, MessageKind::SeatInvitation]));
         ring.run_for(PROMISE);
         let mut ring = Divided::cut(ring, inside.clone()).ring;
         assert_eq!(ring.call(inside[0], Request::of([get("before")]), SECOND), Outcome::Refused);
@@ -453,7 +453,7 @@ fn a_woken_member_that_has_forgotten_its_promise_waits_for_its_operator() {
         write_key(ring, inside[0], "inside");
         let woken = inside.clone();
         lose(ring, move |it| {
-            carries_any(it, &[MessageKind::Relay, MessageKind::Invite])
+            carries_any(it, &[MessageKind::Relay, MessageKind::SeatInvitation])
                 || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
         });
         ring.run_for(3 * PROMISE);
@@ -580,7 +580,7 @@ fn a_rebooted_member_keeps_a_write_of_which_no_trace_could_be_left() {
 fn holdouts_once_scattered(ring: &mut Scenario, inside: &[MachineId]) -> Vec<MachineId> {
     let woken = inside.to_vec();
     lose(ring, move |it| {
-        carries_any(it, &[MessageKind::Relay, MessageKind::Invite])
+        carries_any(it, &[MessageKind::Relay, MessageKind::SeatInvitation])
             || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
     });
     ring.run_for(3 * PROMISE);
@@ -845,7 +845,7 @@ fn a_lone_survivor_that_has_missed_many_views_can_be_recovered() {
             ring.settle();
         }
         let group = ring.settle().group_of("k").machines();
-        lose(&mut ring, |it| it.carries(MessageKind::Descent));
+        lose(&mut ring, |it| it.carries(MessageKind::ViewDescent));
         ring.start(survivor);
         ring.run_for(PROMISE);
         group.iter().for_each(|&node| ring.destroy(node));

@@ -55,7 +55,7 @@ fn a_signer_that_has_missed_the_plan_gets_it_from_its_group() {
     let mut ring = ring_of_five();
     let command = ring.begin_recovery(ENTRANCE, FORCED);
     assert!(ring.step_until(PROMISE, |ring| is_sealed(ring, LAST)));
-    lose(&mut ring, |it| it.to == LAST && it.carries(MessageKind::Order));
+    lose(&mut ring, |it| it.to == LAST && it.carries(MessageKind::EraOrder));
     run_to(&mut ring, command, Stage::Installing);
     ring.kill_command(command);
     ring.run_for(PROMISE);
@@ -68,7 +68,7 @@ fn a_loss_that_shows_only_after_the_sealing_can_be_declined() {
     let mut ring = ring_of_five();
     let command = ring.begin_recovery(ENTRANCE, FORCED);
     run_to(&mut ring, command, Stage::Sealing);
-    lose(&mut ring, |it| it.to.0 >= 2 && it.carries(MessageKind::Order));
+    lose(&mut ring, |it| it.to.0 >= 2 && it.carries(MessageKind::EraOrder));
     (0..2).for_each(|_| _ = ring.add_machine());
     assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
     assert!(ring.transcript(command).stages.contains(&Stage::Releasing));
@@ -88,7 +88,7 @@ fn an_older_disk_that_signs_the_same_seal_does_not_install_its_plan() {
     write(&mut ring, ENTRANCE, |_| Request::of([put("b", "later")]));
     let command = ring.begin_recovery(ENTRANCE, Operator { patience: PROMISE / 2, ..FORCED });
     run_to(&mut ring, command, Stage::Sealing);
-    let is_answer = |it: &Envelope| it.from == LAST && it.carries(MessageKind::Response);
+    let is_answer = |it: &Envelope| it.from == LAST && it.carries(MessageKind::EraResponse);
     ring.intercept(move |it| if is_answer(it) { Fate::Hold } else { Fate::Deliver });
     ring.run_for(SECOND / 3);
     assert!(is_sealed(&ring, LAST));
@@ -145,7 +145,9 @@ fn a_recovery_from_a_disk_that_was_copied_while_sealed_leaps_again() {
     // No witness is left that could object to the copy.
     let group = Topology::of(&ring).group_of("a").machines();
     let joiners = Vec::from_iter((0..5).map(|_| ring.add_machine()));
-    lose(&mut ring, |it| it.carries(MessageKind::Milestone) || it.carries(MessageKind::Invite));
+    lose(&mut ring, |it| {
+        it.carries(MessageKind::WitnessMilestone) || it.carries(MessageKind::SeatInvitation)
+    });
     ring.run_for(2 * SECOND);
     ring.roll_back(members[1], copy);
     let others = ring.running().into_iter().filter(|node| group.contains(node) || !joiners.contains(node));

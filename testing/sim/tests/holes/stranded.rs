@@ -74,7 +74,7 @@ fn a_commit_that_only_one_manager_has_retained_outlasts_that_manager() {
     };
 
     // The coordinator is the first manager. It reaches only the keeper, and so do the recoveries.
-    lose_besides(&mut ring, |it| carries_any(it, &[RequestKind::Retain, RequestKind::PromiseVotes]));
+    lose_besides(&mut ring, |it| carries_any(it, &[RequestKind::RetainCommit, RequestKind::PromiseVotes]));
     ring.run_for(2 * PROMISE);
     // A seat may have been moved for balance meanwhile, and what it has retained goes with it.
     let managers = Topology::of(&ring).group_of("a").machines();
@@ -99,15 +99,15 @@ fn two_managers_that_missed_a_retained_commit_do_not_make_it_forgotten() {
         let is_cut_off = absent.contains(&it.from) || absent.contains(&it.to);
         is_cut_off
             || (ignorant.contains(&it.to)
-                && (it.carries(RequestKind::Retain)
-                    || it.carries(ReplyKind::Closed)
-                    || it.carries(ReplyKind::Promised)))
+                && (it.carries(RequestKind::RetainCommit)
+                    || it.carries(ReplyKind::TxnClosed)
+                    || it.carries(ReplyKind::PromisedVotes)))
     });
     ring.run_for(3 * PROMISE);
     assert!(ignorant.iter().all(|&node| ring.report(node).is_some_and(|it| it.retained_commits == 0)));
 
     // The stranded segment is back, but hears only from those two.
-    lose(&mut ring, |it| it.carries(ReplyKind::Closed) || it.carries(RequestKind::Decide));
+    lose(&mut ring, |it| it.carries(ReplyKind::TxnClosed) || it.carries(RequestKind::Decide));
     ring.run_for(PROMISE);
     heal(&mut ring);
     assert_eq!(read(&mut ring, managers[0], Span::key("z")), ["z"]);

@@ -13,7 +13,7 @@ use crate::returning_managers::{find_both, open_records, votes_at_a, wait_until}
 
 /// No seat moves, and nobody recovers the transaction.
 fn is_unwanted(it: &Envelope) -> bool {
-    it.carries(MessageKind::Invite) || it.carries(RequestKind::PromiseVotes)
+    it.carries(MessageKind::SeatInvitation) || it.carries(RequestKind::PromiseVotes)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -130,7 +130,7 @@ fn play(seed: u64, disguise: Disguise) -> Option<[bool; 2]> {
     // They recover the transaction. Before the segment of `z` has heard of that, the collector's later disk is back.
     let near = managers.clone();
     lose(&mut ring, move |it| {
-        carries_any(it, &[MessageKind::Invite, MessageKind::Finished])
+        carries_any(it, &[MessageKind::SeatInvitation, MessageKind::TxnFinished])
             || it.carries(RequestKind::PromiseView)
             || it.carries(RequestKind::PromiseVotes) && !near.contains(&it.from)
             || it.carries(RequestKind::Decide) && others.contains(&it.to)

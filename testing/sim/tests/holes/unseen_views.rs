@@ -27,7 +27,7 @@ fn ring_of_five(tuning: Tuning) -> Scenario {
 }
 
 fn tells_of_a_view(it: &Envelope) -> bool {
-    carries_any(it, &[MessageKind::Views, MessageKind::Announce, MessageKind::Relay])
+    carries_any(it, &[MessageKind::Views, MessageKind::AnnounceView, MessageKind::Relay])
         || it.carries(ReplyKind::Moved)
 }
 
@@ -84,7 +84,7 @@ fn a_member_that_has_handed_over_its_copy_has_had_a_past() {
         lose(&mut ring, |it| {
             changes_a_view(it)
                 || UNAWARE.contains(&it.from) != UNAWARE.contains(&it.to)
-                || it.from == REPLACED && it.carries(MessageKind::Resignation)
+                || it.from == REPLACED && it.carries(MessageKind::WitnessResignation)
         });
         write_key(&mut ring, SERVING[0], "second");
         assert!(ring.step_until(PROMISE, |ring| !ring.has_on_disk(REPLACED, "first")));
@@ -104,7 +104,7 @@ fn a_source_remembers_the_view_in_which_a_newcomer_has_caught_up_from_it() {
     ring.run_for(3 * SECOND);
     ring.hang_disk(source, 6 * PROMISE);
     lose(&mut ring, move |it| {
-        changes_a_view(it) || it.to == absent || it.to == source && it.carries(RequestKind::Apply)
+        changes_a_view(it) || it.to == absent || it.to == source && it.carries(RequestKind::ApplyVersions)
     });
     let deadline = ring.now() + PROMISE;
     let second = |attempt: usize| Request::of([put("second", attempt.to_string())]);

@@ -48,14 +48,15 @@ impl Loss {
             past.ring.run_for(SECOND);
         }
         lose(&mut past.ring, move |it| {
-            let is_milestone = it.from == unheard && it.carries(MessageKind::Milestone);
+            let is_milestone = it.from == unheard && it.carries(MessageKind::WitnessMilestone);
             let is_probe = it.to == unheard && it.carries(MessageKind::ProbeReply);
             let is_outside = !members.contains(&it.from) || !members.contains(&it.to);
             match self {
                 Self::Milestones => is_milestone,
                 Self::Probes => is_outside && (is_milestone || is_probe),
                 Self::Everything => {
-                    is_outside && (is_milestone || is_probe || it.carries(MessageKind::PassedOnMilestone))
+                    is_outside
+                        && (is_milestone || is_probe || it.carries(MessageKind::WitnessPassedOnMilestone))
                 }
                 Self::Partition => is_milestone || witnesses.contains(&it.from) != witnesses.contains(&it.to),
             }
@@ -93,8 +94,9 @@ fn with_lost_milestones(seed: u64, nodes: usize, loss: Loss, reach: Reach) -> Re
     past.ring.roll_back(unheard, past.copies[2].clone());
     // What others have kept for the witnesses would hide a flaw in the rules that are under test here.
     let is_kept_back = |it: &Envelope| {
-        let is_handover = it.carries(MessageKind::Errands) && !it.carries(ReplyKind::AcceptedView);
-        is_handover || it.carries(MessageKind::PassedOnMilestone)
+        let is_handover =
+            it.carries(MessageKind::WitnessPendingMilestones) && !it.carries(ReplyKind::AcceptedView);
+        is_handover || it.carries(MessageKind::WitnessPassedOnMilestone)
     };
     lose(&mut past.ring, is_kept_back);
     past.await_repair();

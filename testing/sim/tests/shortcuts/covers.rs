@@ -115,7 +115,7 @@ fn read_everything(stage: &mut Stage, cast: &Cast, span: &Span) {
 }
 
 fn brings_views(packet: &Envelope) -> bool {
-    carries_any(packet, &[MessageKind::Views, MessageKind::Announce]) || packet.carries(ReplyKind::Moved)
+    carries_any(packet, &[MessageKind::Views, MessageKind::AnnounceView]) || packet.carries(ReplyKind::Moved)
 }
 
 pub fn an_earlier_write_lies_above_the_roots_clocks(casting: Casting) -> Stage {

@@ -14,7 +14,7 @@ pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
         let concludes = packet.carries(RequestKind::Decide) || packet.carries(RequestKind::PromiseVotes);
         concludes && packet.from == coordinator
     });
-    let early_votes = stage.lose(move |packet| packet.carries(RequestKind::Vote) && packet.to != first);
+    let early_votes = stage.lose(move |packet| packet.carries(RequestKind::DirectVote) && packet.to != first);
     let early_acceptances = stage.lose(|packet| packet.carries(ReplyKind::AcceptedBundle));
     let prepares = stage.echo(|packet| packet.carries(RequestKind::Prepare));
     let writing = stage.begin_puts(coordinator, ["k"]);
@@ -22,7 +22,7 @@ pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
 
     stage.lift(early_votes);
     stage.lift(early_acceptances);
-    let late_votes = stage.lose(move |packet| packet.carries(RequestKind::Vote) && packet.to == first);
+    let late_votes = stage.lose(move |packet| packet.carries(RequestKind::DirectVote) && packet.to == first);
     stage.lift(prepares);
     stage.step_until(SECOND / 5, |stage| stage.outcome(writing).is_some());
     stage.lift(late_votes);

@@ -9,7 +9,7 @@ use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, get};
 
 /// The write of z1 is acknowledged, but its replicas still have only the intent.
 fn acknowledged_but_not_applied(stage: &mut Stage, ends: &Ends) {
-    stage.lose(|packet| packet.carries(RequestKind::Decide) || packet.carries(RequestKind::Retain));
+    stage.lose(|packet| packet.carries(RequestKind::Decide) || packet.carries(RequestKind::RetainCommit));
     let writing = stage.begin_puts(ends.stamping, ["z1"]);
     stage.finish(writing);
 }

@@ -60,7 +60,7 @@ fn ask_for_fence<const N: usize>(stage: &mut Stage, via: MachineId, steps: [Step
     // Without a pending writer, a retry may get through just before the read would ask for a fence.
     let decision = stage.hold(move |packet| packet.from == via && packet.carries(RequestKind::Decide));
     stage.put(via, "k0");
-    let asking = stage.hold(|packet| packet.carries(RequestKind::Establish));
+    let asking = stage.hold(|packet| packet.carries(RequestKind::FencedSnapshot));
     let reading = stage.begin(via, steps);
     stage.await_catch(&asking);
     stage.lift(decision);
@@ -73,7 +73,8 @@ fn two_writes_overtake_the_mark(casting: Casting, fence_timeout: Duration) -> St
         casting.two_ends(|tuning| tuning.fence_timeout = fence_timeout);
     let (reading, asking) = ask_for_fence(&mut stage, reader, [scan(), scan_z()]);
     let marking = stage.hold(move |packet| {
-        k.contains(&packet.to) && (packet.carries(RequestKind::Release) || packet.carries(RequestKind::Read))
+        k.contains(&packet.to)
+            && (packet.carries(RequestKind::ReleaseFence) || packet.carries(RequestKind::Read))
     });
     stage.lift(asking);
     stage.await_catch(&marking);
@@ -118,8 +119,10 @@ pub fn a_duplicate_lets_a_writer_through_the_fence(casting: Casting) -> Stage {
     // The youngest pending writer has a fast clock, so slow ones will seem older for a while yet.
     let decision = stage.hold(move |packet| packet.carries(RequestKind::Decide) && packet.from == fast);
     stage.put(fast, "z1");
-    let settling = stage.echo(move |packet| packet.carries(RequestKind::Settle) && k.contains(&packet.to));
-    let marking = stage.hold(move |packet| packet.carries(RequestKind::Release) && k.contains(&packet.to));
+    let settling =
+        stage.echo(move |packet| packet.carries(RequestKind::SettleFence) && k.contains(&packet.to));
+    let marking =
+        stage.hold(move |packet| packet.carries(RequestKind::ReleaseFence) && k.contains(&packet.to));
     stage.lift(asking);
     stage.await_catch(&settling);
     stage.lift(decision);

@@ -30,7 +30,7 @@ fn two_disjoint_majorities(casting: Casting) -> (Stage, usize) {
     // a, b and f are a majority of the new view. c, d and e are one of the old, and no gossip tells them.
     stage.cut_off([a, b, f]);
     stage.lose(|packet| {
-        carries_any(packet, &[MessageKind::Heartbeats, MessageKind::Views, MessageKind::Announce])
+        carries_any(packet, &[MessageKind::Heartbeats, MessageKind::Views, MessageKind::AnnounceView])
     });
     let commits = [f, e].into_iter().filter(|&via| create(&mut stage, via)).count();
     (stage, commits)

@@ -33,7 +33,7 @@ impl FenceRequest {
         let member = members[failures as usize / FAILURES_PER_MEMBER % members.len()];
         let timeout =
             (cx.io.tuning.fence_timeout + 8 * cx.peers.detector.slow_round_trip()) * (2 + failures.min(16));
-        let request = Request::Establish { ranges, failures };
+        let request = Request::FencedSnapshot { ranges, failures };
         let call = Call::each(cx, &tile.view, &tile.range.start, [(member, request)]);
         Poll::Ready(Self { call: call.with_timeout(timeout / 2), deadline: cx.io.now + timeout })
     }
@@ -41,7 +41,7 @@ impl FenceRequest {
     /// Returns nothing if the member has declined, failed or stayed silent, or if its view has been superseded.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Timestamp>> {
         let is_superseded = self.call.poll(cx).is_err();
-        if let Some(&Reply::Established(at)) = self.call.replies().next() {
+        if let Some(&Reply::FencedSnapshot(at)) = self.call.replies().next() {
             return Poll::Ready(Some(at));
         }
         if !is_superseded && self.call.heard_from().next().is_none() {

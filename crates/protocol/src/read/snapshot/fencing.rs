@@ -101,7 +101,7 @@ impl SharedSnapshots {
                 Some(at) => {
                     cx.io.count(Event::SnapshotFenced);
                     for reader in self.readers.drain(..self.served) {
-                        cx.io.reply(reader.caller, Reply::Established(at));
+                        cx.io.reply(reader.caller, Reply::FencedSnapshot(at));
                     }
                 }
                 None => {
@@ -171,7 +171,7 @@ impl FenceAttempt {
                 &mut cx.io,
                 fence.call.view(),
                 &fence.key,
-                Request::Release { id: fence.id, at: self.at },
+                Request::ReleaseFence { id: fence.id, at: self.at },
             );
             self.displaced.extend(fence.ranges);
         }
@@ -229,7 +229,7 @@ impl FenceAttempt {
                 }
                 Phase::Settle => {
                     for reply in self.fences.iter().flat_map(|fence| fence.call.replies()) {
-                        let Reply::Settled { clock } = *reply else { return Poll::Ready(None) };
+                        let Reply::WritersSettled { clock } = *reply else { return Poll::Ready(None) };
                         self.at = self.at.max(clock);
                     }
                     self.next_phase(cx, Phase::Release);
@@ -249,12 +249,12 @@ impl FenceAttempt {
         for SegmentFence { id, key, ranges, holders, call } in &mut self.fences {
             let view = call.view().clone();
             *call = if phase == Phase::Settle {
-                let settle = Request::Settle { id: *id, ranges: ranges.clone(), up_to: self.at };
+                let settle = Request::SettleFence { id: *id, ranges: ranges.clone(), up_to: self.at };
                 Call::each(cx, &view, key, holders.iter().map(|&(holder, _)| (holder, settle.clone())))
                     .with_timeout(cx.io.tuning.fence_timeout)
             } else {
                 // All members are told, since a hedge may have set fences that were not needed.
-                Call::everyone(cx, &view, key, Request::Release { id: *id, at: self.at })
+                Call::everyone(cx, &view, key, Request::ReleaseFence { id: *id, at: self.at })
             };
         }
     }
@@ -308,7 +308,8 @@ impl SegmentFence {
     fn held(&self) -> bool {
         self.holders.iter().all(|&(holder, token)| {
             let mut answers = self.call.answers().filter(|answered| answered.from.peer.id == holder.id);
-            answers.any(|answered| matches!(answered.reply, Reply::Released(Some(shown)) if shown == token))
+            answers
+                .any(|answered| matches!(answered.reply, Reply::FenceReleased(Some(shown)) if shown == token))
         })
     }
 }

@@ -42,7 +42,7 @@ impl Round {
     /// A member that has only just caught up cannot say who has written lately. Another is asked in its place, but
     /// only once in each view, since they may all be new.
     pub(super) fn pass_over_newcomers(&mut self, cx: &mut Context) {
-        let is_new = |reply: &Reply| matches!(reply, Reply::Disturbed { is_new: true, .. });
+        let is_new = |reply: &Reply| matches!(reply, Reply::ConcurrentWrite { is_new: true, .. });
         for (query, call) in &mut self.calls {
             if !query.has_passed_over && call.replies().any(is_new) {
                 query.has_passed_over = true;

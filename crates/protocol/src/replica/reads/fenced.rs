@@ -57,7 +57,7 @@ impl Participant {
         Reply::Fenced { token, youngest }
     }
 
-    /// The first half of a `Settle`: lets the pending writers through. The prepares that this frees must be served
+    /// The first half of a `SettleFence`: lets the pending writers through. The prepares that this frees must be served
     /// before the second half. It happens only once, since the reply that the reader counts may not have waited for
     /// prepares that a repeat would free.
     pub(in crate::replica) fn open_fence(&mut self, io: &Io, id: FenceId, up_to: Timestamp) {
@@ -97,7 +97,7 @@ impl Participant {
     pub(in crate::replica) fn on_release(&mut self, io: &mut Io, caller: Caller, id: FenceId, at: Timestamp) {
         self.mark(io, at);
         let token = self.fences.drop_where(|fence| fence.id == id);
-        self.reply_marked(io, caller, at, Reply::Released(token));
+        self.reply_marked(io, caller, at, Reply::FenceReleased(token));
     }
 
     pub fn next_fence_expiry(&self) -> Instant {

@@ -61,7 +61,7 @@ pub(crate) fn next_chunk(
     }
     let Some(Found { rows, next, lookups }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor)
     else {
-        return Reply::Truncated;
+        return Reply::ChangeIndexTruncated;
     };
     let bytes = Row::weigh(&rows) as u64;
     let next_at = if cursor.is_leisurely {

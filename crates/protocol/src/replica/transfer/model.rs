@@ -203,7 +203,7 @@ impl Group {
             &cursor,
             &mut Throttle::default(),
         ) {
-            Reply::Truncated => pull.begin_full_copy(),
+            Reply::ChangeIndexTruncated => pull.begin_full_copy(),
             Reply::Chunk(chunk) => match pull.absorb(io, server, key, *chunk) {
                 Ok(false) => {}
                 Ok(true) => {

@@ -154,7 +154,7 @@ fn a_member_keeps_a_commit_that_it_applies_while_it_compares() {
         ring.run_for(SECOND / 10);
         let woken = inside.clone();
         lose(&mut ring, move |it| {
-            carries_any(it, &[MessageKind::Relay, MessageKind::Invite, MessageKind::Findings])
+            carries_any(it, &[MessageKind::Relay, MessageKind::SeatInvitation, MessageKind::VersionFindings])
                 || woken.contains(&it.to) && it.carries(RequestKind::Decide)
                 || it.from != it.to && woken.contains(&it.from) && woken.contains(&it.to)
         });
@@ -275,7 +275,7 @@ fn one_old_disk_rejoins_by_itself_although_it_compares_all_its_keys() {
         let questions = Rc::new(Cell::new(0));
         let counter = questions.clone();
         ring.intercept(move |it| {
-            counter.set(counter.get() + usize::from(it.carries(MessageKind::AskVersions)));
+            counter.set(counter.get() + usize::from(it.carries(MessageKind::AskVersionFindings)));
             Fate::Deliver
         });
         ring.roll_back(member, copy);

@@ -379,14 +379,14 @@ fn a_commit_that_is_still_being_announced_survives_if_its_own_side_is_kept() {
     for seed in SEEDS {
         let mut divided = Divided::recovered(seed, 15, [2, 3], Tuning::default());
         let is_held_up = |it: &torc_sim::Envelope| {
-            carries_any(it, &[RequestKind::Decide, RequestKind::Retain, RequestKind::PromiseVotes])
+            carries_any(it, &[RequestKind::Decide, RequestKind::RetainCommit, RequestKind::PromiseVotes])
         };
         let inside = divided.inside.clone();
         lose(&mut divided.ring, move |it| {
             inside.contains(&it.from) != inside.contains(&it.to) || is_held_up(it)
         });
         write_key(&mut divided.ring, divided.outside[0], "outside");
-        lose(&mut divided.ring, move |it| is_held_up(it) || it.carries(MessageKind::Invite));
+        lose(&mut divided.ring, move |it| is_held_up(it) || it.carries(MessageKind::SeatInvitation));
         divided.ring.run_for(3 * PROMISE);
         lose(&mut divided.ring, is_held_up);
         divided.ring.go_back_to_earlier_era();
@@ -426,10 +426,10 @@ fn announce_across_the_meeting_after(mut divided: Divided, delay: Duration) {
     let outside = divided.outside.clone();
     lose(&mut divided.ring, move |it| {
         let is_decision = outside.contains(&it.to) && it.carries(RequestKind::Decide);
-        is_decision || carries_any(it, &[MessageKind::Claim, MessageKind::Invite])
+        is_decision || carries_any(it, &[MessageKind::ViewClaim, MessageKind::SeatInvitation])
     });
     divided.ring.run_for(PROMISE);
-    lose(&mut divided.ring, |it| it.carries(MessageKind::Invite));
+    lose(&mut divided.ring, |it| it.carries(MessageKind::SeatInvitation));
     divided.ring.run_for(PROMISE);
     heal(&mut divided.ring);
     assert_eq!(divided.keep_new_side(), ["before"]);

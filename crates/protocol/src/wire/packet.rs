@@ -1,0 +1,118 @@
+//! What one node sends to another at the end of a turn.
+
+use std::net::SocketAddr;
+#[cfg(feature = "planted-bugs")]
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::gossip::{Health, Pulse};
+use super::holds::Holds;
+use super::message::{Message, MessageKind};
+use super::reply::ReplyKind;
+#[cfg(feature = "planted-bugs")]
+use super::request::Request;
+use super::request::RequestKind;
+use super::sequencer::Appointment;
+use crate::types::{Era, Instant, NodeId, RingConfig, Sender, Timestamp, Versioned, Versions, WIRE};
+
+/// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    /// Unknown to a node that has never reached its ring.
+    pub(crate) ring_config: Option<RingConfig>,
+    pub(crate) era: Era,
+    pub(crate) from: Sender,
+    /// Unknown when the sender has only an address, such as a seed's. Otherwise a new node at an old address must
+    /// ignore the packet.
+    pub(crate) to: Option<NodeId>,
+    /// A reading of the sender's hybrid logical clock.
+    pub(crate) clock: Timestamp,
+    pub(crate) health: Health,
+    pub(crate) pulse: Pulse,
+    /// The sender gets so many packets that it uses relays. Answers should go back the way that this packet came.
+    pub(crate) is_crowded: bool,
+    /// The timestamps that the sender knows are to be kept readable.
+    pub(crate) holds: Holds,
+    /// The highest timestamp at which the sender knows that a client has compacted the ring.
+    pub(crate) compacted_ts: Timestamp,
+    /// Whom the sender takes to be the sequencer.
+    pub(crate) appointment: Option<Appointment>,
+    pub(crate) messages: Vec<Message>,
+}
+
+impl Versioned for Packet {
+    const VERSIONS: Versions = WIRE;
+}
+
+impl Packet {
+    /// The peer address that its sender gives out.
+    pub fn return_address(&self) -> SocketAddr {
+        self.from.peer.address
+    }
+
+    /// For a driver whose turns take time. Otherwise the receiver would count that time as the packet's lateness.
+    pub fn note_departure(&mut self, now: Instant) {
+        self.pulse.sent_at = now;
+    }
+
+    /// The timestamps at which it releases read locks. A replica hears a higher clock in the same packet, so tests could
+    /// hardly tell a wrong one by its effects.
+    #[cfg(feature = "planted-bugs")]
+    pub fn releases(&self) -> impl Iterator<Item = Timestamp> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Request { request: Request::ReleaseReads { at, .. }, .. } => Some(*at),
+            _ => None,
+        })
+    }
+
+    /// Makes the sender's clock look as it did a while ago. Clocks follow each other so closely that
+    /// timestamps seldom disagree with real time, which would hide from tests any reliance on that.
+    #[cfg(feature = "planted-bugs")]
+    pub fn backdate(&mut self, by: Duration) {
+        self.clock = self.clock - by;
+    }
+
+    /// Roughly the bytes of the messages inside.
+    pub fn weight(&self) -> usize {
+        self.messages.iter().map(Message::weight).sum()
+    }
+
+    /// The kinds of the messages inside, for traces and scripted tests.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> {
+        self.messages.iter().map(|message| match message {
+            Message::Request { request, .. } | Message::Forwarded { request, .. } => {
+                Kind::Request(request.into())
+            }
+            Message::Reply { reply, .. } => Kind::Reply(reply.into()),
+            other => Kind::Message(other.into()),
+        })
+    }
+}
+
+/// What a message is, without its contents. A request or a reply counts as the one that it wraps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A message that is neither a request nor a reply.
+    Message(MessageKind),
+    Request(RequestKind),
+    Reply(ReplyKind),
+}
+
+impl From<MessageKind> for Kind {
+    fn from(kind: MessageKind) -> Self {
+        Self::Message(kind)
+    }
+}
+
+impl From<RequestKind> for Kind {
+    fn from(kind: RequestKind) -> Self {
+        Self::Request(kind)
+    }
+}
+
+impl From<ReplyKind> for Kind {
+    fn from(kind: ReplyKind) -> Self {
+        Self::Reply(kind)
+    }
+}

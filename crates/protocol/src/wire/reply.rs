@@ -1,0 +1,174 @@
+//! The answers to requests, and to the few messages that name a call.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
+
+use super::call::Ballot;
+use super::changes::ChangePage;
+use super::cover::RangeActivity;
+use super::read::{FenceToken, Newest, Readout};
+use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
+use super::txn::{Decision, Heat, Prepared, Votes};
+use super::view::View;
+use crate::types::changes::ChangeBatch;
+use crate::types::digests::{Digest, NoDigest};
+use crate::types::{Page, Peer, Timestamp, encoded_size};
+
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
+pub(crate) enum Reply {
+    /// The request's epoch is over; here is a later view.
+    Moved(Arc<View>),
+    /// The member has not heard of the request's epoch.
+    Behind,
+    /// The member is in that epoch but does not answer: it is a learner, it is overloaded, or it lacks what was asked
+    /// for.
+    NotServing,
+
+    /// Answers a `Fetch` or a `Refetch` with the value.
+    Newest(Newest),
+    /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
+    /// below this.
+    NothingAbove(Timestamp),
+    /// Answers a `Read`.
+    Readout(Readout),
+    /// The range has been written since the read began, so the reader must try again.
+    ConcurrentWrite {
+        /// Whether writers without a stamp hold locks there even now.
+        busy: bool,
+        /// Whether the replica has caught up since the clock that the reader sent, and so has to assume writers.
+        is_new: bool,
+        heat: Option<Heat>,
+    },
+    /// The range has been written, but only by transactions that the present sequencer stamps, so the reader can take
+    /// a cut there.
+    StampedWriters {
+        heat: Option<Heat>,
+        /// Whether most of the segment's readers that meet writers ask for this very range.
+        is_popular: bool,
+    },
+    /// Answers a `Cut`.
+    Cut(Timestamp),
+    /// The read's timestamp is below the history GC timestamp.
+    HistoryCollected,
+    /// Answers an `FencedSnapshot` with the snapshot's timestamp.
+    FencedSnapshot(Timestamp),
+    /// The fence is set.
+    Fenced {
+        token: FenceToken,
+        /// The highest id among the writers that were already pending.
+        youngest: Timestamp,
+    },
+    /// The pending writers are decided, and none of them committed above `clock`.
+    WritersSettled {
+        clock: Timestamp,
+    },
+    /// The token of the fence, if it had not been dropped.
+    FenceReleased(Option<FenceToken>),
+
+    ChangePage(Box<ChangePage>),
+    /// The span of a `Changes` begins below the history GC timestamp, which is `oldest`.
+    ChangesCollected {
+        oldest: Timestamp,
+        given_up_at: Timestamp,
+    },
+    /// Answers an `AwaitWrite` with the timestamp of a write.
+    RangeWritten {
+        at: Timestamp,
+    },
+    /// Answers a `FollowFeed`, as do the next two.
+    FeedBatch(Arc<ChangeBatch>),
+    NoBatchYet,
+    /// The feed has enough children, and this is one of them.
+    FollowInstead(Peer),
+
+    Prepared(Prepared),
+    /// The prepare met a lock that it may not wait for, or what the transaction read has changed.
+    Conflict,
+    /// Another writer of the segment may commit at a timestamp that leaves the prepare's residue.
+    ResidueTaken,
+    /// A member of the segment holds as many bytes as its owner allows.
+    NoRoom,
+    /// Answers a `Stamp`: the managers have chosen the votes, with this timestamp.
+    Committed(Timestamp),
+    /// The commit's writes are on this replica's disk.
+    Applied,
+    /// The replica held no intent, so it needs the commit's writes.
+    WritesMissing,
+    /// Answers `PromiseVotes` with the last proposal that was accepted.
+    PromisedVotes(Option<(Ballot, Arc<Votes>)>),
+    AcceptedVotes,
+    /// A manager has every vote of a direct commit, and has accepted them at ballot 0. This is what they decide.
+    AcceptedBundle(Decision),
+    /// A listed replica will never vote for the direct commit. It may still grant the locks.
+    VotedAgainst,
+    /// The transaction was finished with this outcome.
+    TxnClosed(Decision),
+    /// The transaction is below the transaction GC timestamp. That never means that it aborted.
+    TxnForgotten,
+
+    Digest(Box<Result<Digest, NoDigest>>),
+
+    /// Answers a `CoverActivity`.
+    CoverActivity(RangeActivity),
+
+    PromisedView(ViewPromise),
+    /// The proposal is accepted. Unless the member is continuous, that counts only in a roll call.
+    AcceptedView {
+        is_continuous: bool,
+    },
+    /// The acceptor has promised this ballot, or refuses a coordinator that comes too late.
+    Outbid(Ballot),
+    SourceStatus(SourceStatus),
+    TxnStatePage(Box<TxnStatePage>),
+    Chunk(Box<Chunk>),
+    /// The change index no longer reaches back to where the pull began, so only a full copy will do.
+    ChangeIndexTruncated,
+
+    /// Answers `SharePage` with the page as of `at`.
+    SharedPage {
+        at: Timestamp,
+        page: Arc<Page>,
+        /// Whether the same read answered others too.
+        was_shared: bool,
+    },
+    Permit {
+        is_granted: bool,
+    },
+    /// Answers `Sync`.
+    Synced,
+    /// Answers `RetainCommit`.
+    CommitRetained,
+    /// These two answer a `Ping`.
+    Pong,
+    Marker,
+    /// Answers an `Upload` or an `UploadQuery`, unless `NoRoom` or `WritesMissing` does.
+    Uploaded,
+}
+
+impl Reply {
+    /// The size of the rows that it brings to a reader.
+    pub fn bytes_read(&self) -> usize {
+        match self {
+            Reply::Newest(newest) => newest.value.len(),
+            Reply::Readout(readout) => encoded_size(&readout.pages),
+            Reply::SharedPage { page, .. } => page.weight(),
+            Reply::ChangePage(page) => page.weight(),
+            Reply::FeedBatch(batch) => batch.weight(),
+            _ => 0,
+        }
+    }
+
+    /// What an answer to a read says of the segment's heat.
+    pub fn heat(&self) -> Option<Heat> {
+        match self {
+            Reply::Newest(Newest { heat, .. })
+            | Reply::Readout(Readout { heat, .. })
+            | Reply::ConcurrentWrite { heat, .. }
+            | Reply::StampedWriters { heat, .. } => *heat,
+            _ => None,
+        }
+    }
+}

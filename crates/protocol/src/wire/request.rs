@@ -1,0 +1,162 @@
+//! What can be asked of the members of a view.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
+
+use super::call::{Ballot, CallId};
+use super::changes::ChangeQuery;
+use super::direct::DirectVote;
+use super::read::{FenceId, Query};
+use super::row::Row;
+use super::transfer::{PullCursor, TxnStateCursor};
+use super::txn::{Decision, Prepare, TxnId, UploadId, Votes, Write};
+use super::txn_state::Retained;
+use super::view::View;
+use crate::types::{KeyRange, Read, Timestamp, encoded_size};
+
+pub(super) const BULK_PAGE_BYTES: usize = 64 << 10;
+
+/// Asked of the members of one view, and served only in that view's epoch.
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(RequestKind), vis(pub), derive(PartialOrd, Ord))]
+pub(crate) enum Request {
+    /// Reads ranges of keys.
+    Read {
+        query: Arc<Query>,
+        /// The replica's own clock as the reader last heard it, before the read began.
+        since: Timestamp,
+        /// Only one replica of a majority is asked for the values.
+        with_values: bool,
+    },
+    /// Reads the newest version of the key that names the segment. The replica then proposes only timestamps above
+    /// `at`.
+    Fetch { at: Timestamp, with_value: bool },
+    /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
+    FencedSnapshot {
+        ranges: Vec<KeyRange>,
+        /// How many of this reader's earlier requests have failed.
+        failures: u32,
+    },
+    /// Holds new writers back from `ranges`, for `timeout` at most.
+    Fence { id: FenceId, ranges: Vec<KeyRange>, timeout: Duration },
+    /// Lets the writers with ids up to `up_to` through the fence, and is answered once they are all decided.
+    SettleFence { ranges: Vec<KeyRange>, id: FenceId, up_to: Timestamp },
+    /// Drops the fence. The replica then proposes only timestamps above `at`.
+    ReleaseFence { id: FenceId, at: Timestamp },
+
+    /// Lists the writes in a span of time.
+    Changes(ChangeQuery),
+    /// Is answered once something in `range` has been written above `after`. It is forgotten after a few seconds.
+    AwaitWrite { range: KeyRange, after: Timestamp },
+    /// Is answered with `WritersSettled` once the writers that have locks in `range` are decided.
+    AwaitWriters { range: KeyRange },
+
+    /// Locks and logs a transaction's part in this segment.
+    Prepare(Arc<Prepare>),
+    /// Brings a manager one vote of a direct commit. It replies only to the last.
+    DirectVote(Box<DirectVote>),
+    /// Announces the outcome of a transaction for its keys in `scope`.
+    Decide {
+        id: TxnId,
+        scope: KeyRange,
+        decision: Arc<Decision>,
+        /// Sent only to a replica that has said that it lacks them.
+        writes: Option<Vec<Write>>,
+    },
+    /// Brings committed versions to a member that was not asked to lock them. It gets no answer.
+    ApplyVersions(Arc<[Row]>),
+    /// Paxos phase 1 of the choice of a transaction's outcome.
+    PromiseVotes { id: TxnId, ballot: Ballot },
+    /// Paxos phase 2 of the choice of a transaction's outcome.
+    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
+
+    /// Asks for a digest of the member's own rows at the beginning of `range`.
+    Digest { range: KeyRange, at: Timestamp, lists_keys: bool },
+
+    /// Asks one member how this range is being written, before a cover is put over it.
+    CoverActivity(KeyRange),
+
+    /// Paxos phase 1 of the choice of the next view.
+    PromiseView { ballot: Ballot },
+    /// Paxos phase 2 of the choice of the next view. A split proposes more than one.
+    AcceptView { ballot: Ballot, next: Vec<Arc<View>> },
+    /// A learner asks what the receiver's copy is good for.
+    SourceStatus,
+    /// A learner asks for the next page of intents and transaction records.
+    TxnState(TxnStateCursor),
+    /// Asks for the next chunk of versions, for a catch-up or for anti-entropy.
+    Pull(PullCursor),
+
+    /// Asks one member to do a whole read, once for all who want the same.
+    SharePage(Read),
+    /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
+    /// at once.
+    Refetch { at: Timestamp },
+    /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
+    Permit { id: TxnId, cost: usize, stay: Duration },
+    /// Is answered once the member has on disk all that it has heard, such as the `compacted_ts` of this packet.
+    Sync,
+    /// Has the managers remember a commit, however far the transaction GC timestamp rises.
+    RetainCommit(Arc<Retained>),
+    /// Follows an overdue request that is large, or whose answer may be. It is answered with `Pong`, and any `Marker` is sent behind
+    /// whatever bulk packets are on their way.
+    Ping { awaited: CallId, marker: Option<CallId> },
+    /// A `Prepare` without its writes, which are those of the upload within its scope.
+    PrepareUploaded { upload: UploadId, prepare: Arc<Prepare> },
+    /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
+    ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
+}
+
+impl Request {
+    /// Whether it begins something. Refusing any other would waste what has been done already.
+    pub fn is_new_work(&self) -> bool {
+        matches!(
+            self,
+            Request::Fetch { .. }
+                | Request::Read { .. }
+                | Request::Changes(_)
+                | Request::Digest { .. }
+                | Request::SharePage(_)
+                | Request::Prepare(_)
+        )
+    }
+
+    /// Roughly the bytes of its keys and values.
+    pub fn weight(&self) -> usize {
+        match self {
+            Request::Prepare(prepare) => prepare.part.weight(),
+            Request::Decide { writes: Some(writes), .. } => Write::weigh(writes),
+            Request::ApplyVersions(rows) => Row::weigh(rows),
+            Request::Read { query, .. } => query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// Whether its answer may be large.
+    pub fn asks_for_values(&self) -> bool {
+        matches!(
+            self,
+            Request::Fetch { with_value: true, .. }
+                | Request::Read { with_values: true, .. }
+                | Request::Refetch { .. }
+        )
+    }
+
+    /// Whether a needless repeat would keep a slow line busy.
+    pub fn is_large(&self) -> bool {
+        encoded_size(self) > BULK_PAGE_BYTES
+    }
+
+    /// Only a voter may answer a read or a step of a commit. The other requests are about views and copies, and their
+    /// replies say how far they can be trusted.
+    pub fn needs_voter(&self) -> bool {
+        use Request::*;
+        !matches!(
+            self,
+            PromiseView { .. } | AcceptView { .. } | SourceStatus | TxnState(_) | Pull(_) | Ping { .. }
+        )
+    }
+}

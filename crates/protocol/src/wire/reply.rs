@@ -19,6 +19,7 @@ use crate::types::{Page, Peer, Timestamp, encoded_size};
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
 pub(crate) enum Reply {
+    // Any conversation.
     /// The request's epoch is over; here is a later view.
     Moved(Arc<View>),
     /// The member has not heard of the request's epoch.
@@ -26,7 +27,13 @@ pub(crate) enum Reply {
     /// The member is in that epoch but does not answer: it is a learner, it is overloaded, or it lacks what was asked
     /// for.
     NotServing,
+    /// Answers `Sync`.
+    Synced,
+    /// These two answer a `Ping`.
+    Pong,
+    Marker,
 
+    // Reads.
     /// Answers a `Fetch` or a `Refetch` with the value.
     Newest(Newest),
     /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
@@ -53,6 +60,15 @@ pub(crate) enum Reply {
     Cut(Timestamp),
     /// The read's timestamp is below the history GC timestamp.
     HistoryCollected,
+    /// Answers `SharePage` with the page as of `at`.
+    SharedPage {
+        at: Timestamp,
+        page: Arc<Page>,
+        /// Whether the same read answered others too.
+        was_shared: bool,
+    },
+
+    // Fences.
     /// Answers an `FencedSnapshot` with the snapshot's timestamp.
     FencedSnapshot(Timestamp),
     /// The fence is set.
@@ -68,6 +84,7 @@ pub(crate) enum Reply {
     /// The token of the fence, if it had not been dropped.
     FenceReleased(Option<FenceToken>),
 
+    // Watches.
     ChangePage(Box<ChangePage>),
     /// The span of a `Changes` begins below the history GC timestamp, which is `oldest`.
     ChangesCollected {
@@ -84,6 +101,7 @@ pub(crate) enum Reply {
     /// The feed has enough children, and this is one of them.
     FollowInstead(Peer),
 
+    // Transactions.
     Prepared(Prepared),
     /// The prepare met a lock that it may not wait for, or what the transaction read has changed.
     Conflict,
@@ -91,6 +109,11 @@ pub(crate) enum Reply {
     ResidueTaken,
     /// A member of the segment holds as many bytes as its owner allows.
     NoRoom,
+    Permit {
+        is_granted: bool,
+    },
+    /// Answers an `Upload` or an `UploadQuery`, unless `NoRoom` or `WritesMissing` does.
+    Uploaded,
     /// Answers a `Stamp`: the managers have chosen the votes, with this timestamp.
     Committed(Timestamp),
     /// The commit's writes are on this replica's disk.
@@ -108,12 +131,14 @@ pub(crate) enum Reply {
     TxnClosed(Decision),
     /// The transaction is below the transaction GC timestamp. That never means that it aborted.
     TxnForgotten,
+    /// Answers `RetainCommit`.
+    CommitRetained,
 
-    Digest(Box<Result<Digest, NoDigest>>),
-
+    // Covers.
     /// Answers a `CoverActivity`.
     CoverActivity(RangeActivity),
 
+    // Changes of view.
     PromisedView(ViewPromise),
     /// The proposal is accepted. Unless the member is continuous, that counts only in a roll call.
     AcceptedView {
@@ -121,31 +146,14 @@ pub(crate) enum Reply {
     },
     /// The acceptor has promised this ballot, or refuses a coordinator that comes too late.
     Outbid(Ballot),
+
+    // Copies.
     SourceStatus(SourceStatus),
     TxnStatePage(Box<TxnStatePage>),
     Chunk(Box<Chunk>),
     /// The change index no longer reaches back to where the pull began, so only a full copy will do.
     ChangeIndexTruncated,
-
-    /// Answers `SharePage` with the page as of `at`.
-    SharedPage {
-        at: Timestamp,
-        page: Arc<Page>,
-        /// Whether the same read answered others too.
-        was_shared: bool,
-    },
-    Permit {
-        is_granted: bool,
-    },
-    /// Answers `Sync`.
-    Synced,
-    /// Answers `RetainCommit`.
-    CommitRetained,
-    /// These two answer a `Ping`.
-    Pong,
-    Marker,
-    /// Answers an `Upload` or an `UploadQuery`, unless `NoRoom` or `WritesMissing` does.
-    Uploaded,
+    Digest(Box<Result<Digest, NoDigest>>),
 }
 
 impl Reply {

@@ -23,6 +23,7 @@ pub(super) const BULK_PAGE_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(RequestKind), vis(pub), derive(PartialOrd, Ord))]
 pub(crate) enum Request {
+    // Reads.
     /// Reads ranges of keys.
     Read {
         query: Arc<Query>,
@@ -34,6 +35,13 @@ pub(crate) enum Request {
     /// Reads the newest version of the key that names the segment. The replica then proposes only timestamps above
     /// `at`.
     Fetch { at: Timestamp, with_value: bool },
+    /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
+    /// at once.
+    Refetch { at: Timestamp },
+    /// Asks one member to do a whole read, once for all who want the same.
+    SharePage(Read),
+
+    // Fences.
     /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
     FencedSnapshot {
         ranges: Vec<KeyRange>,
@@ -47,6 +55,7 @@ pub(crate) enum Request {
     /// Drops the fence. The replica then proposes only timestamps above `at`.
     ReleaseFence { id: FenceId, at: Timestamp },
 
+    // Watches.
     /// Lists the writes in a span of time.
     Changes(ChangeQuery),
     /// Is answered once something in `range` has been written above `after`. It is forgotten after a few seconds.
@@ -54,10 +63,21 @@ pub(crate) enum Request {
     /// Is answered with `WritersSettled` once the writers that have locks in `range` are decided.
     AwaitWriters { range: KeyRange },
 
+    // Transactions.
     /// Locks and logs a transaction's part in this segment.
     Prepare(Arc<Prepare>),
+    /// A `Prepare` without its writes, which are those of the upload within its scope.
+    PrepareUploaded { upload: UploadId, prepare: Arc<Prepare> },
+    /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
+    Permit { id: TxnId, cost: usize, stay: Duration },
+    /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
+    ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
     /// Brings a manager one vote of a direct commit. It replies only to the last.
     DirectVote(Box<DirectVote>),
+    /// Paxos phase 1 of the choice of a transaction's outcome.
+    PromiseVotes { id: TxnId, ballot: Ballot },
+    /// Paxos phase 2 of the choice of a transaction's outcome.
+    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
     /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
         id: TxnId,
@@ -68,46 +88,35 @@ pub(crate) enum Request {
     },
     /// Brings committed versions to a member that was not asked to lock them. It gets no answer.
     ApplyVersions(Arc<[Row]>),
-    /// Paxos phase 1 of the choice of a transaction's outcome.
-    PromiseVotes { id: TxnId, ballot: Ballot },
-    /// Paxos phase 2 of the choice of a transaction's outcome.
-    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
+    /// Has the managers remember a commit, however far the transaction GC timestamp rises.
+    RetainCommit(Arc<Retained>),
 
-    /// Asks for a digest of the member's own rows at the beginning of `range`.
-    Digest { range: KeyRange, at: Timestamp, lists_keys: bool },
-
+    // Covers.
     /// Asks one member how this range is being written, before a cover is put over it.
     CoverActivity(KeyRange),
 
+    // Changes of view.
     /// Paxos phase 1 of the choice of the next view.
     PromiseView { ballot: Ballot },
     /// Paxos phase 2 of the choice of the next view. A split proposes more than one.
     AcceptView { ballot: Ballot, next: Vec<Arc<View>> },
+
+    // Copies.
     /// A learner asks what the receiver's copy is good for.
     SourceStatus,
     /// A learner asks for the next page of intents and transaction records.
     TxnState(TxnStateCursor),
     /// Asks for the next chunk of versions, for a catch-up or for anti-entropy.
     Pull(PullCursor),
+    /// Asks for a digest of the member's own rows at the beginning of `range`.
+    Digest { range: KeyRange, at: Timestamp, lists_keys: bool },
 
-    /// Asks one member to do a whole read, once for all who want the same.
-    SharePage(Read),
-    /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
-    /// at once.
-    Refetch { at: Timestamp },
-    /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
-    Permit { id: TxnId, cost: usize, stay: Duration },
+    // Any conversation.
     /// Is answered once the member has on disk all that it has heard, such as the `compacted_ts` of this packet.
     Sync,
-    /// Has the managers remember a commit, however far the transaction GC timestamp rises.
-    RetainCommit(Arc<Retained>),
     /// Follows an overdue request that is large, or whose answer may be. It is answered with `Pong`, and any `Marker` is sent behind
     /// whatever bulk packets are on their way.
     Ping { awaited: CallId, marker: Option<CallId> },
-    /// A `Prepare` without its writes, which are those of the upload within its scope.
-    PrepareUploaded { upload: UploadId, prepare: Arc<Prepare> },
-    /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
-    ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
 }
 
 impl Request {

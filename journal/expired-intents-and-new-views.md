@@ -9,7 +9,12 @@ Each view cancelled the round, and the next began with its first source again.
 **The fix.** A round that has intents to release goes on in the next view, if the range is the same and this node and the remaining sources keep their runs and seats. Between them they had every committed write when the
 round began, and they lose none by adopting a view. Catch-ups go on under the same conditions. Other rounds still end with their view, since nothing waits for them.
 
-**Not chosen.** To pull from all sources at once would fetch each missing row several times, and views could still come faster than one pull.
+**A wrong guess.** Pulling from all sources at once was first rejected, since it fetches each missing row several times, and views could still come faster than one pull. Seed 321 then kept such a lock again.
+With syncs of 500 ms and a cold cache, one source took over four seconds to load its rows, while another needed 10 ms. Asking the two chosen sources at once was tried, and the seed still failed, since the slow one was among them.
+A round with intents to release now asks every voter, and the first majority counts. It resolves only up to the lowest closed timestamp of all that it asked. Other rounds still ask a bare majority in turn.
+That left the slow node's own lock. It was busy with an ordinary round, and each round began with seconds of loading its own index, to tell the source what not to send. So an ordinary round now makes way when an intent expires, and a round
+that releases intents lists nothing and takes the recent rows twice.
+If most of a group is that slow, the promise can still be missed.
 
 **The test** is `a_voter_releases_an_expired_intent_although_views_change_faster_than_it_pulls`. It also shows that the lock stays if new views cancel the round.
 

@@ -5,7 +5,7 @@
 //! between them every write up to the lowest of their closed timestamps.
 
 use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
 use super::destination::Destination;
@@ -13,7 +13,7 @@ use super::pull::Pull;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Failed, Replica, Server, whole_buckets};
-use crate::types::{Sender, Timestamp};
+use crate::types::{KeyRange, Sender, Timestamp};
 use crate::wire::{Heartbeat, TxnId, View};
 
 /// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
@@ -24,6 +24,8 @@ pub(crate) struct AntiEntropy {
     /// The latest view in which it has run.
     view: Arc<View>,
     pulls: Vec<Pull>,
+    /// How many more of them have to succeed, to make a majority with this node.
+    needed: usize,
     resolved_ts: Timestamp,
     /// Intents whose transactions the managers have forgotten, or that the group has settled. They are released after
     /// the pulls: if one of them committed, a majority has applied it, and the pulls will bring its writes.
@@ -41,15 +43,7 @@ impl AntiEntropy {
     ) -> Option<Self> {
         let participant = &server.participant;
         others.sort_by_key(|(_, heartbeat)| std::cmp::Reverse(heartbeat.closed_ts));
-        let sources = others.get(..replica.view.majority() - 1)?;
-        let closed_ts = sources
-            .iter()
-            .map(|(_, heartbeat)| heartbeat.closed_ts)
-            .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
-        let resolved_ts = whole_buckets(closed_ts);
-        let expired =
-            participant.intents.expired().filter(|intent| intent.part.scope.overlaps(&replica.range));
-        let mut expired: Vec<TxnId> = expired.map(|intent| intent.id).collect();
+        let mut expired = Vec::from_iter(expired_in(server, &replica.range));
         // This node takes no abort for a disputed commit, but the other members may have. A majority that has resolved its
         // time either has the writes or never will, and this replica must not store them alone.
         let is_settled = |at| {
@@ -58,12 +52,22 @@ impl AntiEntropy {
         };
         let disputed = server.disputed_writers(&replica.range);
         expired.extend(disputed.filter(|&(_, at)| is_settled(at)).map(|(id, _)| id));
+        let needed = replica.view.majority() - 1;
+        // Locks cannot wait for the slowest disk, so then every voter is asked at once, and the first majority counts.
+        let sources = others.get(..if expired.is_empty() { needed } else { needed.max(others.len()) })?;
+        let closed_ts = sources
+            .iter()
+            .map(|(_, heartbeat)| heartbeat.closed_ts)
+            .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
+        let resolved_ts = whole_buckets(closed_ts);
         let least_gain = if is_quiescent { MIN_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
         let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
-        let until = if expired.is_empty() { resolved_ts } else { Timestamp::MAX };
-        let pulls = sources.iter().map(|&(source, _)| Pull::recent(source, until)).collect();
+        let pull = |source| {
+            if expired.is_empty() { Pull::recent(source, resolved_ts) } else { Pull::at_once(source) }
+        };
+        let pulls = sources.iter().map(|&(source, _)| pull(source)).collect();
         let view = replica.view.clone();
-        (is_behind || !expired.is_empty()).then_some(Self { view, pulls, resolved_ts, expired })
+        (is_behind || !expired.is_empty()).then_some(Self { view, pulls, needed, resolved_ts, expired })
     }
 
     /// Goes on under the view that `replica` has just adopted, if locks are waiting for it. Views may change more often than
@@ -77,8 +81,9 @@ impl AntiEntropy {
             seat_in(new) == seat_in(old)
         };
         let is_next = new.follows(old) && new.epoch == old.epoch.next() && new.range == old.range;
-        let all_stay = stays(io.me.peer.id) && self.pulls.iter().all(|pull| stays(pull.source.peer.id));
-        if self.expired.is_empty() || !replica.is_intact() || !is_next || !all_stay {
+        self.pulls.retain(|pull| stays(pull.source.peer.id));
+        let enough_stay = stays(io.me.peer.id) && self.pulls.len() >= self.needed;
+        if self.expired.is_empty() || !replica.is_intact() || !is_next || !enough_stay {
             return None;
         }
         self.pulls.iter_mut().for_each(|pull| pull.carry_over(new));
@@ -86,9 +91,26 @@ impl AntiEntropy {
     }
 
     pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        while let Some(pull) = self.pulls.last_mut() {
-            ready!(pull.advance(cx, destination))?;
-            self.pulls.pop();
+        if self.expired.is_empty() && expired_in(destination.server, &self.view.range).next().is_some() {
+            // It makes way for a round that can release them.
+            return Poll::Ready(Ok(()));
+        }
+        for index in (0..self.pulls.len()).rev() {
+            match self.pulls[index].advance(cx, destination) {
+                Poll::Ready(outcome) => {
+                    self.pulls.remove(index);
+                    self.needed = self.needed.saturating_sub(outcome.is_ok().into());
+                }
+                // One source after another spares fetching a row twice.
+                Poll::Pending if self.expired.is_empty() => break,
+                Poll::Pending => {}
+            }
+            if self.pulls.len() < self.needed {
+                return Poll::Ready(Err(Failed));
+            }
+        }
+        if self.needed > 0 {
+            return Poll::Pending;
         }
         Poll::Ready(destination.server.finish_anti_entropy(
             &mut cx.io,
@@ -97,4 +119,13 @@ impl AntiEntropy {
             &self.expired,
         ))
     }
+}
+
+fn expired_in(server: &Server, range: &KeyRange) -> impl Iterator<Item = TxnId> {
+    server
+        .participant
+        .intents
+        .expired()
+        .filter(|intent| intent.part.scope.overlaps(range))
+        .map(|intent| intent.id)
 }

@@ -50,6 +50,13 @@ impl Pull {
         Self::new(source, Ingest::recent(until))
     }
 
+    /// Adds all the versions that this replica lacks. It asks without first reading from its disk which ones it has.
+    pub fn at_once(source: Sender) -> Self {
+        let mut ingest = Ingest::recent(Timestamp::MAX);
+        ingest.lists_own_rows = false;
+        Self::new(source, ingest)
+    }
+
     /// May replace what is on this disk, if that is too old to build on. Fills a thin copy.
     pub fn everything(source: Sender) -> Self {
         Self::new(source, Ingest::everything())

@@ -83,6 +83,6 @@ More is served than the capacity, since the first thing to fill is the end of re
 | `torc-lab day rush --cold --disk-operations 150 --nodes 9 --articles 40000 --rate 400 --overload 8` | 450 a second, and 360 more late. The disks were full, and their capacity is between 500 and 1,000. | 100% after 3 s |
 | 30 nodes on two cores, offered 12,000 a second | 21%, against 26% before. The generator fell behind in both. | 94% in the next 5 s |
 
-**So the aim of 80% is not shown on real processes for the disk or the processor.** Many nodes on few cores do no better than before: over half of what they served was late. That needs a quiet machine.
+**So the aim of 80% is not shown on real processes for the disk or the processor.** Many nodes on few cores do no better than before: over half of what they served was late. [A quiet machine](cost-of-eras-and-admission.md) showed no gain for the processor either.
 
 A calm ring of nine at 5,000 a second refused nothing. It had 99.3 and 99.96% on time, at 296 and 322 µs an operation, and nearly all its misses arose outside the nodes. The release before had 100 and 100% at 302 and 290 µs. That was a release build and this was not, so a loss of a few percent of throughput would not have shown.

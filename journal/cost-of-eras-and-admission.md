@@ -7,7 +7,7 @@ Admission by measured delay, residues for distinct revisions, parity files, the 
 
 ## The method
 
-*Before* is `1fdf7a96` and *after* is `29d1a94e`. They ran in turn, three times each, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else. Its host has other tenants, and kept the cores
+*Before* is `1fdf7a96` and *after* is `e1b7a08a`. They ran in turn, three times each, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else. Its host has other tenants, and kept the cores
 waiting for 34 to 44 core-seconds in each run of about 165 s. To save time, **both were built without LTO**, with `CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 cargo build --release`.
 The generator was always that of `1fdf7a96`. Each run had a fresh ring and a new seed, with no TLS and no limits on links or disks.
 

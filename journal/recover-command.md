@@ -35,7 +35,7 @@ would only run the command again. The flags for the graver losses are still dema
 **The pause.** `scripts/recovery-pause` measures it from the first seal until every node and every segment has served a read. With 30 processes on five busy
 cores it was 3.5 s, in one run. The survey before it takes as long again, while the ring still serves.
 
-**With 400 processes the aim of 30 s is missed.** The script ran three times with its defaults, at `446b6a93`, on a machine of 32 cores that did nothing else. It was a
+**With 400 processes the aim of 30 s is missed.** The script ran three times with its defaults, at `1b1f19a5`, on a machine of 32 cores that did nothing else. It was a
 release build without link-time optimisation. The ring had about 2,300 segments, 100 s to spread them, and no load. Three members of one segment were killed, so the recovery was lossy.
 
 | run | nodes with a seat | seal | restart | merge | first reads | the pause |

@@ -36,7 +36,7 @@ These have been seen, but not explained or not confirmed.
   come back since wipes for a learner go first, but it was not traced. With 700 segments a node, the latest run was whole again 14 s after a pause, and 42 and 35 s after two deaths.
 - Calls once stalled for 9 s while two runs of one disk were on opposite sides of a partition. No answer was wrong, and that run was not traced.
   [One schedule does that](two-runs-of-one-disk.md#a-partition-between-the-two-runs) for as long as the partition lasts, and has to. In seven partitions of real processes, no gap between answers was as long as a second.
-- On crowded cores, one node of twelve refused or left unanswered 60 reads of one key in a row, after `torc recover` had said that all 2,316 segments served again (`6edc4592`).
+- On crowded cores, one node of twelve refused or left unanswered 60 reads of one key in a row, after `torc recover` had said that all 2,316 segments served again (`73ef1f7f`).
   The errors were not recorded. A second run, on idle cores and a later commit, read everything within 4 s.
-- Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`446b6a93`). In a fourth, `large-lease` did not end in time.
+- Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`1b1f19a5`). In a fourth, `large-lease` did not end in time.
   No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. Whether a starved ring would ever have recovered is not known.

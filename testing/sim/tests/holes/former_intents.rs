@@ -70,10 +70,11 @@ fn is_released_amid_changes_of_view(planted_bug: Option<Bug>) -> bool {
     run_until(&mut ring, Event::IntentExpired);
     assert_eq!(intents(&ring), 1);
     let views_before = ring.events().get(Event::ViewChosen);
-    for _ in 0..10 {
+    // It asks all the voters at once, so only one of them gets its answer through in each view.
+    for source in [1, 3, 4].map(MachineId).into_iter().cycle().take(10) {
         ring.start(restarter);
         ring.run_for(SECOND * 4 / 5);
-        ring.release(|_| true);
+        ring.release(move |it| it.from == source);
         ring.run_for(SECOND / 5);
         ring.kill(restarter);
     }

@@ -3,7 +3,7 @@
 //! The command is stopped just before one of its orders, by `stop_at_post.c`. Each test takes one such moment. With
 //! `TORC_SKIP_ORDERS=N` it takes the one N orders into its stage, so that `scripts/soak` can go through them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use torc_etcd_api::pb;
 use torc_protocol::api::LEAP;
+use torc_protocol::report::Report;
 
 use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, eventually};
@@ -47,13 +48,35 @@ impl Scene {
     /// The members of one segment have lost power, and one of them has stayed dark. So a recovery loses nothing,
     /// even if one more node dies.
     async fn set() -> Self {
-        let mut scene = Self::under_load().await;
-        let members = scene.spread_out_group().await;
-        scene.fleet.kill(members.clone()).await;
-        members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
-        scene.rebooted = members[1];
-        scene.fleet.await_meeting().await;
-        scene
+        // The balancer may move a seat of the chosen group just before the power fails. Such a ring needs no recovery.
+        for _ in 0..5 {
+            let mut scene = Self::under_load().await;
+            let members = scene.spread_out_group().await;
+            scene.fleet.kill(members.clone()).await;
+            members[1..].iter().for_each(|&member| scene.fleet.start_after_power_cut(member));
+            scene.rebooted = members[1];
+            scene.fleet.await_meeting().await;
+            if scene.is_still_a_group(&members).await {
+                return scene;
+            }
+        }
+        panic!("five times in a row, the group had changed before it lost power");
+    }
+
+    /// Whether all but the first, which is dark, have a seat for the same keys in a view of exactly these members.
+    async fn is_still_a_group(&self, members: &[usize]) -> bool {
+        let peers = BTreeSet::from_iter(members.iter().map(|&member| self.fleet[member].peer));
+        let mut ranges = Vec::new();
+        for &member in &members[1..] {
+            let url = format!("http://{}/node", self.fleet[member].client);
+            let report: Report = reqwest::get(url).await.unwrap().json().await.unwrap();
+            let seats = report.seats.into_iter().filter(|seat| {
+                !seat.voting
+                    && BTreeSet::from_iter(seat.members.iter().map(|(peer, _)| peer.address)) == peers
+            });
+            ranges.push(Vec::from_iter(seats.map(|seat| seat.range)));
+        }
+        ranges[0].iter().any(|range| ranges.iter().all(|its| its.contains(range)))
     }
 
     async fn under_load() -> Self {

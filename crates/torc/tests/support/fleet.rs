@@ -183,7 +183,7 @@ impl Fleet {
     /// The nodes that vote on the first segment.
     pub fn members(&self) -> Vec<usize> {
         let members: Vec<SocketAddr> =
-            serde_json::from_value(self.status()["segments"][0]["members"].take()).unwrap_or_default();
+            serde_json::from_value(self.status()["segments"][0]["members"].clone()).unwrap_or_default();
         self.nodes.iter().filter(|node| members.contains(&node.client)).map(|node| node.number).collect()
     }
 

@@ -106,9 +106,16 @@ async fn damaged_while_down(extension: &str, shares: [f64; 3], length: usize, ha
 #[tokio::test]
 async fn a_flipped_bit_in_the_same_key_on_most_disks_is_mended_in_place() {
     for extension in ["values", "sst"] {
-        let fleet = damaged_while_down(extension, [0.5; 3], 1, false).await;
-        assert_nothing_is_lost(&fleet).await;
-        let logs = MAJORITY.map(|number| fleet[number].log());
+        // A file may also hold bytes that no read needs. Damage that no node has met shows nothing, and is done anew.
+        let mut logs = Vec::new();
+        for _ in 0..3 {
+            let fleet = damaged_while_down(extension, [0.5; 3], 1, false).await;
+            assert_nothing_is_lost(&fleet).await;
+            logs = MAJORITY.map(|number| fleet[number].log()).collect();
+            if logs.iter().any(|log| log.contains("from its parity") || log.contains("starting again")) {
+                break;
+            }
+        }
         assert!(
             logs.into_iter().all(|log| log.contains("from its parity") && !log.contains("starting again"))
         );

@@ -82,3 +82,9 @@ Whoever changes the fences or the cuts should write a story.
   of that wait hid it. `trust-one-round` read at a stale timestamp, which is a cruder bug. Both were planted anew, and so were
   `stamp-before-locks` and `fence-timestamp-from-proposals`, which read at timestamps that nobody would choose.
 - *A failure under a planted bug is that bug.* Read the anomaly: see the first finding.
+
+## A cap that outlived its fault
+
+Seed 78000310 seemed to break promise 14. Three of seven disks were wiped, two other members were killed, and eight seconds after the faults had ended those two still did not vote. The first guess was a gap in the rules for continuous members.
+
+The trace showed otherwise. A third survivor's disk had been capped at 5 KB a second, and lifting the cap did not move the syncs that were already queued. Its queue lasted 11.0 s beyond the end of the faults, and a bare majority needs every member. With that queue counted as a hung disk, the group chose its next view 12 ms after the last sync, and the seed passed. The product was right. `killed_members_of_a_bare_majority_of_seven_outlast_a_hung_disk` tells the same story without the seed.

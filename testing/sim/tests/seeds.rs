@@ -151,11 +151,3 @@ fn a_seed_always_runs_the_same_way() {
     let options = Options::default();
     seeds(64).for_each(|seed| assert_eq!(run(seed, &options), run(seed, &options), "seed {seed}"));
 }
-
-/// Three of seven disks are wiped, and two of the other members are killed and started again. They never vote again in
-/// some segments. The cause is not known, so only the seed shows it, and a change of the protocol can hide it.
-#[test]
-#[should_panic(expected = "nodes were only killed, but an operator is needed")]
-fn killed_members_of_a_bare_majority_of_seven_need_no_operator() {
-    assert_eq!(run(78_000_310, &Options::default()).failure, None);
-}

@@ -60,9 +60,13 @@ impl World {
         }
     }
 
+    /// The syncs that are queued keep their times, so the disk hangs until they are done.
     pub fn lift_disk_cap(&mut self, id: MachineId) {
-        if self.machines[id.0].disk_speed.take().is_some() {
-            self.note(format_args!("{id:?} has a fast disk again"));
+        let machine = &mut self.machines[id.0];
+        if machine.disk_speed.take().is_some() {
+            machine.disk_hangs_until = machine.disk_hangs_until.max(machine.disk_busy_until);
+            let queue = machine.disk_hangs_until.saturating_sub(self.now);
+            self.note(format_args!("{id:?} has a fast disk again, behind a queue of {queue:.3?}"));
         }
     }
 }

@@ -21,6 +21,19 @@ Two first guesses were wrong, and each is now a flaw in the model.
 
 The lost keys' entries in the change index have to go too. Otherwise anti-entropy would list them as present, and never fetch them.
 
+### Lost history cost the newest versions
+
+At first a key that had lost any version was a hole as a whole, and the rest of it was deleted. A simulated strike at the same seconds of three histories showed the loss: all three deleted a sound newest version, and the segment stopped.
+
+| option | why it was or was not taken |
+|---|---|
+| Take lost history for collected, at once and with no hole | It is the least code. But a reader gives up at the first replica that says "collected", so one bad disk would fail backups and watches that four good copies could serve. |
+| Give it up when no sources are found within a timeout | A brief partition of the damaged node would do the same. |
+| **A hole says up to when versions are lost. It is filled as before, and taken for collected only if most have lost it, it has expired, or in a recovery** | Taken. Every reader and every pull already reckons with a history GC timestamp at any height, so raising it is always safe. |
+
+The change index is now made again before it is asked whose history was lost. The last lost version of a key is filed under one that survives, so the new index always names the key. Before, losing both cost every key.
+Damage to the history of most replicas is now part of the simulator's random runs.
+
 ## In the store
 
 Holes alone leave much uncovered. A table's index, footer or properties are a large share of a small file, and a bit there loses the whole file, whose keys span every segment. A bit in `Meta`, the manifest or the WAL loses promises, which no replica can give back.

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use torc_checker::{Request, Span};
+use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::RequestKind;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::keys::KeyRange;
 use torc_protocol::store::Table;
-use torc_sim::script::{SECOND, carries_any, heal, lose, put, range, read, write};
+use torc_protocol::time::Timestamp;
+use torc_sim::script::{
+    LOSING_RECENT_WRITES, PROMISE, SECOND, carries_any, heal, lose, put, range, read, write,
+};
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const KEYS: usize = 12;
@@ -21,10 +26,11 @@ fn trio() -> (Scenario, [MachineId; 3]) {
 
 /// Each key is written twice, in a second of its own.
 fn write_keys(ring: &mut Scenario, via: MachineId) {
+    let began = ring.now();
     for number in 0..KEYS {
         for round in 0..2 {
             write(ring, via, |attempt| {
-                Request::of([put(&format!("k{number:02}"), format!("{number} {round} {attempt}"))])
+                Request::of([put(&format!("k{number:02}"), format!("{began:?} {number} {round} {attempt}"))])
             });
         }
         ring.run_for(Duration::from_millis(1100));
@@ -68,9 +74,7 @@ fn replicas_that_have_lost_different_seconds_of_their_history_mend_each_other() 
     assert!(ring.events().get(Event::HolesMended) >= 3);
 }
 
-/// An open bug. A key that has lost an old version is given up whole, and here nobody is left to fetch it from.
 #[test]
-#[should_panic(expected = "sound newest versions were given up")]
 fn replicas_that_have_lost_the_same_history_keep_the_newest_versions() {
     let (mut ring, members) = trio();
     write_keys(&mut ring, members[0]);
@@ -82,4 +86,75 @@ fn replicas_that_have_lost_the_same_history_keep_the_newest_versions() {
         ring.insist(members[0], deadline, |_| request.clone()).is_some(),
         "sound newest versions were given up"
     );
+}
+
+fn read_at(ring: &mut Scenario, via: MachineId, revision: Option<Revision>) -> Option<Revision> {
+    let read = Request::of([Step::Read(Read { revision, ..Read::of(Span::new("k", "l")) })]);
+    let Outcome::Answered(answer) = ring.call(via, read, PROMISE) else { return None };
+    Some(answer.revision)
+}
+
+/// Whether the revision can be read, and whether it can be followed.
+fn has_history(ring: &mut Scenario, via: MachineId, revision: Revision) -> [bool; 2] {
+    let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+    let position = FollowFrom::PromptlyAfter(Timestamp(revision.cast_unsigned()));
+    ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+    ring.run_for(PROMISE);
+    let is_followed = ring.next_progress().is_some();
+    [read_at(ring, via, Some(revision)).is_some(), is_followed]
+}
+
+/// So many members lose the versions that all keys had at the returned revision, and are left down.
+fn lose_history(victims: usize, tables: &[Table]) -> (Scenario, [MachineId; 3], Revision) {
+    let (mut ring, members) = trio();
+    write_keys(&mut ring, members[0]);
+    let revision = read_at(&mut ring, members[0], None).unwrap();
+    write_keys(&mut ring, members[0]);
+    for &node in &members[..victims] {
+        tables.iter().for_each(|&table| ring.damage_table(node, table, 0.1..1.0));
+    }
+    (ring, members, revision)
+}
+
+#[test]
+fn history_that_a_minority_has_lost_is_fetched_and_that_which_most_have_lost_is_refused() {
+    for tables in [&[Table::History][..], &[Table::History, Table::ChangeIndex]] {
+        for victims in 1..=3 {
+            let (mut ring, members, revision) = lose_history(victims, tables);
+            members[..victims].iter().for_each(|&node| ring.start(node));
+            assert_nothing_is_lost(&mut ring, members);
+            for via in members {
+                assert_eq!(
+                    has_history(&mut ring, via, revision),
+                    [victims == 1; 2],
+                    "{victims} lost {tables:?}"
+                );
+            }
+            let present = read_at(&mut ring, members[0], None).unwrap();
+            assert_eq!(has_history(&mut ring, members[0], present), [true; 2]);
+            ring.judge().unwrap();
+        }
+    }
+}
+
+#[test]
+fn lost_history_that_too_few_can_supply_is_given_up_once_it_is_no_longer_kept() {
+    let (mut ring, [damaged, _, gone], revision) = lose_history(1, &[Table::History]);
+    ring.destroy(gone);
+    ring.start(damaged);
+    ring.run_for(Tuning::default().history + 10 * SECOND);
+    assert_eq!(read(&mut ring, damaged, Span::new("k", "l")).len(), KEYS);
+    assert_eq!(read_at(&mut ring, damaged, Some(revision)), None);
+}
+
+#[test]
+fn a_recovery_keeps_the_newest_versions_of_a_last_copy_that_has_lost_history() {
+    let (mut ring, [damaged, gone @ ..], revision) = lose_history(1, &[Table::History]);
+    gone.into_iter().for_each(|node| ring.destroy(node));
+    ring.start(damaged);
+    gone.into_iter().for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    ring.recover(LOSING_RECENT_WRITES);
+    assert_eq!(read(&mut ring, damaged, Span::new("k", "l")).len(), KEYS);
+    assert_eq!(read_at(&mut ring, damaged, Some(revision)), None);
 }

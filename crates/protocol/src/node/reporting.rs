@@ -73,7 +73,7 @@ impl Node {
                 Timestamp::ZERO
             },
             voting: replica.is_voting(&cx.io) && !self.is_sealed(),
-            damaged: replica.holes.iter().take(HOLES_REPORTED).cloned().collect(),
+            damaged: replica.lost_keys().take(HOLES_REPORTED).cloned().collect(),
             complete: replica.is_complete(cx.io.me)
                 && replica.holes.is_empty()
                 && replica.is_catch_up_durable(&cx.io),

@@ -45,7 +45,7 @@ impl Server {
         let stretches = |replica: &Replica| {
             let whole = holding(replica);
             let (mut stretches, mut rest) = (Vec::new(), replica.range.clone());
-            for hole in &replica.holes {
+            for hole in replica.lost_keys() {
                 let (before, after) = rest.around(hole, Direction::Ascending);
                 stretches.push(Holding { range: before, ..whole.clone() });
                 stretches.push(Holding { range: hole.clone(), is_whole: false, ..whole.clone() });
@@ -157,6 +157,8 @@ fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
         newest_key: old.newest_key.clone(),
         ..new
     };
+    // The plan counts this copy as whole in those keys.
+    kept.end_history_in(|_| true);
     if !is_source {
         kept.watermarks.txn_gc_ts = Timestamp::ZERO;
     }

@@ -6,22 +6,66 @@
 
 use std::ops::ControlFlow;
 
-use super::lost_rows::{change_by_rows, lost_keys, rebuild_indexes};
-use super::mvcc::versions::deletion_of;
+use serde::{Deserialize, Serialize};
+
+use super::lost_rows::{change_by_rows, holes_of, rebuild_indexes};
+use super::mvcc::versions::{deletion_of, exact};
 use super::replicas::Replicas;
 use super::server::Server;
 use super::state::{Contents, Replica};
 use super::transfer::failed::Failed;
 use crate::io::Io;
-use crate::types::{Change, Direction, Key, KeyRange, Table, Timestamp, decode};
+use crate::types::{Change, Direction, Key, KeyRange, RangeMap, Ranged, Table, Timestamp, decode};
 use crate::wire::{Chunk, TxnStatePage};
 
 const PREFIX: &[u8] = b"hole/";
 const PREFIX_END: &[u8] = b"hole0";
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hole {
+    pub keys: KeyRange,
+    /// The versions that were superseded up to here are lost. At `Timestamp::MAX` the newest ones are too.
+    pub until: Timestamp,
+}
+
+impl Hole {
+    pub fn is_in_history(&self) -> bool {
+        self.until < Timestamp::MAX
+    }
+}
+
+impl Ranged for Hole {
+    fn range(&self) -> &KeyRange {
+        &self.keys
+    }
+
+    fn set_range(&mut self, range: KeyRange) {
+        self.keys = range;
+    }
+}
+
+/// The parts of the holes that lie in `range`.
+pub(super) fn holes_within<'a>(holes: impl IntoIterator<Item = &'a Hole>, range: &KeyRange) -> Vec<Hole> {
+    let overlapping = holes.into_iter().filter(|hole| hole.keys.overlaps(range));
+    overlapping.map(|hole| Hole { keys: hole.keys.intersect(range), ..*hole }).collect()
+}
+
 impl Replica {
     pub fn has_hole_in(&self, range: &KeyRange) -> bool {
-        self.holes.iter().any(|hole| hole.overlaps(range))
+        self.holes.iter().any(|hole| hole.keys.overlaps(range))
+    }
+
+    /// The keys whose newest versions it has lost.
+    pub fn lost_keys(&self) -> impl Iterator<Item = &KeyRange> {
+        self.holes.iter().filter(|hole| !hole.is_in_history()).map(|hole| &hole.keys)
+    }
+
+    /// Closes some holes in the history by taking their versions for collected. Returns whether there were any.
+    pub(super) fn end_history_in(&mut self, is_chosen: impl Fn(&Hole) -> bool) -> bool {
+        let closed = self.holes.extract_if(.., |hole| hole.is_in_history() && is_chosen(hole));
+        let until = closed.map(|hole| hole.until).max();
+        self.watermarks.history_gc_ts = self.watermarks.history_gc_ts.max(until.unwrap_or_default());
+        until.is_some()
     }
 
     /// Replaces the rows of the holes in its range.
@@ -30,7 +74,7 @@ impl Replica {
         let end = self.range.end.key().map_or(PREFIX_END.to_vec(), row_at);
         let former =
             Change::DeleteRange { table: Table::Meta, start: row_at(&self.range.start), end: Some(end) };
-        let rows = self.holes.iter().map(|hole| Change::put(Table::Meta, row_at(&hole.start), hole));
+        let rows = self.holes.iter().map(|hole| Change::put(Table::Meta, row_at(&hole.keys.start), hole));
         [former].into_iter().chain(rows).collect()
     }
 }
@@ -39,50 +83,62 @@ impl Replicas {
     /// Must come before any version is read. It takes the rows that the store has lost for holes.
     pub(super) fn load_holes(&mut self, io: &mut Io) {
         let lost = io.disk.store().lost_rows();
-        let mut holes = lost_keys(io.disk.store(), &lost);
+        rebuild_indexes(io, self, &lost);
+        let mut holes = holes_of(io.disk.store(), &lost);
         io.disk.store().scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, hole| {
             holes.push(decode(hole));
             ControlFlow::Continue(())
         });
-        let holes = in_order(holes);
-        for hole in &holes {
-            let whole = self.overlapping(hole).filter(|replica| replica.contents == Contents::Whole);
-            for range in Vec::from_iter(whole.map(|replica| replica.range.clone())) {
-                self.get_mut(&range.start)
-                    .expect("it has just been found")
-                    .holes
-                    .push(hole.intersect(&range));
-            }
+        let holes = apart(holes);
+        let whole = self.iter().filter(|replica| replica.contents == Contents::Whole);
+        for range in Vec::from_iter(whole.map(|replica| replica.range.clone())) {
+            let replica = self.get_mut(&range.start).expect("it has just been found");
+            replica.holes = holes_within(holes.overlapping(&range), &range);
+            replica.holes.retain(|hole| hole.until > replica.watermarks.history_gc_ts);
         }
         if !lost.is_empty() {
             io.disk.write(self.iter().flat_map(Replica::hole_records).collect());
             // If an earlier start was cut short here, the change index may no longer name the holes that it found.
             delete_versions(io, &holes);
-            rebuild_indexes(io, self, &lost);
         }
         io.disk.forget_lost_rows();
     }
-}
 
-/// Sorts the ranges, and joins those that overlap.
-fn in_order(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
-    ranges.sort_by(|one, other| one.start.cmp(&other.start));
-    ranges.dedup_by(|next, kept| kept.overlaps(next).then(|| *kept = kept.hull(next)).is_some());
-    ranges
-}
-
-/// What is left of a lost key's versions would not fit together with those that come back. There may be thousands of holes,
-/// so each timeline is read once for all.
-fn delete_versions(io: &mut Io, holes: &[KeyRange]) {
-    for table in [Table::Current, Table::Sample] {
-        io.disk.write(holes.iter().map(|hole| deletion_of(table, hole)).collect());
+    /// Gives up the lost history that `is_chosen` picks. Returns whether there was any.
+    pub fn give_up_history(&mut self, io: &mut Io, key: &Key, is_chosen: impl Fn(&Hole) -> bool) -> bool {
+        let Some(replica) = self.get_mut(key) else { return false };
+        let has_ended = replica.end_history_in(is_chosen);
+        if has_ended {
+            io.disk.write([replica.record()].into_iter().chain(replica.hole_records()).collect());
+        }
+        has_ended
     }
-    let is_lost = |key: &Key| {
-        holes[..holes.partition_point(|it| it.start <= *key)].last().is_some_and(|it| it.contains(key))
-    };
+}
+
+/// Where holes overlap, the one that has lost more counts.
+fn apart(mut holes: Vec<Hole>) -> RangeMap<Hole> {
+    holes.sort_by_key(|hole| hole.until);
+    let mut apart = RangeMap::default();
+    for hole in holes.into_iter().filter(|hole| !hole.keys.is_empty()) {
+        apart.carve(&hole.keys);
+        apart.insert(hole);
+    }
+    apart
+}
+
+/// A key's versions are a chain from the newest back. Those behind a lost one cannot be read, and would not fit together with
+/// those that come back. There may be thousands of holes, so each timeline is read once for all.
+fn delete_versions(io: &mut Io, holes: &RangeMap<Hole>) {
+    for table in [Table::Current, Table::Sample] {
+        let lost_keys = holes.iter().filter(|hole| !hole.is_in_history());
+        io.disk.write(lost_keys.map(|hole| deletion_of(table, &hole.keys)).collect());
+    }
     for table in [Table::History, Table::ChangeIndex, Table::Deletions] {
-        change_by_rows(io, table, |row| {
-            is_lost(&row.key()).then(|| Change::Delete { table, key: row.table_key.to_vec() })
+        change_by_rows(io, table, |store, row| {
+            let is_in_hole = holes.get(&row.key()).is_some_and(|hole| row.at <= hole.until);
+            let is_lost =
+                is_in_hole && (table == Table::History || exact(store, row.key(), row.at).is_none());
+            is_lost.then(|| Change::Delete { table, key: row.table_key.to_vec() })
         });
     }
 }
@@ -171,7 +227,7 @@ impl Filling {
     /// Each source must have given first its intents and then its versions.
     pub fn finish(&self, io: &mut Io, server: &mut Server, key: &Key) -> Result<(), Failed> {
         let replica = server.replicas.get_mut(key).ok_or(Failed)?;
-        replica.holes.retain(|hole| !self.holes.contains(hole));
+        replica.holes.retain(|hole| !self.holes.contains(&hole.keys));
         io.disk.write(replica.hole_records());
         Ok(())
     }

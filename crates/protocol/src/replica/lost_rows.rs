@@ -3,16 +3,17 @@
 //! A stretch of a timeline may have had rows of any key, and to give up every key for it would destroy far more than the
 //! damage has. So the indexes are made again from the versions, and the change index tells whose history was lost.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use super::mvcc::layout::{Timeline, TimelineRow, key_in, keys_between, parse, timeline_key};
+use super::holes::Hole;
+use super::mvcc::layout::{Timeline, TimelineRow, key_in, parse, timeline_key, timestamp_in};
 use super::mvcc::versions::scan_current;
 use super::replicas::Replicas;
 use super::state::Contents;
 use crate::io::Io;
 use crate::types::store::LostRows;
-use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Value};
+use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Timestamp, Value};
 use crate::wire::Version;
 
 /// Every source's status lists its holes. Beyond this many for one stretch of the history, neighbours share one.
@@ -22,39 +23,37 @@ impl LostRows {
     fn includes(&self, row: &[u8]) -> bool {
         *self.start <= *row && self.end.as_deref().is_none_or(|end| row < end)
     }
-
-    fn overlaps(&self, other: &Self) -> bool {
-        self.includes(&other.start) || other.includes(&self.start)
-    }
 }
 
-/// The keys that may have lost a version.
-pub(super) fn lost_keys(store: &dyn Store, lost: &[LostRows]) -> Vec<KeyRange> {
-    let index_gaps = Vec::from_iter(lost.iter().filter(|it| it.table == Table::ChangeIndex));
-    let keys_of = |rows @ LostRows { table, start, end }: &LostRows| match table {
+/// The change index must have been made again.
+pub(super) fn holes_of(store: &dyn Store, lost: &[LostRows]) -> Vec<Hole> {
+    let holes_of = |rows @ LostRows { table, start, end }: &LostRows| match table {
         Table::Current => {
             let end = end.clone().map_or(End::Open, |end| End::Before(end.into()));
-            vec![KeyRange { start: start.clone().into(), end }]
+            vec![Hole { keys: KeyRange { start: start.clone().into(), end }, until: Timestamp::MAX }]
         }
-        Table::History if !index_gaps.iter().any(|gap| gap.overlaps(rows)) => keys_written_in(store, rows),
+        Table::History => holes_in_history(store, rows),
         // The sample only serves estimates.
         Table::ChangeIndex | Table::Deletions | Table::Sample => Vec::new(),
-        _ => vec![keys_between(start, end.as_deref())],
+        _ => unreachable!("a store that has lost promises is set aside"),
     };
-    lost.iter().flat_map(keys_of).collect()
+    lost.iter().flat_map(holes_of).collect()
 }
 
 /// An old version is filed under the write that superseded it, and the change index lists that write under the same
-/// name. Its entry goes only after nobody can read the old version any more.
-fn keys_written_in(store: &dyn Store, LostRows { start, end, .. }: &LostRows) -> Vec<KeyRange> {
-    let mut keys = BTreeSet::new();
+/// name. It lacks that entry only if the write's own version is collected or lost, and then a later hole covers the key.
+fn holes_in_history(store: &dyn Store, LostRows { start, end, .. }: &LostRows) -> Vec<Hole> {
+    let mut last_writes = BTreeMap::new();
     store.scan_heads(Table::ChangeIndex, start, end.as_deref(), Direction::Ascending, &mut |entry, _| {
-        keys.insert(key_in(entry));
+        last_writes.insert(key_in(entry), timestamp_in(entry));
         ControlFlow::Continue(())
     });
-    let keys = Vec::from_iter(keys);
-    let hull = |keys: &[Key]| KeyRange::single(&keys[0]).hull(&KeyRange::single(&keys[keys.len() - 1]));
-    keys.chunks(keys.len().div_ceil(MAX_HOLES).max(1)).map(hull).collect()
+    let writes = Vec::from_iter(last_writes);
+    let hull = |writes: &[(Key, Timestamp)]| Hole {
+        keys: KeyRange::single(&writes[0].0).hull(&KeyRange::single(&writes[writes.len() - 1].0)),
+        until: writes.iter().map(|(_, at)| *at).max().unwrap_or_default(),
+    };
+    writes.chunks(writes.len().div_ceil(MAX_HOLES).max(1)).map(hull).collect()
 }
 
 /// Writes the lost entries of the change index and of the list of deletions again, for the versions that are left.
@@ -93,20 +92,24 @@ pub(super) fn rebuild_indexes(io: &mut Io, replicas: &Replicas, lost: &[LostRows
         });
         io.disk.write(batch);
     }
-    change_by_rows(io, Table::History, |row| entries_for(&row.key(), parse(row.value).0));
+    // A row is empty if the WAL had it as a copy of a newest version that is lost.
+    change_by_rows(io, Table::History, |_, row| {
+        if row.value.is_empty() { Vec::new() } else { entries_for(&row.key(), parse(row.value).0) }
+    });
 }
 
 /// Goes through a whole timeline, and writes the changes that its rows call for.
 pub(super) fn change_by_rows<C: IntoIterator<Item = Change>>(
     io: &mut Io,
     table: Table,
-    changes_for: impl Fn(TimelineRow) -> C,
+    changes_for: impl Fn(&dyn Store, TimelineRow) -> C,
 ) {
     let mut cursor = Some(Vec::new());
     while let Some(from) = cursor {
         let mut batch = Vec::new();
-        cursor = Timeline::whole(table, &KeyRange::ALL).scan(&Heads(io.disk.store()), &from, |row| {
-            batch.extend(changes_for(row));
+        let store = &Heads(io.disk.store());
+        cursor = Timeline::whole(table, &KeyRange::ALL).scan(store, &from, |row| {
+            batch.extend(changes_for(store, row));
             ControlFlow::Continue(())
         });
         io.disk.write(batch);

@@ -11,7 +11,7 @@ use super::destination::Destination;
 use super::download::Download;
 use crate::membership::view_name;
 use crate::quorum::{Call, Context};
-use crate::replica::{Failed, Filling, Replica, SourceChoice, choose_sources};
+use crate::replica::{Failed, Filling, Hole, Replica, SourceChoice, choose_sources};
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Instant, Key, KeyRange, Sender, Space, Timestamp};
 use crate::wire::{
@@ -61,8 +61,16 @@ impl Mending {
             }
             let is_patient = cx.io.sleep_until(asked_at + TIMEOUT / 2).is_pending();
             let needed = if cx.io.planted(Bug::MendFromOne) { 1 } else { call.view().majority() };
-            let holes = &destination.server.replicas.get(destination.key).ok_or(Failed)?.holes;
-            let statuses = statuses_in(call);
+            let (statuses, oldest_kept) = (statuses_in(call), cx.io.oldest_kept());
+            let is_past_mending = |hole: &Hole| {
+                hole.until <= oldest_kept || is_lost_by_most(&hole.keys, call.view(), &statuses)
+            };
+            let replicas = &mut destination.server.replicas;
+            if replicas.give_up_history(&mut cx.io, destination.key, is_past_mending) {
+                cx.io.log(Transition::HistoryLost { view: view_name(call.view()) });
+                return Poll::Ready(Ok(()));
+            }
+            let holes = replicas.get(destination.key).ok_or(Failed)?.holes.iter().map(|hole| &hole.keys);
             // Some hole overlaps those of too many others, until they have filled theirs.
             let sources_for =
                 |hole| match choose_sources(call.view(), as_for(hole, &statuses), needed, is_patient) {
@@ -71,7 +79,7 @@ impl Mending {
                     }
                     _ => None,
                 };
-            let Some((first, sources)) = holes.iter().find_map(|hole| Some((hole, sources_for(hole)?)))
+            let Some((first, sources)) = holes.clone().find_map(|hole| Some((hole, sources_for(hole)?)))
             else {
                 return Poll::Pending;
             };
@@ -82,7 +90,6 @@ impl Mending {
             let shares_sources =
                 |hole: &&KeyRange| *hole == first || !sources.is_roll_call() && is_sound_there(hole);
             let holes = holes
-                .iter()
                 .skip_while(|hole| *hole != first)
                 .filter(shares_sources)
                 .take(HOLES_AT_ONCE)

@@ -54,6 +54,10 @@ pub enum Transition {
         view: ViewName,
         holes: usize,
     },
+    /// Old versions that it had lost to damage could not be fetched again.
+    HistoryLost {
+        view: ViewName,
+    },
     /// This node was a learner, and may now vote.
     CaughtUp {
         view: ViewName,
@@ -269,6 +273,7 @@ impl Transition {
             Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
             | Self::Mended { .. }
+            | Self::HistoryLost { .. }
             | Self::Halted { .. }
             | Self::CommitRecovered { .. }
             | Self::CommitRetained { .. }
@@ -307,6 +312,9 @@ impl fmt::Display for Transition {
             Self::EvictedAlive { view } => write!(f, "this node was running, but {view} has evicted it"),
             Self::Halted { view, rival } => {
                 write!(f, "stopped serving {view}, because another group has {rival}; see `torc status`")
+            }
+            Self::HistoryLost { view } => {
+                write!(f, "gave up damaged old versions in {view}; reads of them are refused as compacted")
             }
             Self::Mended { view, holes } => {
                 write!(f, "mended {holes} damaged ranges of keys in {view} from other replicas")

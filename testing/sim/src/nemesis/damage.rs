@@ -11,7 +11,7 @@ use crate::world::{MachineId, World};
 const NOBODY: NodeId = NodeId(0);
 
 impl Nemesis {
-    /// The ranges lie apart, so each key loses one copy at most, and the strike counts as one casualty.
+    /// The ranges lie apart, so each key loses one copy of its newest version at most, and the strike counts as one casualty.
     pub(super) fn damage_disks(&mut self, world: &mut World, first: MachineId) -> bool {
         let keys = world.copy_disk(first).map(|image| image.keys()).unwrap_or_default();
         let others = self.dice.shuffled(world.machines()).into_iter().filter(|&other| other != first);
@@ -23,9 +23,13 @@ impl Nemesis {
         let mut borders =
             Vec::from_iter((0..2 * victims.len()).map(|_| &keys[self.dice.among(0..=keys.len() - 1)]));
         borders.sort();
-        // Lost history may be of any key, so only a lone victim loses some.
+        // Lost history may be of any key, so it is sure to be mended only at a lone victim.
+        let spares_history = victims.len() > 1 && self.dice.one_of([false, true]);
+        if victims.len() > 1 && !spares_history {
+            world.excuse_lost_history();
+        }
         let timelines =
-            &[Table::ChangeIndex, Table::Deletions, Table::History][..if victims.len() == 1 { 3 } else { 2 }];
+            &[Table::ChangeIndex, Table::Deletions, Table::History][..if spares_history { 2 } else { 3 }];
         let mut lowest = Key::new();
         for (victim, pair) in self.dice.shuffled(victims).into_iter().zip(borders.chunks(2)) {
             let hole = KeyRange::single(pair[0]).hull(&KeyRange::single(pair[1]));

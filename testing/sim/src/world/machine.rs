@@ -336,6 +336,13 @@ impl World {
         self.lose_rows(id, |image| image.stretch(table, shares));
     }
 
+    /// For damage that may have left most of a key's replicas without some of its history so far.
+    pub fn excuse_lost_history(&mut self) {
+        if let Some(ring_time) = &mut self.ring_time {
+            ring_time.note_lost_history(self.now);
+        }
+    }
+
     fn lose_rows(&mut self, id: MachineId, choose: impl FnOnce(&Image) -> LostRows) {
         self.kill(id);
         let Some(mut image) = self.copy_disk(id) else { return };

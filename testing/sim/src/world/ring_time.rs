@@ -94,6 +94,10 @@ impl RingTime {
         self.given_up.extend(plan.given_up.iter().cloned());
     }
 
+    pub fn note_lost_history(&mut self, now: Duration) {
+        self.given_up.push((KeyRange::ALL, self.origin + now + self.explained_lead()));
+    }
+
     /// For a call that was refused as compacted.
     pub fn check_compacted(&self, now: Duration, history: Duration, operation: &Operation) {
         let revisions = revisions_read(operation);

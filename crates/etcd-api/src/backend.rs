@@ -62,6 +62,8 @@ impl Executed {
 pub struct Identity {
     pub ring: u64,
     pub node: u64,
+    /// There are no elections, so only a recovery begins another term.
+    pub term: u64,
 }
 
 #[derive(Clone, Debug, Default)]

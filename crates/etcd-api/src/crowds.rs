@@ -92,7 +92,7 @@ impl Backend for Ring {
     }
 
     fn identity(&self) -> Identity {
-        Identity { ring: 1, node: 1 }
+        Identity { ring: 1, node: 1, term: 1 }
     }
 
     async fn overview(&self) -> Overview {

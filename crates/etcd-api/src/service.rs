@@ -31,9 +31,6 @@ pub const ETCD_VERSION: &str = "3.4.23";
 /// `Status` has to answer when the ring does not.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// There are no elections, so the first term never ends.
-const TERM: u64 = 1;
-
 pub type Reply<T> = Result<T, Status>;
 
 pub struct Service<'a, B>(pub &'a B);
@@ -121,7 +118,7 @@ impl<B: Backend> Service<'_, B> {
             cluster_id: identity.ring,
             member_id: identity.node,
             revision: revision.0.cast_signed(),
-            raft_term: TERM,
+            raft_term: identity.term,
         }
     }
 
@@ -161,7 +158,7 @@ impl<B: Backend> Service<'_, B> {
             db_size_in_use: stored_bytes,
             // Tools take "no leader" to mean "cannot serve", and every node that serves takes writes.
             leader: if probed.is_ok() { header.member_id } else { 0 },
-            raft_term: TERM,
+            raft_term: header.raft_term,
             errors: probed.err().iter().map(Refusal::to_string).collect(),
             ..Default::default()
         })

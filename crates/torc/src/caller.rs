@@ -1,18 +1,19 @@
 //! Calls to a node's operator routes. None of them waits long for a dead node.
 
 use std::collections::HashSet;
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::select_ok;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use torc_protocol::digests::{DigestQuery, Digests};
+use torc_protocol::identity::Era;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
@@ -24,6 +25,20 @@ const RELAY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Caller(pub Connector);
+
+/// Whom a call is meant for, written as its query. Nodes of the eras that descend from this one answer too.
+#[derive(Clone, Copy)]
+pub struct RingInEra {
+    pub ring: u64,
+    pub term: u64,
+}
+
+impl Display for RingInEra {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "ring={}", self.ring)?;
+        if self.term == Era::FIRST.term() { Ok(()) } else { write!(f, "&term={}", self.term) }
+    }
+}
 
 /// How a node's report came.
 enum Way {
@@ -132,8 +147,8 @@ impl Caller {
     }
 
     /// The node reads `key` first, which may take longer than other calls do.
-    pub async fn hold(&self, node: &str, ring: u64, revision: i64, key: &[u8]) -> Result<()> {
-        let path = format!("/hold/{revision}?ring={ring}");
+    pub async fn hold(&self, node: &str, ring: RingInEra, revision: i64, key: &[u8]) -> Result<()> {
+        let path = format!("/hold/{revision}?{ring}");
         timeout(2 * TIMEOUT, self.0.post(node, &path, "application/octet-stream", key.into()))
             .await?
             .map(drop)
@@ -145,9 +160,17 @@ impl Caller {
         Ok(serde_json::from_slice(&timeout(10 * TIMEOUT, answer).await??)?)
     }
 
+    /// The terms of the eras from which that of `term` descends. The node must be in that era or a later one.
+    pub async fn terms_before(&self, node: &str, term: u64) -> Result<Vec<u64>> {
+        let mut terms: Vec<u64> = serde_json::from_slice(&soon(self.0.get(node, "/eras")).await?)?;
+        ensure!(terms.contains(&term), "the node is not of the same era");
+        terms.retain(|&earlier| earlier < term);
+        Ok(terms)
+    }
+
     /// When an operator last gave up writes to some of these keys, or zero.
-    pub async fn given_up_at(&self, node: &str, ring: u64, range: &KeyRange) -> Result<i64> {
-        let path = format!("/given-up?ring={ring}");
+    pub async fn given_up_at(&self, node: &str, ring: RingInEra, range: &KeyRange) -> Result<i64> {
+        let path = format!("/given-up?{ring}");
         let answer = self.0.post(node, &path, "application/json", serde_json::to_vec(range)?);
         Ok(serde_json::from_slice(&timeout(2 * TIMEOUT, answer).await??)?)
     }

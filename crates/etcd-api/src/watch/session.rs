@@ -558,7 +558,7 @@ mod tests {
         }
 
         fn identity(&self) -> Identity {
-            Identity { ring: 1, node: 1 }
+            Identity { ring: 1, node: 1, term: 1 }
         }
 
         async fn overview(&self) -> Overview {

@@ -27,7 +27,7 @@ const OPEN_TO_ALL: [&str; 4] = [
     "/version",
 ];
 /// Whoever may read keys may back them up.
-const FOR_BACKUPS: [&str; 2] = ["/hold/", "/given-up"];
+const FOR_BACKUPS: [&str; 3] = ["/hold/", "/given-up", "/eras"];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Access {

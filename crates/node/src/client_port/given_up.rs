@@ -1,11 +1,12 @@
 //! `POST /given-up` says when an operator last gave up writes to some keys, so that a backup can tell if it has any of those.
+//! `GET /eras` lists the terms of the eras that have led to this one, so that it can tell the two sides of a recovery apart.
 
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, Uri};
 use axum::response::IntoResponse;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use torc_etcd_api::Backend;
 use torc_protocol::api::MAX_KEY_BYTES;
@@ -23,7 +24,8 @@ const MAX_BODY_BYTES: usize = 9 * MAX_KEY_BYTES;
 /// `node` must have the caller's rights.
 pub fn routes(node: Handle) -> Router {
     let given_up = post(given_up).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    Router::new().route("/given-up", given_up).with_state(node)
+    let eras = get(async |State(node): State<Handle>| Json(node.terms().to_vec()));
+    Router::new().route("/given-up", given_up).route("/eras", eras).with_state(node)
 }
 
 /// A majority of each of the range's segments has to answer.

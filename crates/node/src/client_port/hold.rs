@@ -58,12 +58,14 @@ async fn hold(
     })
 }
 
-/// A caller may name the ring that it means, as `?ring=ID`, since an address can pass to a node of another ring.
+/// A caller may name the ring that it means, as `?ring=ID`, since an address can pass to a node of another ring. With
+/// `&term=TERM` it also names an era, which must be the node's or an ancestor of that.
 pub(super) fn check_ring(node: &Handle, uri: &Uri) -> Result<(), (StatusCode, &'static str)> {
-    match uri.query().and_then(|query| query.strip_prefix("ring=")) {
-        Some(ring) if ring.parse() != Ok(node.identity().ring) => {
-            Err((StatusCode::SERVICE_UNAVAILABLE, "this node does not answer for that ring"))
-        }
-        _ => Ok(()),
-    }
+    let holds = |condition: &str| match condition.split_once('=') {
+        Some(("ring", ring)) => ring.parse() == Ok(node.identity().ring),
+        Some(("term", term)) => term.parse().is_ok_and(|term| node.terms().contains(&term)),
+        _ => true,
+    };
+    let is_meant = uri.query().unwrap_or_default().split('&').all(holds);
+    is_meant.then_some(()).ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node does not answer for that ring"))
 }

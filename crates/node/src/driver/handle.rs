@@ -64,8 +64,8 @@ pub struct Snapshot {
 #[derive(Clone)]
 pub struct Handle {
     commands: mpsc::Sender<Command>,
-    /// Unset until the node has reached its ring.
-    identity: Arc<OnceLock<Identity>>,
+    /// With the terms of its eras. Unset until the node has reached its ring.
+    identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
     is_parting: watch::Receiver<bool>,
     sickness: watch::Receiver<Option<Ailment>>,
     /// The rights of the client on whose behalf this handle is used.
@@ -79,7 +79,7 @@ pub struct Handle {
 impl Handle {
     pub(super) fn new(
         commands: mpsc::Sender<Command>,
-        identity: Arc<OnceLock<Identity>>,
+        identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
         is_parting: watch::Receiver<bool>,
         sickness: watch::Receiver<Option<Ailment>>,
         meters: Arc<Meters>,
@@ -103,6 +103,11 @@ impl Handle {
 
     pub fn for_own_use(&self) -> Self {
         Self { is_metered: false, ..self.clone() }
+    }
+
+    /// The terms of the eras from which the node's descends, and then its own.
+    pub fn terms(&self) -> &[u64] {
+        self.identity.get().map_or(&[], |(_, terms)| terms)
     }
 
     pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {
@@ -243,7 +248,7 @@ impl Backend for Handle {
     }
 
     fn identity(&self) -> Identity {
-        self.identity.get().copied().unwrap_or(Identity { ring: 0, node: 0 })
+        self.identity.get().map_or(Identity { ring: 0, node: 0, term: 1 }, |(identity, _)| *identity)
     }
 
     async fn overview(&self) -> Overview {

@@ -36,6 +36,11 @@ impl Node {
         }
     }
 
+    /// The eras from which this run's descends, and then that one.
+    pub fn eras(&self) -> Vec<Era> {
+        self.eras.row.summary.former.iter().copied().chain([self.eras.present()]).collect()
+    }
+
     pub(super) fn is_sealed(&self) -> bool {
         self.eras.has_ended || !self.eras.row.seals.is_empty() && !self.cx.io.planted(Bug::WorkWhileSealed)
     }

@@ -69,6 +69,11 @@ pub struct Era {
 
 impl Era {
     pub const FIRST: Era = Era { number: 0, nonce: 0 };
+
+    /// Its name in clients' answers, as etcd's Raft term. That begins at 1 and only grows, which some clients check.
+    pub fn term(self) -> u64 {
+        1 + (u64::from(self.number) << 44 | self.nonce >> 20)
+    }
 }
 
 impl fmt::Display for Era {

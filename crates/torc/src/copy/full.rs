@@ -178,7 +178,7 @@ impl fmt::Display for RingWentBack {
 /// Gives false if the revision has been compacted.
 pub async fn hold(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> Result<bool> {
     let key = &range.start[..range.start.len().min(MAX_KEY_BYTES)];
-    let ask = async |node: &str| match caller.hold(node, ring.ring_id(), revision, key).await {
+    let ask = async |node: &str| match caller.hold(node, ring.in_era(), revision, key).await {
         Err(error) if error.to_string().contains(COMPACTED) => Err(Status::out_of_range(COMPACTED)),
         Err(error) if error.to_string().contains(HOLD_OF_FUTURE) => Err(Status::out_of_range(HOLD_OF_FUTURE)),
         outcome => outcome.map_err(|error| Status::from_error(error.into())),

@@ -13,13 +13,15 @@ use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::lease_client::LeaseClient;
 use torc_etcd_api::pb::watch_client::WatchClient;
-use torc_etcd_api::pb::{MemberListRequest, MemberListResponse};
+use torc_etcd_api::pb::{MemberListRequest, MemberListResponse, ResponseHeader};
 use torc_tls::Connector;
 use torc_topology::Topology;
 
+use crate::caller::Caller;
+use crate::flags;
+
 /// A larger answer is refused unread, and asked for again in smaller pages.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
-use crate::flags;
 
 /// Enough to spread the work.
 const MOST_NODES: usize = 64;
@@ -63,13 +65,13 @@ impl Node {
         WatchClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
 
-    /// The id of its ring, and the client addresses that it knows of.
-    async fn members(&self) -> Option<(u64, Vec<String>)> {
+    /// Its ring and era, and the client addresses that it knows of.
+    async fn members(&self) -> Option<(ResponseHeader, Vec<String>)> {
         let mut cluster = ClusterClient::new(self.channel.clone());
         let answer = timeout(LIST_TIMEOUT, cluster.member_list(MemberListRequest::default())).await;
         let MemberListResponse { header, members } = answer.ok()?.ok()?.into_inner();
         let urls = members.iter().flat_map(|member| &member.client_ur_ls);
-        Some((header?.cluster_id, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))
+        Some((header?, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))
     }
 }
 
@@ -121,6 +123,11 @@ impl Nodes {
     fn new(known: Vec<Rc<Node>>, connector: Option<Connector>) -> Self {
         let last_search = Cell::new(Instant::now() - BETWEEN_SEARCHES);
         Self { known: RefCell::new(known), connector, wants_search: Cell::new(false), last_search }
+    }
+
+    /// None for etcd.
+    pub fn caller(&self) -> Option<Caller> {
+        self.connector.clone().map(Caller)
     }
 
     /// Those that have not failed come first.
@@ -186,13 +193,13 @@ impl Nodes {
 
     async fn search(&self, informant: &Node) {
         let Some(connector) = &self.connector else { return };
-        let Some((ring, mut addresses)) = informant.members().await else { return };
+        let Some((ours, mut addresses)) = informant.members().await else { return };
         addresses.retain(|address| !self.knows(address));
         let vet = async |address| {
             let node = Node::reach(connector, address).ok()?;
             // It may be dead, and its address may even have passed to a node of another ring.
-            let (its_ring, _) = node.members().await?;
-            (its_ring == ring).then_some(node)
+            let (its, _) = node.members().await?;
+            ((its.cluster_id, its.raft_term) == (ours.cluster_id, ours.raft_term)).then_some(node)
         };
         for newcomer in join_all(addresses.into_iter().take(MOST_NODES).map(vet)).await.into_iter().flatten()
         {
@@ -223,14 +230,23 @@ async fn of_one_ring(connector: &Connector, entrances: &[String]) -> Result<Vec<
         return Ok(entrances.to_vec());
     }
     let ask = async |address: &String| {
-        let (ring, _) = Node::reach(connector, address.clone()).ok()?.members().await?;
+        let (header, _) = Node::reach(connector, address.clone()).ok()?.members().await?;
         // A node that has not reached its ring yet has no id to give.
-        (ring != 0).then(|| (address.clone(), ring))
+        (header.cluster_id != 0).then(|| (address.clone(), header))
     };
     let answers = Vec::from_iter(join_all(entrances.iter().map(ask)).await.into_iter().flatten());
-    let (first, ring) = answers.first().context("none of the endpoints answers for a ring")?;
-    for (other, its_ring) in &answers {
-        ensure!(its_ring == ring, "{first} and {other} are nodes of different rings");
+    let newest = answers.iter().rev().max_by_key(|(_, header)| header.raft_term);
+    let (first, ours) = newest.context("none of the endpoints answers for a ring")?;
+    for (other, its) in &answers {
+        ensure!(its.cluster_id == ours.cluster_id, "{first} and {other} are nodes of different rings");
+        ensure!(
+            its.raft_term == ours.raft_term
+                || Caller(connector.clone())
+                    .terms_before(first, ours.raft_term)
+                    .await?
+                    .contains(&its.raft_term),
+            "{first} and {other} are nodes of different rings, which two recoveries have made of one"
+        );
     }
     Ok(answers.into_iter().map(|(address, _)| address).collect())
 }

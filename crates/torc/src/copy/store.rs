@@ -5,6 +5,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::error::Error;
 use std::future::pending;
+use std::io;
 use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use torc_tls::Forbidden;
 use torc_topology::Topology;
 
 use super::nodes::{Node, Nodes};
-use crate::caller::Caller;
+use crate::caller::{Caller, RingInEra};
 use crate::flags::Entrance;
 
 /// For a call's first attempt. It doubles whenever one runs out of time, unless the node seems dead, since the link may be slow.
@@ -36,14 +37,22 @@ pub struct Store {
     time_limit: Cell<Duration>,
     /// The cluster id in the first answer.
     ring: OnceCell<u64>,
+    /// The term of the latest era that has answered. It passes only to a descendant.
+    term: Cell<u64>,
+    before_new_era: Box<dyn Fn(u64) -> io::Result<()>>,
 }
 
 impl Store {
+    fn new(nodes: Nodes, time_limit: Duration) -> Self {
+        let (ring, term) = Default::default();
+        Self { nodes, time_limit: Cell::new(time_limit), ring, term, before_new_era: Box::new(|_| Ok(())) }
+    }
+
     /// Takes at least one of etcd's members, as its address and a way to it.
     pub fn of_etcd(members: Vec<(String, Channel)>) -> Self {
         // All but one of them may hang.
-        let time_limit = Cell::new(CALL_TIMEOUT * (1 << members.len().clamp(1, 5)) / 2);
-        Self { nodes: Nodes::fixed(members), time_limit, ring: OnceCell::new() }
+        let time_limit = CALL_TIMEOUT * (1 << members.len().clamp(1, 5)) / 2;
+        Self::new(Nodes::fixed(members), time_limit)
     }
 
     /// Also returns the ring's topology, unless the certificate is limited to prefixes and so may not see it.
@@ -55,7 +64,7 @@ impl Store {
             Err(error) => return Err(error),
         };
         let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, topology.as_ref()).await?;
-        Ok((Self { nodes, time_limit: Cell::new(HOLD_LASTS), ring: OnceCell::new() }, topology))
+        Ok((Self::new(nodes, HOLD_LASTS), topology))
     }
 
     /// If answers do not come in time, it asks for fewer keys than the limit.
@@ -64,7 +73,7 @@ impl Store {
             let limit = if patience > CALL_TIMEOUT { range.limit.min(1) } else { range.limit };
             let range = pb::RangeRequest { limit, ..range.clone() };
             let answer = node.kv().range(with_deadline(&range, patience)).await?.into_inner();
-            self.check_ring(answer.header)?;
+            self.check_ring(node, answer.header).await?;
             Ok(answer)
         })
         .await
@@ -79,7 +88,7 @@ impl Store {
                     .insert(REQUEST_ID.as_str(), name.parse().expect("a name is plain text"));
             }
             let answer = node.kv().txn(request).await?.into_inner();
-            self.check_ring(answer.header)?;
+            self.check_ring(node, answer.header).await?;
             Ok(answer)
         })
         .await
@@ -90,7 +99,7 @@ impl Store {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
         self.persist(async |node, patience| {
             let answer = node.lease().lease_grant(with_deadline(&grant, patience)).await?.into_inner();
-            self.check_ring(answer.header)?;
+            self.check_ring(node, answer.header).await?;
             Ok(answer.id)
         })
         .await
@@ -100,7 +109,7 @@ impl Store {
         self.persist(async |node, _| {
             let renewal = stream::iter([pb::LeaseKeepAliveRequest { id }]);
             let answer = node.lease().lease_keep_alive(renewal).await?.into_inner().message().await?;
-            self.check_ring(answer.and_then(|answer| answer.header))
+            self.check_ring(node, answer.and_then(|answer| answer.header)).await
         })
         .await
     }
@@ -108,11 +117,15 @@ impl Store {
     pub async fn revoke(&self, id: i64) -> Result<(), Status> {
         self.persist(async |node, patience| {
             match node.lease().lease_revoke(with_deadline(&pb::LeaseRevokeRequest { id }, patience)).await {
-                Ok(answer) => self.check_ring(answer.into_inner().header),
+                Ok(answer) => self.check_ring(node, answer.into_inner().header).await,
                 // Another ring would not know the lease either, and a refusal names no ring.
                 Err(failure) if failure.code() == Code::NotFound => {
                     let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys: false }, patience);
-                    self.check_ring(node.lease().lease_time_to_live(question).await?.into_inner().header)
+                    self.check_ring(
+                        node,
+                        node.lease().lease_time_to_live(question).await?.into_inner().header,
+                    )
+                    .await
                 }
                 Err(failure) => Err(failure),
             }
@@ -137,7 +150,7 @@ impl Store {
         let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create.clone())) };
         let mut responses = node.watch().watch(stream::iter([request])).await?.into_inner();
         let created = responses.message().await?.ok_or_else(|| Status::unavailable("the call has ended"))?;
-        self.check_ring(created.header)?;
+        self.check_ring(node, created.header).await?;
         if created.canceled {
             return Err(Status::invalid_argument(created.cancel_reason));
         }
@@ -157,6 +170,27 @@ impl Store {
         self.ring.get().copied().unwrap_or_default()
     }
 
+    pub fn term(&self) -> u64 {
+        self.term.get()
+    }
+
+    pub fn in_era(&self) -> RingInEra {
+        RingInEra { ring: self.ring_id(), term: self.term() }
+    }
+
+    /// `note` is given a later era's term, before any answer of that era is accepted.
+    pub fn before_each_new_era(&mut self, note: impl Fn(u64) -> io::Result<()> + 'static) {
+        self.before_new_era = Box::new(note);
+    }
+
+    /// Whether the present era is that of `term`, or has come of it.
+    pub async fn descends_from(&self, term: u64) -> Result<bool, Status> {
+        if term == self.term() {
+            return Ok(true);
+        }
+        self.persist(async |node, _| self.is_descendant(node, self.term(), term).await).await
+    }
+
     pub fn addresses(&self) -> Vec<String> {
         self.nodes.addresses()
     }
@@ -166,13 +200,35 @@ impl Store {
         self.persist(async |node, _| call(&node.address).await).await
     }
 
-    /// In a long run an address may pass to a node of another ring, whose pages must not end up in a backup.
-    fn check_ring(&self, header: Option<pb::ResponseHeader>) -> Result<(), Status> {
-        let ring = header.unwrap_or_default().cluster_id;
-        if ring == 0 || ring != *self.ring.get_or_init(|| ring) {
+    /// In a long run an address may pass to a node of another ring, whose pages must not end up in a backup. The other side
+    /// of a recovery is such a ring, although it has the same id.
+    pub async fn check_ring(&self, node: &Node, header: Option<pb::ResponseHeader>) -> Result<(), Status> {
+        let pb::ResponseHeader { cluster_id: ring, raft_term: term, .. } = header.unwrap_or_default();
+        if ring != 0 && self.ring.set(ring).is_ok() {
+            self.term.set(term);
+        }
+        if self.ring.get() != Some(&ring) {
             return Err(Status::unavailable("the node does not answer for the same ring"));
         }
+        while term != self.term() {
+            let present = self.term();
+            if !self.is_descendant(node, term, present).await? {
+                return Err(Status::unavailable("the node is on the other side of a recovery"));
+            }
+            // Another call may have passed to another era meanwhile.
+            if present == self.term() {
+                (self.before_new_era)(term)?;
+                self.term.set(term);
+            }
+        }
         Ok(())
+    }
+
+    /// All of etcd's terms have one history.
+    async fn is_descendant(&self, node: &Node, term: u64, ancestor: u64) -> Result<bool, Status> {
+        let Some(caller) = self.nodes.caller() else { return Ok(true) };
+        let terms = caller.terms_before(&node.address, term).await;
+        Ok(terms.map_err(|error| Status::unavailable(format!("{error:#}")))?.contains(&ancestor))
     }
 
     /// `call` is told how long its attempt may take.
@@ -279,7 +335,7 @@ mod tests {
 
     fn ring_of(nodes: u16) -> Store {
         let nodes = Nodes::at((1..=nodes).map(|port| format!("127.0.0.1:{port}")));
-        Store { nodes, time_limit: Cell::new(HOLD_LASTS), ring: OnceCell::new() }
+        Store::new(nodes, HOLD_LASTS)
     }
 
     #[tokio::test(start_paused = true)]

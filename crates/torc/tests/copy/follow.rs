@@ -16,6 +16,7 @@ use torc_protocol::api::LEAP;
 use crate::copy::model::Model;
 use crate::copy::taps::tapped_ring;
 use crate::copy::{Contents, command, contents, run};
+use crate::network::forwarder::{Forwarder, public_address};
 use crate::support::Ring;
 use crate::support::client::{Client, Transport, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, Node, eventually};
@@ -447,6 +448,67 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     eventually(async || run(survivor, &["restore", folder, "--check"]).await).await;
     stop(follower).await;
     assert!(restored(survivor, folder, &[]).await.unwrap() == present, "the ring never was in that state");
+}
+
+/// Both halves are recovered by themselves, and run on side by side.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_does_not_join_two_halves_that_have_leapt_in_the_same_second() {
+    let mut fleet = Fleet::found(5).await;
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let (left, right) = (fleet[0].client, fleet[4].client);
+    let (left_half, right_half) = ([0, 1, 5, 6, 7], [3, 4, 8]);
+    // A node that is killed just after the founding may not have the ring on its disk yet.
+    for number in 2..5 {
+        fleet[number].stop(Signal::SIGINT).await;
+        fleet.start(number);
+    }
+    fleet.await_whole().await;
+    fleet.give_up(2..5, "").await;
+    fleet.await_whole().await;
+    let ask = reqwest::Client::new().post(format!("http://{left}/given-up"));
+    let ask = ask.header("content-type", "application/json").body(r#"{"start": [0], "end": "Open"}"#);
+    let left_leap: i64 = eventually(async || {
+        let answer = ask.try_clone().unwrap().send().await.unwrap().text().await.unwrap();
+        answer.parse().map_err(|_| answer)
+    })
+    .await;
+    fleet.kill(left_half).await;
+    (2..5).for_each(|number| fleet.start(number));
+    fleet.give_up(2..3, "").await;
+    left_half.into_iter().for_each(|number| fleet.start(number));
+    let only_right = write_beyond(right, "right", 0).await;
+    write_beyond(left, "left", 0).await;
+
+    let both = run(left, &["backup", &format!("{folder}.torc"), &format!("--endpoint={right}")]).await;
+
+    // The address of a running follower passes to the other half.
+    let entrance = public_address();
+    let forwarder = Forwarder::start(entrance, right);
+    let follower = follow(entrance, folder, &[]);
+    await_file(folder, "full", only_right).await;
+    stop(follower).await;
+    // No test can time the leaps, so the note is made to say that they were the same.
+    let same_leap = format!("{} {left_leap}.", last_revision(folder, "full"));
+    fs::write(Path::new(folder).join("given-up"), same_leap).unwrap();
+    let follower = follow(entrance, folder, &[]);
+    await_file(folder, "changes", write_beyond(right, "right", 0).await).await;
+    fleet.kill(right_half).await;
+    drop(forwarder);
+    let only_left = write_beyond(left, "left", last_revision(folder, "changes") + 2_000_000).await;
+    let forwarder = Forwarder::start(entrance, left);
+    eventually(async || (forwarder.connections() >= 10).then_some(()).ok_or("it has not called".into()))
+        .await;
+    stop(follower).await;
+    assert!(last_revision(folder, "changes") < only_left, "it has taken in the other half's write");
+
+    // One that is started there begins anew.
+    let follower = follow(left, folder, &[]);
+    await_file(folder, "changes", write_beyond(left, "later", 0).await).await;
+    let present = contents(left, 0).await;
+    eventually(async || run(left, &["restore", folder, "--check"]).await).await;
+    stop(follower).await;
+    assert!(restored(left, folder, &[]).await.unwrap() == present, "neither half ever was in that state");
+    assert!(both.as_ref().is_err_and(|complaint| complaint.contains("two recoveries")), "{both:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,7 +2,7 @@
 
 mod endpoints;
 mod forwarded;
-mod forwarder;
+pub mod forwarder;
 mod leaving;
 mod names;
 

@@ -62,6 +62,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Enter, "GET /revocations", ""),
         (Enter, "POST /revocations", &list),
         (Read, "POST /hold/1", ""),
+        (Read, "GET /eras", ""),
         (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
         (Administer, "POST /recover", &survey),
         (Read, "POST /v3/kv/range", key),

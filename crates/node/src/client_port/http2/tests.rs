@@ -63,7 +63,7 @@ impl Backend for Gate {
     }
 
     fn identity(&self) -> Identity {
-        Identity { ring: 1, node: 1 }
+        Identity { ring: 1, node: 1, term: 1 }
     }
 
     async fn overview(&self) -> Overview {

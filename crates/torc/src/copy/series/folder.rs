@@ -86,6 +86,13 @@ impl Folder {
         }
     }
 
+    /// The highest that any file has, or zero.
+    pub fn last_revision(&self) -> i64 {
+        let fulls = self.fulls.iter().map(|full| full.origin.revision);
+        let unreadable = self.unreadable.iter().map(|full| full.revision).filter(|&it| it < i64::MAX);
+        fulls.chain(unreadable).chain(self.changes.iter().map(|file| file.until)).max().unwrap_or(0)
+    }
+
     /// The files that go on from `revision` without a gap. The first may begin before it.
     pub fn chain_from(&self, revision: i64) -> Vec<&Changes> {
         let mut reach = revision;

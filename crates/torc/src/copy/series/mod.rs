@@ -2,9 +2,11 @@
 //!
 //! `follow` writes such a folder, `folder` says what it has, and `past` puts together the keys of one moment from it.
 
+mod eras;
 mod folder;
 pub mod follow;
 mod given_up;
+mod notes;
 mod overlay;
 mod past;
 mod readings;

@@ -72,7 +72,7 @@ impl<'a> Recorder<'a> {
     /// It may be dropped at any point, and the open file then closed.
     pub async fn run(&mut self, caller: &Caller, ring: &Store) -> Result<Compacted> {
         let Settings { folder, range, unbroken_since, .. } = self.settings;
-        let noted = given_up::noted(folder, unbroken_since);
+        let noted = given_up::noted(folder, unbroken_since)?;
         let mut patience = LONGEST_SILENCE;
         loop {
             let request = pb::WatchCreateRequest {
@@ -85,7 +85,7 @@ impl<'a> Recorder<'a> {
             let (node, mut responses) =
                 watch.map_err(|it| anyhow!("cannot watch the keys: {}", it.message()))?;
             // The ring refuses only the revisions before a recovery. A majority that was given up may have leapt too.
-            match caller.given_up_at(&node.address, ring.ring_id(), range).await {
+            match caller.given_up_at(&node.address, ring.in_era(), range).await {
                 Ok(at) if at > unbroken_since || noted.is_some_and(|noted| noted != at) => {
                     return Ok(Compacted { after: self.through });
                 }
@@ -110,6 +110,9 @@ impl<'a> Recorder<'a> {
                         break why;
                     }
                 };
+                if let Err(failure) = ring.check_ring(&node, response.header).await {
+                    break failure.message().to_owned();
+                }
                 if response.compact_revision > 0 {
                     return Ok(Compacted { after: self.through });
                 }

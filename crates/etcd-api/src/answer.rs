@@ -22,6 +22,12 @@ impl Answer for pb::TxnResponse {
     }
 }
 
+impl Answer for tonic_health::pb::HealthCheckResponse {
+    fn may_have_written(&self) -> bool {
+        false
+    }
+}
+
 macro_rules! only_read {
     ($($response:ident),*) => {
         $(impl Answer for pb::$response {

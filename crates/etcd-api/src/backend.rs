@@ -34,6 +34,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
         async { Vec::new() }
     }
 
+    /// Why this node cannot serve at present, if it cannot.
+    fn health(&self) -> impl Future<Output = Result<(), String>> + Send {
+        async { Ok(()) }
+    }
+
     /// The rights of the client on whose behalf this handle is used.
     fn rights(&self) -> &Rights;
 

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderName};
+use tonic::Status;
+
+use crate::service::Reply;
 
 static HEADER: HeaderName = HeaderName::from_static("grpc-timeout");
 
@@ -12,9 +15,19 @@ const LONGEST_MARGIN: Duration = Duration::from_millis(100);
 
 /// A little less than the caller will wait, so that it still hears whether a failure had any effect.
 pub fn timeout(headers: &HeaderMap) -> Duration {
-    let time_limit = headers.get(&HEADER).and_then(|header| parse(header.to_str().ok()?));
-    time_limit
+    time_limit(headers)
         .map_or(WITHOUT_DEADLINE, |time_limit| LONGEST.min(time_limit - LONGEST_MARGIN.min(time_limit / 20)))
+}
+
+/// For a call that may wait without end, unless the caller has set a limit. It is then dropped, as if cancelled.
+pub async fn within_limit<T>(headers: HeaderMap, call: impl Future<Output = Reply<T>>) -> Reply<T> {
+    let Some(limit) = time_limit(&headers) else { return call.await };
+    let outcome = tokio::time::timeout(limit, call).await;
+    outcome.map_err(|_| Status::deadline_exceeded("context deadline exceeded"))?
+}
+
+fn time_limit(headers: &HeaderMap) -> Option<Duration> {
+    parse(headers.get(&HEADER)?.to_str().ok()?)
 }
 
 fn parse(header: &str) -> Option<Duration> {

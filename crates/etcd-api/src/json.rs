@@ -23,7 +23,7 @@ use torc_protocol::api::MAX_REQUEST_BYTES;
 use crate::answer::Answer;
 use crate::backend::Backend;
 use crate::census::is_crowded_json;
-use crate::deadline;
+use crate::deadline::{self, within_limit};
 use crate::election::{campaign, observe};
 use crate::error::{Invalid, answer_withheld};
 use crate::keep_alive::keep_alive;
@@ -88,12 +88,15 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             endpoint(async |node: B, call, timeout| Service(&node).grant(call, timeout).await),
         )
         .route("/lease/keepalive", streaming_endpoint(keep_alive::<B>))
-        .route(LOCK, endpoint(|node: B, call, _| lock(node, call)))
+        .route(LOCK, endpoint_with_headers(|node: B, call, headers| within_limit(headers, lock(node, call))))
         .route(
             "/lock/unlock",
             endpoint(async |node: B, call, timeout| Service(&node).unlock(call, timeout).await),
         )
-        .route(CAMPAIGN, endpoint(|node: B, call, _| campaign(node, call)))
+        .route(
+            CAMPAIGN,
+            endpoint_with_headers(|node: B, call, headers| within_limit(headers, campaign(node, call))),
+        )
         .route(
             "/election/proclaim",
             endpoint(async |node: B, call, timeout| Service(&node).proclaim(call, timeout).await),
@@ -354,6 +357,7 @@ fn http_status(status: &Status) -> StatusCode {
         Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
         Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        Code::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

@@ -11,6 +11,7 @@ mod driver;
 mod error;
 mod expiry;
 mod gate;
+mod health;
 mod health_log;
 mod listener;
 mod meters;
@@ -23,6 +24,7 @@ mod settings;
 mod signals;
 mod start;
 mod transport;
+mod usage;
 
 pub use addresses::Addresses;
 pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};

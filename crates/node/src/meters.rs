@@ -18,6 +18,7 @@ use torc_protocol::report::{ClientTraffic, Trouble};
 use crate::client_history::ClientHistory;
 use crate::gate::Trust;
 use crate::recent_trouble::{RecentTrouble, Totals};
+use crate::usage::UsageMeter;
 
 pub type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
 
@@ -26,6 +27,7 @@ pub struct Meters {
     pub request_seconds: Family<Labels<1>, Histogram>,
     pub sync_seconds: Histogram,
     pub client_history: ClientHistory,
+    pub usage: UsageMeter,
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
@@ -92,6 +94,7 @@ impl Meters {
             request_seconds,
             sync_seconds: histogram(),
             client_history: ClientHistory::new(),
+            usage: UsageMeter::new(Instant::now()),
             trust,
             budget: Budget::default(),
             syncs: Mutex::default(),

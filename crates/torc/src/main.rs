@@ -13,6 +13,7 @@ mod node;
 mod recover;
 mod safe_to_stop;
 mod status;
+mod top;
 mod up;
 mod verify;
 
@@ -43,6 +44,8 @@ enum Command {
     Up(up::Args),
     /// Show a ring's nodes and segments, and whether anything needs a person
     Status(status::Args),
+    /// Show which clients and which keys cause the load
+    Top(top::Args),
     /// Say whether a node can be restarted now without putting its keys at risk
     SafeToStop(safe_to_stop::Args),
     /// Bring back key ranges that have lost their majority for good
@@ -91,6 +94,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Join(args) => block_on(join::run(args))?,
         Command::Up(args) => block_on(up::run(args))?,
         Command::Status(args) => return block_on(status::run(args)),
+        Command::Top(args) => block_on(top::run(args))?,
         Command::SafeToStop(args) => block_on(safe_to_stop::run(args))?,
         Command::Recover(args) => block_on(recover::run(args))?,
         Command::Verify(args) => return block_on(verify::run(args)),

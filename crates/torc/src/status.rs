@@ -50,13 +50,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         None if args.json => format!("{:#}", as_json(&topology)),
         None => as_text(&topology),
     };
-    match writeln!(io::stdout(), "{text}") {
-        // A reader such as `head` has seen all that it wants.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
-        outcome => outcome?,
-    }
+    print(&text)?;
     let needs_person = topology.verdict().severity == Severity::NeedsPerson;
     Ok(if needs_person && !args.json { ExitCode::from(NEEDS_PERSON) } else { ExitCode::SUCCESS })
+}
+
+pub fn print(text: &str) -> io::Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        // A reader such as `head` has seen all that it wants.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
+    }
 }
 
 fn as_json(topology: &Topology) -> Value {
@@ -231,7 +235,7 @@ fn describe(member: &Member) -> String {
     format!("{:?}{remark}", member.peer.id)
 }
 
-fn table<const COLUMNS: usize>(
+pub fn table<const COLUMNS: usize>(
     header: [&str; COLUMNS],
     rows: impl Iterator<Item = [String; COLUMNS]>,
 ) -> String {

@@ -1,122 +1,214 @@
-//! Lets in the calls of Go clients that send a whole URL as their `:authority`.
+//! Lets in calls whatever their `:authority` holds.
 //!
-//! etcd 3.4's client does so on the connections that it opens for one member, as in `etcdctl endpoint status`. That is
-//! not valid HTTP/2, and `h2` resets the stream. Nothing here reads the authority, so it is overwritten before `h2` sees
-//! it. Only the first call of a connection spells it out. The later ones refer to it in HPACK's table, where a shorter
-//! entry does no harm.
+//! etcd's clients send URLs and lists of addresses there. That is not valid HTTP/2, and `h2` resets the stream. Nothing here
+//! reads the authority, so each one is replaced by a single letter before `h2` sees it. Later calls refer to it in HPACK's
+//! table. A shorter entry does no harm there: entries are numbered from the newest, and ours are merely evicted later.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, ReadBuf};
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+
+use super::hpack::Authorities;
 
 const PREFACE_BYTES: usize = 24;
 const FRAME_HEAD_BYTES: usize = 9;
-const HEADERS_FRAME: u8 = 1;
-/// A first call that comes later than this is left alone.
-const MOST_BYTES_KEPT: usize = 1024;
+const MAX_FRAME_BYTES: usize = 16 << 10;
+/// `h2` ends a connection whose headers take this many frames.
+const MOST_FRAMES: usize = 16;
 
-/// In HPACK this begins a value for `:authority` that is to be entered in the table. Its length follows.
-const NEW_AUTHORITY: u8 = 0x41;
-const IS_HUFFMAN_CODED: u8 = 0x80;
-/// How `http://`, `https://` and `unix://` begin in HPACK's Huffman code.
-const SCHEMES: [[u8; 5]; 3] =
-    [[0x9d, 0x29, 0xae, 0xe3, 0x0c], [0x9d, 0x29, 0xad, 0x17, 0x18], [0xb6, 0xa3, 0x79, 0xb8, 0xc3]];
+const HEADERS: u8 = 1;
+const CONTINUATION: u8 = 9;
+const END_STREAM: u8 = 0x1;
+const END_HEADERS: u8 = 0x4;
+const PADDED: u8 = 0x8;
+const PRIORITY: u8 = 0x20;
+const PRIORITY_BYTES: usize = 5;
 
 pub struct AnyAuthority<R> {
     reader: R,
-    /// All that has been read, until the first call has passed.
-    opening: Option<Vec<u8>>,
+    buffer: BytesMut,
+    /// How many of the next bytes go to `h2` as they are. Not all of them need have come yet.
+    cleared: usize,
+    authorities: Authorities,
+}
+
+enum Stop {
+    Incomplete,
+    Malformed,
 }
 
 impl<R> AnyAuthority<R> {
     pub fn new(reader: R) -> Self {
-        Self { reader, opening: Some(Vec::new()) }
+        Self { reader, buffer: BytesMut::new(), cleared: PREFACE_BYTES, authorities: Authorities::default() }
+    }
+
+    fn clear_frames(&mut self) {
+        while self.cleared < self.buffer.len() {
+            match self.clear_next() {
+                Ok(length) => self.cleared += length,
+                Err(Stop::Incomplete) => break,
+                // `h2` finds the same fault, and tells the client.
+                Err(Stop::Malformed) => self.cleared = usize::MAX,
+            }
+        }
+    }
+
+    /// Gives the length of the next frame, or of all the frames of the next headers once they are mended.
+    fn clear_next(&mut self) -> Result<usize, Stop> {
+        let (cleared, unread) = self.buffer.split_at(self.cleared);
+        let first = Head::of(unread)?;
+        if first.kind != HEADERS {
+            return Ok(FRAME_HEAD_BYTES + first.length);
+        }
+        let (payload, mut rest) = first.split(unread)?;
+        let mut block = std::borrow::Cow::from(first.fields_in(payload).ok_or(Stop::Malformed)?);
+        let (mut last, mut frames) = (first, 1);
+        while last.flags & END_HEADERS == 0 {
+            (last, frames) = (Head::of(rest)?, frames + 1);
+            if last.kind != CONTINUATION || last.stream != first.stream || frames == MOST_FRAMES {
+                return Err(Stop::Malformed);
+            }
+            let payload;
+            (payload, rest) = last.split(rest)?;
+            block.to_mut().extend_from_slice(payload);
+        }
+        let Some(block) = self.authorities.replace_in(&block).map_err(|_| Stop::Malformed)? else {
+            return Ok(unread.len() - rest.len());
+        };
+        let mended = first.frames_of(&block);
+        self.buffer = BytesMut::from(&[cleared, &mended, rest].concat()[..]);
+        Ok(mended.len())
     }
 }
 
 impl<R: AsyncRead + Unpin> AsyncRead for AnyAuthority<R> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let filled = buffer.filled().len();
-        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
-        if let Some(opening) = &mut self.opening {
-            let fresh = &mut buffer.filled_mut()[filled..];
-            let earlier = opening.len();
-            opening.extend(fresh.iter().take(MOST_BYTES_KEPT));
-            let headers = first_headers(opening);
-            if let Some(headers) = &headers {
-                overwrite_url(&mut fresh[headers.start.saturating_sub(earlier)..headers.end - earlier]);
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        while this.cleared.min(this.buffer.len()) == 0 {
+            this.buffer.reserve(MAX_FRAME_BYTES);
+            if ready!(pin!(this.reader.read_buf(&mut this.buffer)).poll(context))? == 0 {
+                return Poll::Ready(Ok(()));
             }
-            if headers.is_some() || opening.len() >= MOST_BYTES_KEPT {
-                self.opening = None;
-            }
+            this.clear_frames();
         }
+        let length = this.cleared.min(this.buffer.len()).min(out.remaining());
+        out.put_slice(&this.buffer[..length]);
+        this.buffer.advance(length);
+        this.cleared -= length;
         Poll::Ready(Ok(()))
     }
 }
 
-/// Where the contents of the first frame of headers lie, once all of them have come.
-fn first_headers(opening: &[u8]) -> Option<std::ops::Range<usize>> {
-    let mut end = PREFACE_BYTES;
-    loop {
-        let &[high, middle, low, kind] = opening.get(end..)?.first_chunk()?;
-        let start = end + FRAME_HEAD_BYTES;
-        end = start + u32::from_be_bytes([0, high, middle, low]) as usize;
-        if kind == HEADERS_FRAME {
-            return (end <= opening.len()).then_some(start..end);
-        }
-    }
+#[derive(Clone, Copy)]
+struct Head {
+    length: usize,
+    kind: u8,
+    flags: u8,
+    stream: [u8; 4],
 }
 
-fn overwrite_url(headers: &mut [u8]) {
-    let begins_url = |bytes: &[u8]| {
-        bytes[0] == NEW_AUTHORITY
-            && (0x85..0xff).contains(&bytes[1])
-            && SCHEMES.iter().any(|scheme| bytes[2..] == *scheme)
-    };
-    let Some(place) = headers.windows(7).position(begins_url) else { return };
-    let length = headers[place + 1] & !IS_HUFFMAN_CODED;
-    if let Some(value) = headers[place + 2..].get_mut(..length.into()) {
-        value.fill(b'x');
-        headers[place + 1] = length;
+impl Head {
+    fn of(frame: &[u8]) -> Result<Self, Stop> {
+        let &[high, middle, low, kind, flags, ref stream @ ..] =
+            frame.first_chunk::<FRAME_HEAD_BYTES>().ok_or(Stop::Incomplete)?;
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(Stop::Malformed);
+        }
+        Ok(Self { length, kind, flags, stream: *stream })
+    }
+
+    /// The frame's payload, and what follows it.
+    fn split(self, frame: &[u8]) -> Result<(&[u8], &[u8]), Stop> {
+        frame[FRAME_HEAD_BYTES..].split_at_checked(self.length).ok_or(Stop::Incomplete)
+    }
+
+    fn fields_in(self, mut payload: &[u8]) -> Option<&[u8]> {
+        let padding = if self.flags & PADDED == 0 { 0 } else { *payload.split_off_first()? };
+        let start = if self.flags & PRIORITY == 0 { 0 } else { PRIORITY_BYTES };
+        payload.get(start..payload.len().checked_sub(padding.into())?)
+    }
+
+    /// The frames that give this stream `block` as its headers. `h2` would ignore their padding and priority anyway.
+    fn frames_of(self, block: &[u8]) -> Vec<u8> {
+        let mut frames = Vec::new();
+        let (mut kind, mut flags) = (HEADERS, self.flags & END_STREAM);
+        let mut payloads = block.chunks(MAX_FRAME_BYTES).peekable();
+        while let Some(payload) = payloads.next() {
+            if payloads.peek().is_none() {
+                flags |= END_HEADERS;
+            }
+            let length = (payload.len() as u32).to_be_bytes();
+            frames.extend([&length[1..], &[kind, flags], &self.stream, payload].concat());
+            (kind, flags) = (CONTINUATION, 0);
+        }
+        frames
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use futures_util::FutureExt;
+    use proptest::prelude::*;
 
     use super::*;
 
-    fn frame(kind: u8, contents: &[u8]) -> Vec<u8> {
-        [&[0, 0, contents.len() as u8, kind, 0, 0, 0, 0, 1], contents].concat()
+    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
+        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, 1], payload].concat()
     }
 
-    #[tokio::test]
-    async fn nothing_but_the_first_calls_authority_is_touched_however_the_bytes_arrive() {
-        let url = [&[0x83, NEW_AUTHORITY, 0x86][..], &SCHEMES[0], &[0x22, 0x86]].concat();
-        let connection = |first: &[u8]| {
-            [
-                vec![0; PREFACE_BYTES],
-                frame(4, &url),
-                frame(HEADERS_FRAME, first),
-                frame(0, &url),
-                frame(HEADERS_FRAME, &url),
-            ]
-            .concat()
-        };
-        let sent = connection(&url);
-        let mended = connection(b"\x83\x41\x06xxxxxx\x86");
+    fn passed(frames: &[u8], cut: usize) -> Vec<u8> {
+        let sent = AsyncReadExt::chain(&[0; PREFACE_BYTES][..], &frames[..cut]).chain(&frames[cut..]);
+        let mut read = Vec::new();
+        AnyAuthority::new(sent).read_to_end(&mut read).now_or_never().unwrap().unwrap();
+        read.split_off(PREFACE_BYTES)
+    }
+
+    #[test]
+    fn nothing_but_authorities_is_touched_however_the_bytes_arrive() {
+        let (odd, mended) = (b"\x83\x41\x05a,b/#\x86", b"\x83\x41\x01x\x86");
+        let untouched =
+            [frame(4, 0, odd), frame(0, 0, odd), frame(HEADERS, END_HEADERS, b"\x83\xbe")].concat();
+        let sent = [
+            untouched.clone(),
+            frame(HEADERS, END_HEADERS, odd),
+            frame(HEADERS, END_STREAM | PADDED | PRIORITY, &[b"\x02prior", &odd[..4], b"\0\0"].concat()),
+            frame(CONTINUATION, END_HEADERS, &odd[4..]),
+            untouched.clone(),
+        ]
+        .concat();
+        let expected = [
+            untouched.clone(),
+            frame(HEADERS, END_HEADERS, mended),
+            frame(HEADERS, END_HEADERS | END_STREAM, mended),
+            untouched,
+        ];
         for cut in 0..sent.len() {
-            let mut read = Vec::with_capacity(sent.len() + 64);
-            AnyAuthority::new(sent[..cut].chain(&sent[cut..])).read_to_end(&mut read).await.unwrap();
-            let is_frame_divided = (54..62).contains(&cut);
-            assert!(read == mended || (is_frame_divided && read == sent), "cut at {cut}");
+            assert_eq!(passed(&sent, cut), expected.concat(), "cut at {cut}");
+        }
+    }
+
+    #[test]
+    fn malformed_headers_are_left_for_h2_to_refuse() {
+        let unfinished = frame(HEADERS, 0, b"\x41\x02ab");
+        for sent in [
+            frame(HEADERS, END_HEADERS, b"\x41\x7fab"),
+            frame(HEADERS, END_HEADERS | PADDED, b"\x09\x41\x02ab"),
+            [unfinished.clone(), frame(0, 0, b"data")].concat(),
+            [unfinished, frame(CONTINUATION, 0, b"").repeat(MOST_FRAMES)].concat(),
+        ] {
+            assert_eq!(passed(&sent, 0), sent);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn any_headers_pass_alike_in_one_piece_or_two(flags: u8, payload: Vec<u8>, cut: prop::sample::Index) {
+            let sent = [frame(HEADERS, flags, &payload), frame(CONTINUATION, END_HEADERS, &payload)].concat();
+            prop_assert_eq!(passed(&sent, cut.index(sent.len())), passed(&sent, 0));
         }
     }
 }

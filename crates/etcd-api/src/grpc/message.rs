@@ -4,7 +4,9 @@ use bytes::{Buf, BufMut, Bytes};
 use h2::RecvStream;
 use prost::Message;
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
+use super::encoding::ACCEPTED;
 use crate::memory::Full;
 
 pub(super) const PREFIX_BYTES: usize = 5;
@@ -17,8 +19,10 @@ pub enum Unreadable {
     TooLarge(usize),
     #[error(transparent)]
     NoRoom(#[from] Full),
-    #[error("compressed messages are not served")]
-    Compressed,
+    #[error("a message may be compressed only with gzip, and grpc-encoding must say so")]
+    UnknownEncoding,
+    #[error("the message cannot be unpacked: {0}")]
+    NotGzip(std::io::Error),
     #[error("the body is not exactly one message")]
     Misframed,
     #[error(transparent)]
@@ -31,10 +35,20 @@ impl From<Unreadable> for Status {
         match unreadable {
             Unreadable::TooLarge(_) => Status::out_of_range(text),
             Unreadable::NoRoom(full) => full.into(),
-            Unreadable::Compressed => Status::unimplemented(text),
+            Unreadable::UnknownEncoding => {
+                let mut status = Status::unimplemented(text);
+                status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static(ACCEPTED));
+                status
+            }
             _ => Status::internal(text),
         }
     }
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Framed {
+    Plain(Bytes),
+    Packed(Bytes),
 }
 
 pub fn encode(message: &impl Message) -> Bytes {
@@ -51,7 +65,10 @@ pub(super) fn encode_with_length(message: &impl Message, length: usize) -> Bytes
 
 /// Reads a body to its end. If it came in one frame, the message's keys and values are not copied.
 pub async fn receive<M: Message + Default>(stream: &mut RecvStream, limit: usize) -> Result<M, Unreadable> {
-    Ok(M::decode(receive_bytes(Bytes::new(), stream, limit, |_| Ok(())).await?)?)
+    match receive_bytes(Bytes::new(), stream, limit, |_| Ok(())).await? {
+        Framed::Plain(message) => Ok(M::decode(message)?),
+        Framed::Packed(_) => Err(Unreadable::UnknownEncoding),
+    }
 }
 
 /// Gives the message as it is encoded. `make_room` is told the size of each piece, beginning with `early`.
@@ -60,7 +77,7 @@ pub(super) async fn receive_bytes(
     stream: &mut RecvStream,
     limit: usize,
     mut make_room: impl FnMut(usize) -> Result<(), Full>,
-) -> Result<Bytes, Unreadable> {
+) -> Result<Framed, Unreadable> {
     let mut body = if early.is_empty() {
         next_chunk(stream, &mut make_room).await?.unwrap_or_default()
     } else {
@@ -89,10 +106,10 @@ async fn next_chunk(
     Ok(Some(chunk))
 }
 
-fn unframe(mut body: Bytes) -> Result<Bytes, Unreadable> {
+fn unframe(mut body: Bytes) -> Result<Framed, Unreadable> {
     match (body.try_get_u8(), body.try_get_u32()) {
-        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),
-        (Ok(1), Ok(_)) => Err(Unreadable::Compressed),
+        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(Framed::Plain(body)),
+        (Ok(1), Ok(length)) if length as usize == body.len() => Ok(Framed::Packed(body)),
         _ => Err(Unreadable::Misframed),
     }
 }
@@ -103,15 +120,15 @@ mod tests {
     use crate::pb::RangeRequest;
 
     #[test]
-    fn a_body_is_exactly_one_plain_message() {
+    fn a_body_is_exactly_one_message() {
         let message = RangeRequest { key: "key".into(), ..Default::default() };
         let body = encode(&message);
         let read = |bytes: &[u8]| unframe(Bytes::copy_from_slice(bytes));
-        assert_eq!(read(&body).unwrap(), message.encode_to_vec());
+        assert_eq!(read(&body).unwrap(), Framed::Plain(message.encode_to_vec().into()));
         for cut in 0..body.len() {
             assert!(matches!(read(&body[..cut]), Err(Unreadable::Misframed)));
         }
         assert!(matches!(read(&body.repeat(2)), Err(Unreadable::Misframed)));
-        assert!(matches!(read(&[&[1], &body[1..]].concat()), Err(Unreadable::Compressed)));
+        assert!(matches!(read(&[&[1], &body[1..]].concat()), Ok(Framed::Packed(_))));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Request, Response};
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::stream::{self, Stream, StreamExt};
@@ -14,6 +15,7 @@ use h2::{Reason, RecvStream, SendStream};
 use prost::Message;
 use tonic::Status;
 
+use super::encoding::Encoding;
 use super::message::{self, PREFIX_BYTES, Unreadable};
 use super::{EarlyBody, MEDIA_TYPE};
 use crate::backend::Backend;
@@ -44,7 +46,7 @@ where
         Ok(charge) => charge.standing(),
         Err(full) => return respond.send_response(Status::from(full).into_http(), true).map(drop),
     };
-    let incoming = Arc::new(Mutex::new(Incoming::new(EarlyBody::of(&mut head), body, account)));
+    let incoming = Arc::new(Mutex::new(Incoming::new(&mut head, body, account)));
     let requests = {
         let incoming = incoming.clone();
         stream::poll_fn(move |context| {
@@ -110,6 +112,7 @@ struct Incoming {
     /// Gone after a failure, so that further frames are thrown away.
     body: Result<RecvStream, Option<Unreadable>>,
     has_ended: bool,
+    encoding: Encoding,
     buffer: BytesMut,
     /// How much of the buffer still counts against the window.
     unreleased: usize,
@@ -119,10 +122,11 @@ struct Incoming {
 }
 
 impl Incoming {
-    fn new(early: Bytes, body: RecvStream, account: &Account) -> Self {
+    fn new(head: &mut Parts, body: RecvStream, account: &Account) -> Self {
+        let (early, encoding) = (EarlyBody::of(head), Encoding::of(&head.headers));
         let (buffer, account) = (BytesMut::new(), account.clone());
         let mut incoming =
-            Self { body: Ok(body), has_ended: false, buffer, unreleased: 0, account, charge: None };
+            Self { body: Ok(body), has_ended: false, encoding, buffer, unreleased: 0, account, charge: None };
         if !early.is_empty() {
             incoming.append(&early);
         }
@@ -187,13 +191,17 @@ impl Incoming {
         };
         let length = length.get_u32() as usize;
         match flag {
-            0 if length > MAX_MESSAGE_BYTES => return Err(Unreadable::TooLarge(MAX_MESSAGE_BYTES)),
-            0 => {}
-            1 => return Err(Unreadable::Compressed),
+            0 | 1 if length > MAX_MESSAGE_BYTES => return Err(Unreadable::TooLarge(MAX_MESSAGE_BYTES)),
+            0 | 1 => {}
             _ => return Err(Unreadable::Misframed),
         }
         let Some(encoded) = self.buffer.get(PREFIX_BYTES..PREFIX_BYTES + length) else { return Ok(None) };
-        let message = In::decode(encoded)?;
+        let message = if flag == 0 {
+            In::decode(encoded)?
+        } else {
+            let mut charge = self.account.charge_nothing();
+            In::decode(&self.encoding.unpack(encoded, MAX_MESSAGE_BYTES, &mut charge)?[..])?
+        };
         self.buffer.advance(PREFIX_BYTES + length);
         Ok(Some(message))
     }

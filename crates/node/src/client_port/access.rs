@@ -18,12 +18,14 @@ use torc_tls::{Certificate, Role};
 
 use crate::gate::Trust;
 
-const OPEN_TO_ALL: [&str; 4] = [
+const OPEN_TO_ALL: [&str; 6] = [
     // etcd's API judges each call by the keys in it.
     "/v3",
     // A list is believed for its signature, whoever brings it.
     "/revocations",
     "/health",
+    "/livez",
+    "/readyz",
     "/version",
 ];
 /// Whoever may read keys may back them up.
@@ -41,7 +43,7 @@ pub struct Routes {
     may_hold: bool,
     /// The page and the reports show the borders of segments, which are made of keys.
     may_see_the_ring: bool,
-    may_administer: bool,
+    pub may_administer: bool,
 }
 
 impl Access {
@@ -103,7 +105,8 @@ pub fn guard(router: Router, routes: Routes) -> Router {
     router.layer(from_fn_with_state(routes, admit))
 }
 
-async fn admit(State(routes): State<Routes>, request: Request, next: Next) -> Response {
+async fn admit(State(routes): State<Routes>, mut request: Request, next: Next) -> Response {
+    request.extensions_mut().insert(routes);
     match routes.check(&request) {
         Ok(()) => next.run(request).await,
         Err(refusal) => (StatusCode::FORBIDDEN, refusal).into_response(),

@@ -14,8 +14,9 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
 use torc_protocol::time::Timestamp;
 
-use super::operator::{ANY_KEY, STOPPING, try_read};
+use super::operator::STOPPING;
 use crate::driver::Handle;
+use crate::health::{ANY_KEY, try_read};
 
 pub const HOLD_OF_FUTURE: &str = "that revision lies in the future";
 const READ_TIMEOUT: Duration = Duration::from_secs(3);

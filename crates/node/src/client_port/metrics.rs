@@ -18,6 +18,7 @@ use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
 
 use crate::driver::{Handle, Snapshot};
 use crate::meters::{Labels, Meters};
+use crate::usage::Client;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const CLASSIC: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -60,6 +61,7 @@ pub async fn render(node: Handle) -> Option<String> {
         describe_process(&mut registry);
         let own = registry.sub_registry_with_prefix("torc");
         describe_meters(own, &node.meters);
+        describe_clients(own, &node.meters);
         describe_refusals(own, &node.meters, &snapshot.events);
         describe_node(own, snapshot);
         let mut text = String::new();
@@ -102,6 +104,20 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
         gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
         registry.register("handshakes_refused", "Callers without a good certificate", trust.refusals.clone());
     }
+}
+
+fn describe_clients(registry: &mut Registry, meters: &Meters) {
+    let clients = meters.usage.clients();
+    let mut describe = |name, help, counter: fn(&Client) -> &Counter| {
+        let by_client = Family::<[(&str, String); 1], Counter>::default();
+        for client in &clients {
+            by_client.get_or_create(&[("client", escape(&client.name))]).inc_by(counter(client).get());
+        }
+        registry.register(name, help, by_client);
+    };
+    describe("client_requests", "Requests, by the name in the client's certificate", |it| &it.requests);
+    describe("client_bytes_received", "Bytes read from that client", |it| &it.received_bytes);
+    describe("client_bytes_sent", "Bytes written to that client", |it| &it.sent_bytes);
 }
 
 fn describe_refusals(registry: &mut Registry, meters: &Meters, events: &Events) {

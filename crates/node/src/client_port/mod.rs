@@ -6,6 +6,7 @@
 //! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
+mod counted;
 mod given_up;
 mod hold;
 mod http2;
@@ -38,11 +39,13 @@ use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
-use torc_tls::Stream;
+use torc_tls::{Certificate, Stream};
 
 use crate::driver::Handle;
 use crate::gate::{Admitted, ConnectionGate, Slot};
+use crate::usage;
 use access::Access;
+use counted::Counted;
 pub use hold::HOLD_OF_FUTURE;
 pub use recover::ORDER_TIMEOUT;
 
@@ -84,12 +87,18 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
         } else {
             node.falling_sick().right_future()
         };
-        Client { node, routes, slot, account }.attend(stream, parting, falling_sick)
+        let usage = node.meters.usage.client(name_of(&stream, certificate.as_ref()));
+        usage.clone().own(Client { node, routes, slot, account }.attend(stream, usage, parting, falling_sick))
     };
     tokio::select! {
         () = gate.serve(host) => {}
         () = parting => {}
     }
+}
+
+fn name_of(stream: &Stream, certificate: Option<&Certificate>) -> String {
+    let address = || stream.socket().peer_addr().map(|address| address.ip().to_canonical().to_string());
+    certificate.map_or_else(|| address().unwrap_or_default(), |certificate| certificate.name.to_string())
 }
 
 /// One connection, with the node and the routes as its certificate lets it see them.
@@ -104,6 +113,7 @@ impl<B: Backend> Client<B> {
     async fn attend(
         self,
         stream: Stream,
+        usage: Arc<usage::Client>,
         parting: impl Future<Output = ()>,
         falling_sick: impl Future<Output = ()>,
     ) -> io::Result<()> {
@@ -113,7 +123,7 @@ impl<B: Backend> Client<B> {
         setsockopt(stream.socket(), sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
         tokio::select! {
             biased;
-            outcome = self.converse(stream, parting, falling_sick) => outcome.map_err(io::Error::other),
+            outcome = self.converse(stream, &usage, parting, falling_sick) => outcome.map_err(io::Error::other),
             () = self.account.evicted() => Err(io::ErrorKind::OutOfMemory.into()),
             () = self.account.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
@@ -122,13 +132,15 @@ impl<B: Backend> Client<B> {
     async fn converse(
         &self,
         mut stream: Stream,
+        usage: &usage::Client,
         parting: impl Future<Output = ()>,
         falling_sick: impl Future<Output = ()>,
     ) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
         let (reader, writer) = tokio::io::split(stream);
-        let reader = Cursor::new(opening).chain(reader);
+        let reader = Counted(Cursor::new(opening).chain(reader), usage.received_bytes.clone());
+        let writer = Counted(writer, usage.sent_bytes.clone());
         if opening == HTTP2_OPENING {
             let mut falling_sick = pin!(falling_sick);
             // A gRPC client would take a finished handshake for a sign that it may send its calls here.
@@ -143,7 +155,8 @@ impl<B: Backend> Client<B> {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
         });
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).max_buf_size(HTTP1_BUFFER_BYTES);
+        // The wait for headers begins when the last answer has been sent, so it also ends idle connections.
+        http.timer(TokioTimer::new()).header_read_timeout(LONGEST_STALL).max_buf_size(HTTP1_BUFFER_BYTES);
         let mut connection =
             pin!(http.serve_connection(TokioIo::new(tokio::io::join(reader, writer)), service));
         tokio::select! {

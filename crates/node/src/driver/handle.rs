@@ -20,12 +20,15 @@ use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
 use super::loads::FinishedLoad;
+use crate::health::check_health;
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
+use crate::usage::Client;
 
 pub struct Reply {
     /// The kind of request, as the metrics name it.
     pub kind: &'static str,
+    pub client: Option<Arc<Client>>,
     pub sender: oneshot::Sender<Executed>,
 }
 
@@ -199,7 +202,7 @@ impl Handle {
 
     async fn request(&self, kind: &'static str, command: impl FnOnce(Reply) -> Command) -> Executed {
         let (sender, answer) = oneshot::channel();
-        if self.command(command(Reply { kind, sender })).await.is_none() {
+        if self.command(command(Reply { kind, client: Client::current(), sender })).await.is_none() {
             return Executed::untraced(Err(Refusal::Unavailable));
         }
         answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)))
@@ -213,6 +216,9 @@ impl Handle {
 impl Backend for Handle {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
         let stopwatch = self.is_metered.then(|| self.meters.time_request(&transaction));
+        if let Some(client) = Client::current() {
+            self.meters.usage.count(&client, &transaction);
+        }
         let kind = stopwatch.as_ref().map_or("expiry", |stopwatch| stopwatch.kind());
         let executed = self.request(kind, |reply| Command::Submit { transaction, timeout, reply }).await;
         if let Some(stopwatch) = stopwatch {
@@ -241,6 +247,10 @@ impl Backend for Handle {
 
     async fn compact(&self, at: Timestamp, timeout: Duration) -> Executed {
         self.request("compaction", |reply| Command::Compact { at, timeout, reply }).await
+    }
+
+    async fn health(&self) -> Result<(), String> {
+        check_health(self).await
     }
 
     fn rights(&self) -> &Rights {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use torc_protocol::time::Instant;
 use torc_protocol::trace::{Cause, Trace};
 
+use super::handle::Reply;
 use super::line_limit::LineLimit;
 
 pub struct SlowLog {
@@ -20,13 +21,14 @@ impl SlowLog {
         Self { threshold, limits: BTreeMap::new() }
     }
 
-    pub fn log(&mut self, now: Instant, kind: &str, trace: &Trace) {
+    pub fn log(&mut self, now: Instant, request: &Reply, trace: &Trace) {
         if trace.total() < self.threshold && trace.refusal.is_none() {
             return;
         }
         let cause = trace.cause();
         if self.limits.entry(cause).or_default().admits(now) {
-            tracing::info!(kind, %cause, "slow request: {trace}");
+            let client = request.client.as_ref().map(|client| client.name.as_str());
+            tracing::info!(kind = request.kind, %cause, client, "slow request: {trace}");
         }
     }
 

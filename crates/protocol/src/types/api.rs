@@ -54,7 +54,7 @@ impl Transaction {
     }
 
     /// The key at which each of its operations begins.
-    pub(crate) fn fronts(&self) -> impl Iterator<Item = Key> {
+    pub fn fronts(&self) -> impl Iterator<Item = Key> {
         self.then.iter().filter_map(|operation| match operation {
             Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => {
                 Some(read.range.front(read.direction))

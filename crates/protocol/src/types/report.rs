@@ -12,6 +12,7 @@ use super::identity::{Era, Location, NodeId, Peer, RingConfig};
 use super::keys::{Key, KeyRange};
 use super::room::{Room, Space};
 use super::time::Timestamp;
+use super::usage::Usage;
 
 /// A larger offset is pointed out, although it does no harm to data.
 pub const TOLERABLE_CLOCK_OFFSET_MS: u64 = 5000;
@@ -163,6 +164,8 @@ pub struct Vitals {
     /// One for each [`ClientTraffic::INTERVAL`] of the last minutes, the newest last.
     pub client_traffic: Vec<ClientTraffic>,
     pub trouble: Trouble,
+    #[serde(default)]
+    pub usage: Usage,
 }
 
 /// What may explain the failed requests of the last [`Trouble::SPAN`].

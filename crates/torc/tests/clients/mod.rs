@@ -10,24 +10,34 @@ mod patroni;
 mod rust;
 mod watches;
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
 use crate::support::{Etcd, Ring};
 
 fn run_script(folder: &str, interpreter: &str, script: &str) {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients").join(folder);
     let (etcd, ring) = (Etcd::start(), Ring::start(5));
-    for (store, endpoint) in [("etcd", etcd.endpoint), ("torc", ring.endpoints[0])] {
-        let mut command = Command::new("env");
-        command.current_dir(&folder).args(["no_proxy=127.0.0.1", interpreter, script]);
-        let output = command.args([endpoint.ip().to_string(), endpoint.port().to_string()]).output().unwrap();
-        assert!(
-            output.status.success(),
-            "against {store} (has scripts/setup run?): {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
+    for store in [("etcd", etcd.endpoint), ("torc", ring.endpoints[0])] {
+        run_against(store, folder, interpreter, script);
     }
+}
+
+fn run_against((store, endpoint): (&str, SocketAddr), folder: &str, interpreter: &str, script: &str) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients").join(folder);
+    let mut command = Command::new("env");
+    command.current_dir(&folder).args(["no_proxy=127.0.0.1", interpreter, script]);
+    let output = command.args([endpoint.ip().to_string(), endpoint.port().to_string()]).output().unwrap();
+    assert!(
+        output.status.success(),
+        "against {store} (has scripts/setup run?): {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
+
+#[test]
+fn grpcs_c_core_gets_health_checks_reflection_and_gzip_through_a_list_of_addresses() {
+    run_against(("torc", Ring::start(5).endpoints[0]), "python", "venv/bin/python", "front_door.py");
 }
 
 #[test]

@@ -7,3 +7,4 @@ mod leases;
 mod lifecycle;
 mod prefixes;
 mod refusals;
+mod top;

@@ -5,10 +5,19 @@ use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use torc_protocol::api::MAX_OPERATIONS;
 
+use crate::error::Invalid;
+use crate::memory::Charge;
+use crate::service::Reply;
+
 /// The compares and the two branches, each with all that is nested in it.
 const MOST_PARTS: usize = 3 * MAX_OPERATIONS;
 /// More than any operation has fields and brackets.
 const MARKS_PER_PART: usize = 24;
+
+/// What a part takes once it has been decoded and translated.
+const PART_BYTES: usize = 512;
+/// Every call has paid for so many.
+const FREE_PARTS: usize = 8;
 
 /// Field numbers in `TxnRequest`, and in `RequestOp`.
 const COMPARE: u32 = 1;
@@ -16,11 +25,19 @@ const SUCCESS: u32 = 2;
 const FAILURE: u32 = 3;
 const NESTED_TXN: u32 = 4;
 
-/// Whether an encoded `TxnRequest` has more parts than any valid one.
-pub fn is_crowded_txn(message: &[u8]) -> Result<bool, DecodeError> {
-    if message.len() <= 2 * MOST_PARTS {
-        return Ok(false);
+/// Refuses a request with more parts than any valid one, and charges for those of any other.
+pub fn make_room(parts: usize, charge: &mut Charge) -> Reply<()> {
+    if parts > MOST_PARTS {
+        return Err(Invalid::TooManyOperations.into());
     }
+    if parts > FREE_PARTS {
+        charge.add(parts * PART_BYTES)?;
+    }
+    Ok(())
+}
+
+/// Of an encoded `TxnRequest`. It stops counting once there are too many.
+pub fn parts_of_txn(message: &[u8]) -> Result<usize, DecodeError> {
     let mut parts = 0;
     let mut unread = vec![(message, Kind::Txn)];
     while let Some((mut rest, kind)) = unread.pop() {
@@ -35,11 +52,11 @@ pub fn is_crowded_txn(message: &[u8]) -> Result<bool, DecodeError> {
                 _ => {}
             }
             if parts.max(unread.len()) > MOST_PARTS {
-                return Ok(true);
+                return Ok(MOST_PARTS + 1);
             }
         }
     }
-    Ok(false)
+    Ok(parts)
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +78,9 @@ fn take_field<'a>(message: &mut &'a [u8]) -> Result<(u32, &'a [u8]), DecodeError
 }
 
 /// The same for any request in JSON. Keys and values are in base64, which has none of these marks.
-pub fn is_crowded_json(body: &[u8]) -> bool {
-    body.iter().filter(|byte| matches!(byte, b',' | b'{' | b'[')).count() > MOST_PARTS * MARKS_PER_PART
+/// An operation has two braces, and a compare has one.
+pub fn parts_of_json(body: &[u8]) -> usize {
+    let count = |mark| body.iter().filter(|&&byte| byte == mark).count();
+    let braces = count(b'{');
+    (braces / 2).max((braces + count(b',') + count(b'[')) / MARKS_PER_PART)
 }

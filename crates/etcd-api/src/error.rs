@@ -3,9 +3,16 @@
 
 use axum::http::HeaderMap;
 use tonic::Status;
-use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Refusal};
+use torc_leases::LONGEST_TTL;
+use torc_protocol::api::{
+    MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_OPERATIONS, MAX_RANGES_TIMES_OPERATIONS,
+    MAX_REQUEST_BYTES, MAX_VALUE_BYTES, MIN_OPERATION_BYTES, Refusal,
+};
+use torc_protocol::refusals::RefusalReason;
+use torc_protocol::trace::Cause;
 
-use crate::memory::{Full, TooSlow};
+use crate::advice::{Retry, advise, explain};
+use crate::memory::{BODY_TIMEOUT, Full, TooSlow};
 
 /// The text of the one error after which a write may or may not take effect.
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
@@ -31,6 +38,8 @@ pub enum Invalid {
     DuplicateKey,
     #[error("etcdserver: too many operations in txn request")]
     TooManyOperations,
+    #[error("{}", Self::TooManyOperations)]
+    TooManyRanges,
     #[error("etcdserver: invalid sort option")]
     Sort,
     #[error("torc: unknown compare target or operator")]
@@ -49,24 +58,66 @@ pub enum Invalid {
 
 impl From<Invalid> for Status {
     fn from(invalid: Invalid) -> Self {
-        Status::invalid_argument(invalid.to_string())
+        let cause = match invalid {
+            Invalid::RequestTooLarge => format!("a request may have {MAX_REQUEST_BYTES} bytes as protobuf"),
+            Invalid::TooManyOperations => format!(
+                "an operation counts as at least {MIN_OPERATION_BYTES} of a request's {MAX_REQUEST_BYTES} bytes, so a branch \
+                 may have {MAX_OPERATIONS}"
+            ),
+            Invalid::TooManyRanges => format!(
+                "the operations on ranges, multiplied by all the operations of their branch, may come to \
+                 {MAX_RANGES_TIMES_OPERATIONS}"
+            ),
+            _ => return in_vain(Status::invalid_argument(invalid.to_string())),
+        };
+        advise(Status::invalid_argument(invalid.to_string()), &cause, Retry::Never)
     }
 }
 
+/// For an error whose own text names the cause.
+pub fn in_vain(status: Status) -> Status {
+    advise(status, "the request itself is the cause", Retry::Never)
+}
+
 pub fn refused(refusal: Refusal) -> Status {
-    match refusal {
-        Refusal::Collected => Status::out_of_range(COMPACTED),
-        Refusal::Future => Status::out_of_range("etcdserver: mvcc: required revision is a future revision"),
-        Refusal::KeyNotFound => Status::invalid_argument(KEY_NOT_FOUND),
-        Refusal::LeaseNotFound => Status::not_found("etcdserver: requested lease not found"),
-        Refusal::TooLarge => Status::invalid_argument(TOO_LARGE),
-        Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
-        Refusal::NoRoom => Status::resource_exhausted("etcdserver: mvcc: database space exceeded"),
-        Refusal::Unavailable => Status::unavailable(format!("torc: {refusal}")),
+    refused_for(refusal, None)
+}
+
+pub fn refused_for(refusal: Refusal, cause: Option<Cause>) -> Status {
+    let (cause, retry) = match (cause, refusal) {
+        (Some(cause), _) => explain(cause),
+        (None, Refusal::Overloaded) => explain(Cause::Refused(RefusalReason::WindowFull)),
+        (None, Refusal::NoRoom) => explain(Cause::Refused(RefusalReason::NoSpace)),
+        (None, _) => ("the replicas of these keys did not answer", Retry::Later),
+    };
+    let status = match refusal {
+        Refusal::Collected => {
+            let cause = "that revision is older than --history-secs or the last compaction";
+            return advise(Status::out_of_range(COMPACTED), cause, Retry::Never);
+        }
+        Refusal::Future => {
+            let status = Status::out_of_range("etcdserver: mvcc: required revision is a future revision");
+            return advise(status, "the ring's time has not reached that revision", Retry::Later);
+        }
+        Refusal::KeyNotFound => return in_vain(Status::invalid_argument(KEY_NOT_FOUND)),
+        Refusal::LeaseNotFound => return in_vain(Status::not_found("etcdserver: requested lease not found")),
+        Refusal::TooLarge => {
+            let [answer, commit, outcome] =
+                [MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_VALUE_BYTES].map(|it| it >> 20);
+            return in_vain(Status::invalid_argument(format!(
+                "{TOO_LARGE}. A request may read {answer} MiB and commit {commit} MiB, and a named one may answer {outcome} MiB"
+            )));
+        }
         // Not DeadlineExceeded: etcd's Go client answers that by sending even a write again, for as long
         // as its own deadline lasts. On Unavailable it repeats only reads.
-        Refusal::OutcomeUnknown => Status::unavailable(OUTCOME_UNKNOWN),
-    }
+        Refusal::OutcomeUnknown => {
+            return advise(Status::unavailable(OUTCOME_UNKNOWN), cause, Retry::IfGuarded);
+        }
+        Refusal::Overloaded => Status::resource_exhausted("etcdserver: too many requests"),
+        Refusal::NoRoom => Status::resource_exhausted("etcdserver: mvcc: database space exceeded"),
+        Refusal::Unavailable => Status::unavailable(format!("torc: {refusal} ({cause}; {retry})")),
+    };
+    advise(status, cause, retry)
 }
 
 pub fn lease_failure(error: torc_leases::Error) -> Status {
@@ -75,36 +126,41 @@ pub fn lease_failure(error: torc_leases::Error) -> Status {
         Error::Refused(refusal) => refused(refusal),
         Error::NotFound { .. } => refused(Refusal::LeaseNotFound),
         Error::Foreign => permission_denied(),
-        Error::Exists => Status::failed_precondition("etcdserver: lease already exists"),
-        Error::Superseded | Error::NameReused => Status::failed_precondition(format!("torc: {error}")),
+        Error::Exists => in_vain(Status::failed_precondition("etcdserver: lease already exists")),
+        Error::Superseded | Error::NameReused => {
+            in_vain(Status::failed_precondition(format!("torc: {error}")))
+        }
     }
 }
 
 /// Unlike etcd's error for a missing lease, this must not be taken to mean that the request has not run.
 pub fn name_expired() -> Status {
-    Status::failed_precondition(
+    in_vain(Status::failed_precondition(
         "torc: the lease in torc-request-id does not exist; this request will not run from now on, but may have run before",
-    )
+    ))
 }
 
 pub fn ttl_too_large() -> Status {
-    Status::out_of_range("etcdserver: too large lease TTL")
+    let status = Status::out_of_range("etcdserver: too large lease TTL");
+    advise(status, &format!("a TTL may have {LONGEST_TTL:?}"), Retry::Never)
 }
 
 impl From<Full> for Status {
     fn from(_: Full) -> Self {
-        refused(Refusal::Overloaded)
+        answer_withheld(false)
     }
 }
 
 /// The call has run, and there is no room for its answer.
 pub fn answer_withheld(may_have_written: bool) -> Status {
-    refused(if may_have_written { Refusal::OutcomeUnknown } else { Refusal::Overloaded })
+    let refusal = if may_have_written { Refusal::OutcomeUnknown } else { Refusal::Overloaded };
+    refused_for(refusal, Some(Cause::Refused(RefusalReason::ClientMemory)))
 }
 
 impl From<TooSlow> for Status {
     fn from(too_slow: TooSlow) -> Self {
-        Status::aborted(format!("torc: {too_slow}"))
+        let cause = format!("a request must arrive within {BODY_TIMEOUT:?}");
+        advise(Status::aborted(format!("torc: {too_slow}")), &cause, Retry::Later)
     }
 }
 
@@ -116,9 +172,14 @@ pub fn requires_leader(headers: &HeaderMap) -> bool {
 
 /// Clients that have asked for this error take it to mean that they should try another node.
 pub fn no_leader() -> Status {
-    Status::unavailable("etcdserver: no leader")
+    advise(
+        Status::unavailable("etcdserver: no leader"),
+        "this node could not serve the request",
+        Retry::Elsewhere,
+    )
 }
 
 pub fn permission_denied() -> Status {
-    Status::permission_denied("etcdserver: permission denied")
+    let status = Status::permission_denied("etcdserver: permission denied");
+    advise(status, "the role or the prefixes of the certificate do not allow it", Retry::Never)
 }

@@ -9,7 +9,7 @@ use prost::Message;
 use serde::de::DeserializeOwned;
 use torc_protocol::api::MAX_OPERATIONS;
 
-use crate::census::{is_crowded_json, is_crowded_txn};
+use crate::census::{parts_of_json, parts_of_txn};
 use crate::pb::compare::TargetUnion;
 use crate::pb::request_op::Request;
 use crate::translate::Call;
@@ -135,11 +135,12 @@ proptest! {
     fn the_census_turns_away_just_what_is_too_large(txn in txn(), copies in 1..2000usize, mutations in mutations()) {
         let is_intact = mutations.is_empty();
         let bytes = damage(txn.encode_to_vec(), mutations).repeat(copies);
-        let crowded = is_crowded_txn(&bytes);
+        let counted = parts_of_txn(&bytes);
         if let Ok(decoded) = pb::TxnRequest::decode(&bytes[..]) {
-            let too_large = parts_of(&decoded) > 3 * MAX_OPERATIONS;
-            prop_assert!(crowded? == too_large || !too_large && !is_intact);
-            prop_assert!(too_large || !is_intact || !is_crowded_json(&serde_json::to_vec(&decoded)?));
+            let (counted, parts) = (counted?, parts_of(&decoded));
+            let expected = parts.min(3 * MAX_OPERATIONS + 1);
+            prop_assert!(counted == expected || counted > expected && !is_intact);
+            prop_assert!(!is_intact || parts_of_json(&serde_json::to_vec(&decoded)?) <= parts);
         }
     }
 }

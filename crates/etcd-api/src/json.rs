@@ -20,9 +20,10 @@ use serde_json::{Value, json};
 use tonic::{Code, Status};
 use torc_protocol::api::MAX_REQUEST_BYTES;
 
+use crate::advice::advice_in;
 use crate::answer::Answer;
 use crate::backend::Backend;
-use crate::census::is_crowded_json;
+use crate::census::{make_room, parts_of_json};
 use crate::deadline::{self, within_limit};
 use crate::election::{campaign, observe};
 use crate::error::{Invalid, answer_withheld};
@@ -88,14 +89,21 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             endpoint(async |node: B, call, timeout| Service(&node).grant(call, timeout).await),
         )
         .route("/lease/keepalive", streaming_endpoint(keep_alive::<B>))
-        .route(LOCK, endpoint_with_headers(|node: B, call, headers| within_limit(headers, lock(node, call))))
+        .route(
+            LOCK,
+            endpoint_with_headers(|node: B, call, headers| {
+                without_headers(within_limit(headers, lock(node, call)))
+            }),
+        )
         .route(
             "/lock/unlock",
             endpoint(async |node: B, call, timeout| Service(&node).unlock(call, timeout).await),
         )
         .route(
             CAMPAIGN,
-            endpoint_with_headers(|node: B, call, headers| within_limit(headers, campaign(node, call))),
+            endpoint_with_headers(|node: B, call, headers| {
+                without_headers(within_limit(headers, campaign(node, call)))
+            }),
         )
         .route(
             "/election/proclaim",
@@ -121,8 +129,19 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         .with_state(backend)
 }
 
-async fn transact<B: Backend, C: Call + Message>(node: B, call: C, headers: HeaderMap) -> Reply<C::Response> {
-    Service(&node).transact(call, &headers, &mut None).await
+async fn transact<B: Backend, C: Call + Message>(
+    node: B,
+    call: C,
+    headers: HeaderMap,
+) -> WithHeaders<C::Response> {
+    let mut remarks = HeaderMap::new();
+    (Service(&node).transact(call, &headers, &mut remarks).await, remarks)
+}
+
+type WithHeaders<Out> = (Reply<Out>, HeaderMap);
+
+async fn without_headers<Out>(reply: impl Future<Output = Reply<Out>>) -> WithHeaders<Out> {
+    (reply.await, HeaderMap::new())
 }
 
 /// An answer that is being sent, or that is sent piece by piece as it comes about.
@@ -203,10 +222,12 @@ fn endpoint<B, In, Out, Pending>(
 where
     B: Backend,
     In: DeserializeOwned + Default + Send + 'static,
-    Out: Serialize + Answer,
+    Out: Serialize + Answer + 'static,
     Pending: Future<Output = Reply<Out>> + Send + 'static,
 {
-    endpoint_with_headers(move |backend, call, headers| method(backend, call, deadline::timeout(&headers)))
+    endpoint_with_headers(move |backend, call, headers| {
+        without_headers(method(backend, call, deadline::timeout(&headers)))
+    })
 }
 
 fn endpoint_with_headers<B, In, Out, Pending>(
@@ -216,29 +237,26 @@ where
     B: Backend,
     In: DeserializeOwned + Default + Send + 'static,
     Out: Serialize + Answer,
-    Pending: Future<Output = Reply<Out>> + Send + 'static,
+    Pending: Future<Output = WithHeaders<Out>> + Send + 'static,
 {
     post(
-        move |State(backend), account: Option<Extension<Account>>, headers: HeaderMap, body: Body| async move {
+        move |State(backend), Extension(account): Extension<Account>, headers: HeaderMap, body: Body| async move {
             let reply = async {
                 let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
-                if is_crowded_json(&body) {
-                    return Err(Invalid::TooManyOperations.into());
-                }
+                let mut charge = account.charge_nothing();
+                make_room(parts_of_json(&body), &mut charge)?;
                 let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
-                method(backend, call, headers).await
+                Ok(method(backend, call, headers).await)
             };
-            match reply.await {
-                Ok(response) => success(account.as_deref(), &response),
-                Err(status) => failure(&status),
-            }
+            let (reply, remarks) = reply.await.unwrap_or_else(|status| (Err(status), HeaderMap::new()));
+            (remarks, reply.map_or_else(|status| failure(&status), |response| success(&account, &response)))
         },
     )
 }
 
-fn success(account: Option<&Account>, answer: &(impl Serialize + Answer)) -> Response {
+fn success(account: &Account, answer: &(impl Serialize + Answer)) -> Response {
     // JSON takes more room than this, so an answer that fails here is not worth writing.
-    if account.is_some_and(|account| account.charge_nothing().expect_answer(answer.encoded_len()).is_err()) {
+    if account.charge_nothing().expect_answer(answer.encoded_len()).is_err() {
         return failure(&answer_withheld(answer.may_have_written()));
     }
     let has_only_read = (!answer.may_have_written()).then_some(Extension(HasOnlyRead));
@@ -363,8 +381,11 @@ fn http_status(status: &Status) -> StatusCode {
 }
 
 fn failure(status: &Status) -> Response {
-    let body =
+    let mut body =
         json!({ "error": status.message(), "message": status.message(), "code": status.code() as i32 });
+    if let Some(advice) = advice_in(status) {
+        body["advice"] = advice.into();
+    }
     (http_status(status), Json(body)).into_response()
 }
 

@@ -4,6 +4,7 @@
 //! one transaction of the [`Backend`], so it is as atomic and as ordered as that transaction. A call
 //! that is malformed or over a limit never reaches the backend.
 
+mod advice;
 mod answer;
 mod backend;
 mod census;

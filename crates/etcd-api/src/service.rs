@@ -15,7 +15,7 @@ use torc_protocol::time::Timestamp;
 use crate::backend::{Backend, Executed};
 use crate::deadline;
 use crate::error::{
-    Invalid, lease_failure, name_expired, no_leader, permission_denied, refused, requires_leader,
+    Invalid, lease_failure, name_expired, no_leader, permission_denied, refused, refused_for, requires_leader,
 };
 use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
@@ -36,13 +36,12 @@ pub type Reply<T> = Result<T, Status>;
 pub struct Service<'a, B>(pub &'a B);
 
 impl<B: Backend> Service<'_, B> {
-    /// `Range`, `Put`, `DeleteRange` or `Txn`. It sets `timing` if the call was slow or the ring could not serve
-    /// it.
+    /// `Range`, `Put`, `DeleteRange` or `Txn`. `remarks` are headers for the response.
     pub async fn transact<C: Call + Message>(
         self,
         call: C,
         headers: &HeaderMap,
-        timing: &mut Option<ServerTiming>,
+        remarks: &mut HeaderMap,
     ) -> Reply<C::Response> {
         let transaction = self.admit(&call)?;
         let only_reads = !transaction.may_write();
@@ -58,10 +57,12 @@ impl<B: Backend> Service<'_, B> {
             }
             _ => {
                 let Executed { result, trace } = self.0.execute(transaction, timeout).await;
-                *timing = trace.as_deref().map(ServerTiming::of);
+                if let Some(trace) = &trace {
+                    ServerTiming::of(trace).write(remarks);
+                }
                 result.map_err(|refusal| match refusal {
                     Refusal::Unavailable if requires_leader(headers) => no_leader(),
-                    refusal => refused(refusal),
+                    refusal => refused_for(refusal, trace.map(|trace| trace.cause())),
                 })?
             }
         };

@@ -17,6 +17,7 @@ async fn bad_requests_are_refused_without_effect() {
         exceed_every_limit(&client, transport).await;
     }
     send_malformed_json(&client).await;
+    expect_advice(&client, ring.endpoints[0]).await;
     send_malformed_grpc(&client).await;
 
     for &endpoint in &ring.endpoints {
@@ -60,11 +61,24 @@ async fn exceed_every_limit(client: &Client, transport: Transport) {
         (puts(2, MAX_VALUE_BYTES), Code::InvalidArgument, "request is too large"),
         (puts(MAX_OPERATIONS + 1, 1), Code::InvalidArgument, "too many operations"),
         (txn([puts(MAX_OPERATIONS, 1)]), Code::InvalidArgument, "too many operations"),
+        (txn(vec![Request::RequestRange(everything()); 1025]), Code::InvalidArgument, "too many operations"),
         (Request::RequestRange(future), Code::OutOfRange, "future revision"),
     ] {
         assert_refused(client.call(transport, &request).await, code, text);
         assert_refused(client.call(transport, &txn([put("first", ""), request])).await, code, text);
     }
+}
+
+/// etcd's text has to stay as it is, so the limit comes beside it.
+async fn expect_advice(client: &Client, endpoint: std::net::SocketAddr) {
+    let Request::RequestTxn(too_large) = puts(2, MAX_VALUE_BYTES) else { unreachable!() };
+    let advice = "a request may have 8388608 bytes as protobuf; the same request will fail again";
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let answer = http.post(format!("http://{endpoint}/v3/kv/txn")).json(&too_large).send().await.unwrap();
+    assert_eq!(answer.json::<serde_json::Value>().await.unwrap()["advice"], advice);
+    let status = pb::kv_client::KvClient::new(client.channel.clone()).txn(too_large).await.unwrap_err();
+    assert_eq!(status.message(), "etcdserver: request is too large");
+    assert_eq!(status.metadata().get("torc-advice").unwrap(), advice);
 }
 
 async fn send_malformed_json(client: &Client) {

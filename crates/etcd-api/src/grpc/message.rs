@@ -7,6 +7,7 @@ use tonic::Status;
 use tonic::metadata::MetadataValue;
 
 use super::encoding::ACCEPTED;
+use crate::error::in_vain;
 use crate::memory::Full;
 
 pub(super) const PREFIX_BYTES: usize = 5;
@@ -33,7 +34,7 @@ impl From<Unreadable> for Status {
     fn from(unreadable: Unreadable) -> Self {
         let text = format!("torc: {unreadable}");
         match unreadable {
-            Unreadable::TooLarge(_) => Status::out_of_range(text),
+            Unreadable::TooLarge(_) => in_vain(Status::out_of_range(text)),
             Unreadable::NoRoom(full) => full.into(),
             Unreadable::UnknownEncoding => {
                 let mut status = Status::unimplemented(text);

@@ -5,6 +5,7 @@
 //! earlier nested transaction put.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use crate::error::Invalid;
 use crate::pb;
@@ -18,7 +19,8 @@ pub fn check(branch: &[pb::RequestOp]) -> Result<(), Invalid> {
 #[derive(Default)]
 struct Writes<'a> {
     puts: BTreeSet<&'a [u8]>,
-    deletes: Vec<&'a pb::DeleteRangeRequest>,
+    deleted_keys: BTreeSet<&'a [u8]>,
+    deleted_ranges: Vec<Range<&'a [u8]>>,
 }
 
 impl<'a> Writes<'a> {
@@ -27,7 +29,10 @@ impl<'a> Writes<'a> {
         let mut writes = Self::default();
         for request in requests() {
             if let Request::RequestDeleteRange(delete) = request {
-                writes.deletes.push(delete);
+                match &delete.range_end[..] {
+                    [] => _ = writes.deleted_keys.insert(&delete.key),
+                    end => writes.deleted_ranges.push(&delete.key[..]..end),
+                }
             }
         }
         for request in requests() {
@@ -35,7 +40,10 @@ impl<'a> Writes<'a> {
                 // Only one of the two runs, so they may write the same keys.
                 let (success, failure) = (Self::of(&nested.success)?, Self::of(&nested.failure)?);
                 success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
-                writes.deletes.extend(success.deletes.into_iter().chain(failure.deletes));
+                for nested in [success, failure] {
+                    writes.deleted_keys.extend(nested.deleted_keys);
+                    writes.deleted_ranges.extend(nested.deleted_ranges);
+                }
             }
         }
         for request in requests() {
@@ -47,10 +55,8 @@ impl<'a> Writes<'a> {
     }
 
     fn put(&mut self, key: &'a [u8]) -> Result<(), Invalid> {
-        let deleted = self.deletes.iter().any(|delete| match &delete.range_end[..] {
-            [] => delete.key == key,
-            end => (&delete.key[..]..end).contains(&key),
-        });
+        let deleted =
+            self.deleted_keys.contains(key) || self.deleted_ranges.iter().any(|range| range.contains(&key));
         if !deleted && self.puts.insert(key) { Ok(()) } else { Err(Invalid::DuplicateKey) }
     }
 }

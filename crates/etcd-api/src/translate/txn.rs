@@ -1,6 +1,8 @@
 //! `Txn`, nested to any depth that the decoders allow.
 
-use torc_protocol::api::{MAX_OPERATIONS, Operation, Outcome, Read, Transaction};
+use torc_protocol::api::{
+    MAX_OPERATIONS, MAX_RANGES_TIMES_OPERATIONS, Operation, Outcome, Read, Transaction,
+};
 use torc_protocol::time::Timestamp;
 
 use super::{Call, Effects, Pinnable, Step, compare, overlap};
@@ -17,6 +19,10 @@ impl Call for pb::TxnRequest {
         // As in etcd, the limit is on the longest of the three lists.
         if self.compare.len().max(size(&self.success)).max(size(&self.failure)) > MAX_OPERATIONS {
             return Err(Invalid::TooManyOperations);
+        }
+        if [&self.success, &self.failure].iter().any(|it| ranges(it) * size(it) > MAX_RANGES_TIMES_OPERATIONS)
+        {
+            return Err(Invalid::TooManyRanges);
         }
         let transaction = translate(self, &|_| Vec::new())?;
         overlap::check(&self.success)?;
@@ -72,6 +78,19 @@ fn size(branch: &[pb::RequestOp]) -> usize {
         _ => 1,
     });
     sizes.sum()
+}
+
+/// How many of its operations are on more than one key.
+fn ranges(branch: &[pb::RequestOp]) -> usize {
+    let ranges = branch.iter().flat_map(|step| &step.request).map(|request| match request {
+        Request::RequestRange(pb::RangeRequest { range_end, .. })
+        | Request::RequestDeleteRange(pb::DeleteRangeRequest { range_end, .. }) => {
+            usize::from(!range_end.is_empty())
+        }
+        Request::RequestPut(_) => 0,
+        Request::RequestTxn(txn) => ranges(&txn.success) + ranges(&txn.failure),
+    });
+    ranges.sum()
 }
 
 fn asks_for_front(txn: &pb::TxnRequest) -> bool {

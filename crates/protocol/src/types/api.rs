@@ -11,7 +11,13 @@ use super::time::Timestamp;
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
-pub const MAX_OPERATIONS: usize = 1024;
+/// However small an operation is, it counts as this much of a request.
+pub const MIN_OPERATION_BYTES: usize = 128;
+pub const MAX_OPERATIONS: usize = MAX_REQUEST_BYTES / MIN_OPERATION_BYTES;
+/// An operation on a range may have to look at all the others of its branch. This bounds the number of such pairs.
+pub const MAX_RANGES_TIMES_OPERATIONS: usize = 1 << 20;
+/// What a commit may carry in all. A replica holds it in memory, and gets it in one packet.
+pub const MAX_COMMIT_BYTES: usize = 24 << 20;
 /// A request that would have to hold more than this in memory is refused, never cut short.
 pub const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.

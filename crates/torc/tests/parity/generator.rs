@@ -148,7 +148,7 @@ impl Generator {
             5 => Request::RequestPut(pb::PutRequest { ignore_value: true, ..valid_put }),
             6 => Request::RequestPut(pb::PutRequest { lease: 7, ..valid_put }),
             7 => Request::RequestPut(pb::PutRequest { lease: 7, ignore_lease: true, ..valid_put }),
-            8 => txn((0..2000).map(|n| put(n.to_string(), ""))),
+            8 => txn((0..=torc_protocol::api::MAX_OPERATIONS).map(|n| put(n.to_string(), ""))),
             _ => Request::RequestRange(pb::RangeRequest { key, revision: FAR_FUTURE, ..Default::default() }),
         };
         if self.chance(0.5) { faulty } else { txn([put("must never be written", ""), faulty]) }

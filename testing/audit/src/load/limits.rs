@@ -16,7 +16,7 @@ pub async fn try_all(mut client: Client) {
         ((1, 4096, 20), (1, 4097, 20)),
         ((1, 20, 4 * MIB), (1, 20, 4 * MIB + 1)),
         ((2, 20, 4 * MIB - 100), (2, 20, 4 * MIB)),
-        ((1024, 20, 20), (1025, 20, 20)),
+        ((10_000, 20, 20), (65_537, 20, 20)),
     ];
     let request = |recorder: &Recorder, (puts, key, value): (usize, usize, usize)| {
         let put =

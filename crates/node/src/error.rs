@@ -29,6 +29,10 @@ pub enum Error {
         "this node's data was damaged and set aside; give --join, since --found would start a second ring"
     )]
     FoundAfterDamage,
+    #[error("this gateway knows of no ring yet: give --join with the peer addresses of some nodes")]
+    NoSeeds,
+    #[error("{0} holds a node's data; give the gateway a folder of its own")]
+    GatewayInFolderOfNode(PathBuf),
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot use the data folder {0}")]

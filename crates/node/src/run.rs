@@ -10,19 +10,22 @@ use torc_protocol::Stop;
 use torc_protocol::report::Report;
 use torc_storage::Syncer;
 
+use crate::gateway_store::GatewayStore;
 use crate::signals::Signals;
 use crate::start::start;
-use crate::{Error, Settings, pace, reachability};
+use crate::{Error, Role, Settings, pace, reachability};
 
 /// Lets the last answers to clients and the last packets to peers reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
+/// After SIGTERM a gateway has nothing to hand over, but the requests in hand.
+const DRAINING_TIME: Duration = Duration::from_secs(5);
 const REMEMBERED_PEERS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// SIGINT: the node keeps its place, and is expected back.
+    /// SIGINT: the node keeps its place, and is expected back. A gateway ends like this after either signal.
     Interrupted,
     /// SIGTERM: others now hold everything that it held, and its own copy is wiped.
     HandedOver,
@@ -51,18 +54,25 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     allow_many_sockets()?;
     let mut signals = Signals::catch()?;
     let mut is_leaving = false;
+    let gateway = match &settings.role {
+        Role::Gateway { data: Some(data) } => GatewayStore::open(data)?,
+        _ => GatewayStore::default(),
+    };
     loop {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         // Looking at the sockets is a system call, and is better left until the work in hand is done.
         let runtime = pace::install(runtime.event_interval(1024).enable_all()).build()?;
-        let (outcome, syncer) = runtime.block_on(serve(&settings, &mut signals, &mut is_leaving))?;
+        let (outcome, syncer) =
+            runtime.block_on(serve(&settings, &gateway, &mut signals, &mut is_leaving))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
         drop(runtime);
-        syncer.sync();
+        syncer.iter().for_each(Syncer::sync);
+        gateway.sync();
         match outcome {
             Outcome::Ended(ending) => return Ok(ending),
             Outcome::Left { peers } => {
-                syncer.wipe(&peers).map_err(|error| Error::Wipe(settings.data, error))?;
+                let (syncer, data) = syncer.zip(settings.data()).expect("only a member leaves");
+                syncer.wipe(&peers).map_err(|error| Error::Wipe(data.into(), error))?;
                 return Ok(Ending::HandedOver);
             }
             Outcome::Moved | Outcome::Restored | Outcome::Restarted => {}
@@ -73,10 +83,11 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
 /// A node that is asked to leave goes on doing so in its next run.
 async fn serve(
     settings: &Settings,
+    gateway: &GatewayStore,
     signals: &mut Signals,
     is_leaving: &mut bool,
-) -> Result<(Outcome, Syncer), Error> {
-    let (driver, node, syncer) = start(settings).await?;
+) -> Result<(Outcome, Option<Syncer>), Error> {
+    let (driver, node, syncer) = start(settings, gateway).await?;
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());
@@ -92,6 +103,10 @@ async fn serve(
                 break Ok(Outcome::Ended(Ending::Interrupted));
             }
             _ = signals.terminate.recv() => {
+                if settings.is_gateway() {
+                    _ = timeout(DRAINING_TIME, node.wind_down()).await;
+                    break Ok(Outcome::Ended(Ending::Interrupted));
+                }
                 tracing::info!("handing over; SIGINT stops at once");
                 (may_move, *is_leaving) = (false, true);
                 node.leave().await;
@@ -114,7 +129,7 @@ async fn serve(
                     Stop::HandedOver if report.seats.is_empty() => Ok(Outcome::Left { peers: way_back(&report) }),
                     Stop::HandedOver | Stop::NobodyToTakeOver => Ok(Outcome::Ended(Ending::NobodyToTakeOver)),
                     Stop::Restart => Ok(Outcome::Restarted),
-                    Stop::Out(peer) => Err(Error::Out { peer, data: settings.data.clone() }),
+                    Stop::Out(peer) => Err(Error::Out { peer, data: settings.data().expect("only a member is left out").into() }),
                     Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
                     Stop::AnotherRun(address) => Err(Error::AnotherRun(address)),
                 };

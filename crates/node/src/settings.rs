@@ -9,11 +9,23 @@ use torc_protocol::time::Timestamp;
 use torc_storage::Folder;
 
 use crate::drill_file::Overrides;
+use crate::gateway_store::GatewayStore;
 use crate::{Addresses, Error};
 
 #[derive(Clone, Debug)]
+pub enum Role {
+    Member {
+        data: PathBuf,
+    },
+    /// It stores no keys. Its folder only lets it find the ring again after a restart.
+    Gateway {
+        data: Option<PathBuf>,
+    },
+}
+
+#[derive(Clone, Debug)]
 pub struct Settings {
-    pub data: PathBuf,
+    pub role: Role,
     pub addresses: Addresses,
     pub location: Location,
     /// Starts a new ring with so many replicas, unless the data folder belongs to one.
@@ -44,10 +56,25 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.addresses.check()?;
-        if !self.names_a_ring() && !has_data(&self.data) {
-            return Err(Error::NoRing);
+        match &self.role {
+            _ if self.names_a_ring() => Ok(()),
+            Role::Member { data } if !has_data(data) => Err(Error::NoRing),
+            Role::Gateway { data } if !data.as_deref().is_some_and(GatewayStore::exists) => {
+                Err(Error::NoSeeds)
+            }
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    pub(crate) fn is_gateway(&self) -> bool {
+        matches!(self.role, Role::Gateway { .. })
+    }
+
+    pub(crate) fn data(&self) -> Option<&Path> {
+        match &self.role {
+            Role::Member { data } => Some(data),
+            Role::Gateway { data } => data.as_deref(),
+        }
     }
 
     pub(crate) fn names_a_ring(&self) -> bool {

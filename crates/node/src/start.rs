@@ -2,6 +2,7 @@
 
 use std::env;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,46 +13,57 @@ use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_storage::{DiskStore, Folder, Scrubber, Syncer};
 
-use crate::driver::{Driver, Handle, cpu_time};
+use crate::driver::{Driver, Handle, Storage, cpu_time};
 use crate::gate::{ConnectionGate, Port, Trust};
+use crate::gateway_store::GatewayStore;
 use crate::listener::Listener;
 use crate::meters::Meters;
 use crate::seeds::Seeds;
 use crate::transport::Transport;
-use crate::{Error, Settings, client_port, drill_file, health_log};
+use crate::{Error, Role, Settings, client_port, drill_file, health_log};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const SCRUB_EVERY: Duration = Duration::from_secs(4);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 
-/// Opens both ports and the data folder, and starts every task but the driver's.
-pub async fn start(settings: &Settings) -> Result<(Driver, Handle, Syncer), Error> {
+/// Opens both ports and the data folder, and starts every task but the driver's. A gateway brings its rows, and gets no
+/// `Syncer`.
+pub async fn start(
+    settings: &Settings,
+    gateway: &GatewayStore,
+) -> Result<(Driver, Handle, Option<Syncer>), Error> {
     let addresses = &settings.addresses;
     let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
     let peers = listen(addresses.listen)?;
     let clients = listen(addresses.client)?;
     let advertised = addresses.advertised(peers.address(), clients.address()).await?;
     let seeds = Seeds::resolve(addresses, advertised.peer).await?;
-    let open = |file| Trust::open(file, addresses.own_ips(advertised), &settings.data);
+    let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data());
     let trust = settings.invitation.as_deref().map(open).transpose().map_err(Error::Invitation)?;
 
     let mut config = Config {
         address: advertised.peer,
         client_address: advertised.client,
         location: settings.location.clone(),
+        is_gateway: settings.is_gateway(),
         found_with_replicas: settings.found_with_replicas,
         seeds: seeds.current(),
         tuning: settings.tuning.clone(),
     };
-    let store = open_store(settings, &mut config)?;
-    let syncer = store.syncer();
-    tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
-    let is_joining = store.is_blank() && config.found_with_replicas.is_none();
+    let (syncer, is_joining, storage) = match &settings.role {
+        Role::Member { data } => {
+            let store = open_store(data, settings, &mut config)?;
+            tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
+            let is_joining = store.is_blank() && config.found_with_replicas.is_none();
+            (Some(store.syncer()), is_joining, Storage::of_member(store, data))
+        }
+        Role::Gateway { .. } => (None, false, Storage::of_gateway(gateway.clone())),
+    };
     let transport =
         Transport::start(ConnectionGate::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
-    let meters = Arc::new(Meters::new(settings.data.clone(), trust.clone()));
-    let (driver, node) = Driver::start(config, settings, store, transport, meters)?;
+    let meters = Arc::new(Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone()));
+    let (driver, node) = Driver::start(config, settings, storage, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
     tokio::spawn(client_port::serve(
@@ -109,12 +121,13 @@ async fn keep_scrubbing(mut scrubber: Scrubber, bytes_per_second: u64) {
     }
 }
 
-async fn keep_tidy(node: Handle, syncer: Syncer, release_memory: fn()) {
+async fn keep_tidy(node: Handle, syncer: Option<Syncer>, release_memory: fn()) {
     let shuns_huge_pages = get_thp_disable().unwrap_or(true);
     loop {
         sleep(TIDY_EVERY).await;
-        let syncer = syncer.clone();
-        _ = spawn_blocking(move || syncer.measure_room()).await;
+        if let Some(syncer) = syncer.clone() {
+            _ = spawn_blocking(move || syncer.measure_room()).await;
+        }
         let is_quiet = node.tidy().await;
         // Transparent huge pages would undo the release of memory, since one touch brings a whole page back.
         _ = set_thp_disable(is_quiet || shuns_huge_pages);
@@ -125,9 +138,9 @@ async fn keep_tidy(node: Handle, syncer: Syncer, release_memory: fn()) {
 }
 
 /// If the folder's last node has left a ring, `config` is changed to join that ring again.
-fn open_store(settings: &Settings, config: &mut Config) -> Result<DiskStore, Error> {
-    let unusable = |error| Error::Data(settings.data.clone(), error);
-    let store = Folder::claim(&settings.data)
+fn open_store(data: &Path, settings: &Settings, config: &mut Config) -> Result<DiskStore, Error> {
+    let unusable = |error| Error::Data(data.into(), error);
+    let store = Folder::claim(data)
         .and_then(|folder| DiskStore::open(folder.restarting_with(restart_in_place)))
         .map_err(unusable)?;
     let former_peers = store.former_peers().map_err(unusable)?;

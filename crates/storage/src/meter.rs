@@ -11,6 +11,7 @@ use crate::reserve::Measurement;
 /// Reads a [`DiskStore`](crate::DiskStore)'s figures, without waiting for the disk.
 pub struct Meter(pub(crate) Arc<Disk>);
 
+#[derive(Default)]
 pub struct Figures {
     /// What has been written to the WAL, with its padding.
     pub wal_bytes: u64,

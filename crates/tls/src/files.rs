@@ -1,4 +1,4 @@
-//! Small text files, such as keys, certificates and settings. Errors name the file, and nobody ever sees half of one.
+//! Small files, such as keys, certificates and settings. Errors name the file, and nobody ever sees half of one.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -15,13 +15,13 @@ pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> 
 }
 
 /// Writes the file durably, and so that only its owner can read it.
-pub fn write(path: &Path, text: &str) -> Result<()> {
+pub fn write(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
     let replace = || -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         fs::create_dir_all(folder)?;
         let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(text.as_bytes())?;
+        draft.write_all(contents.as_ref())?;
         draft.as_file().sync_all()?;
         draft.persist(&path)?;
         File::open(folder)?.sync_all()

@@ -32,7 +32,7 @@ impl Topology {
             );
         }
         // What a node says of itself is the latest word.
-        for node in &self.nodes {
+        for node in self.nodes_and_gateways() {
             let address = node.peer.address;
             let name = (address, node.location.host.clone());
             match node.vitals.unreachable.clone() {

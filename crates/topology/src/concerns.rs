@@ -65,7 +65,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
             .chain([Concern { severity: NeedsPerson, text }])
             .collect()
     };
-    let Some(ring_config) = topology.nodes[0].ring_config else {
+    let Some(ring_config) = topology.nodes.first().and_then(|node| node.ring_config) else {
         return only(
             "This node has not reached its ring yet. Its log may say why. Check the addresses that it joins, and the \
              firewall. If the ring is new, one of its nodes has to found it."
@@ -102,8 +102,8 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
 
 /// The ring replaces such nodes as it does dead ones, so only somebody who asks at one of them has to act.
 fn unreachable(topology: &Topology) -> impl Iterator<Item = Concern> {
-    let entrance = topology.nodes.iter().find(|node| node.peer.id == topology.entrance);
-    let entrance = entrance.filter(|node| node.vitals.unreachable.is_some()).map(|node| node.peer.address);
+    let entrance = topology.report_of_entrance();
+    let entrance = entrance.vitals.unreachable.is_some().then_some(entrance.peer.address);
     topology.unreachable().into_iter().map(move |UnreachablePeer { address, location, reason }| Concern {
         severity: if entrance == Some(address) { NeedsPerson } else { Notice },
         text: format!(

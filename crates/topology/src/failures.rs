@@ -39,7 +39,7 @@ impl Topology {
         let requests_in = |traffic: &ClientTraffic| traffic.by_latency.iter().sum::<u64>();
         let failed = recent.iter().map(|traffic| traffic.errors).sum::<u64>();
 
-        let troubles = || self.nodes.iter().map(|node| &node.vitals.trouble);
+        let troubles = || self.nodes_and_gateways().map(|node| &node.vitals.trouble);
         let mut by_reason = BTreeMap::<_, u64>::new();
         for (reason, count) in troubles().flat_map(|trouble| &trouble.refusals) {
             *by_reason.entry(reason.clone()).or_default() += count;

@@ -85,6 +85,8 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         successors: Vec::new(),
         lookups_by_hops: Vec::new(),
         contacts: Vec::new(),
+        is_gateway: false,
+        gateways: Vec::new(),
         witnesses: Vec::new(),
         seats: seats.into(),
         former_copies: Vec::new(),

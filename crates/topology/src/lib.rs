@@ -46,7 +46,9 @@ pub struct Topology {
     pub endpoint: Option<String>,
     /// The nodes that answered, in order of client address.
     pub nodes: Vec<Report>,
-    /// Those among them that answered only through the entrance, because their client port is out of reach.
+    /// The gateways that answered, in order of peer address. They are not among `nodes`, even if the entrance is one.
+    pub gateways: Vec<Report>,
+    /// Those among all these that answered only through the entrance, because their client port is out of reach.
     pub relayed: HashSet<NodeId>,
     /// The nodes that others know of, but that did not answer. Those that have left cleanly are not among them.
     pub silent: Vec<ContactReport>,
@@ -83,10 +85,13 @@ impl Topology {
         };
         // A node that comes back empty may have kept one of its addresses and not the other.
         let mut known = HashSet::from([(first.peer.address, first.client_address)]);
+        let mut gateways = HashSet::new();
         let mut newcomers = |report: &Report| -> Vec<_> {
             let is_new =
                 |contact: &ContactReport| known.insert((contact.peer.address, contact.client_address));
-            report.contacts.iter().cloned().chain(recoveries::named_on_disk(report)).filter(is_new).collect()
+            gateways.extend(report.gateways.iter().map(|gateway| gateway.peer.id));
+            let named = report.contacts.iter().chain(&report.gateways).cloned();
+            named.chain(recoveries::named_on_disk(report)).filter(is_new).collect()
         };
 
         let mut waiting = newcomers(&first);
@@ -111,22 +116,28 @@ impl Topology {
                 (asked, _) => silent.push(asked),
             }
         }
+        // Nobody misses a gateway.
+        silent.retain(|contact| !gateways.contains(&contact.peer.id));
         aside(|| Self::of(nodes, silent)).await
     }
 
     fn of(mut nodes: Vec<Report>, mut silent: Vec<ContactReport>) -> Self {
         let entrance = nodes[0].peer.id;
-        let of_other_eras = recoveries::split_off_other_eras(&mut nodes);
+        let mut of_other_eras = recoveries::split_off_other_eras(&mut nodes);
+        of_other_eras.retain(|node| !node.is_gateway);
         nodes.sort_by_key(|node| (node.client_address, node.peer));
         nodes.dedup_by_key(|node| node.peer);
+        let mut gateways = Vec::from_iter(nodes.extract_if(.., |node| node.is_gateway));
+        gateways.sort_by_key(|gateway| gateway.peer.address);
         silent.sort_by_key(|contact| (contact.client_address, contact.peer));
         let (segments, uncovered) = segments::piece_together(&nodes);
         let rivals = segments::find_rivals(&nodes, &segments);
-        let reports = nodes.len();
+        let reports = nodes.len() + gateways.len();
         let mut topology = Self {
             entrance,
             endpoint: None,
             nodes,
+            gateways,
             relayed: HashSet::new(),
             silent,
             of_other_eras,
@@ -137,6 +148,15 @@ impl Topology {
         };
         topology.forget_departed();
         topology
+    }
+
+    /// All that take clients' requests.
+    pub fn nodes_and_gateways(&self) -> impl Iterator<Item = &Report> {
+        self.nodes.iter().chain(&self.gateways)
+    }
+
+    pub fn report_of_entrance(&self) -> &Report {
+        self.nodes_and_gateways().find(|it| it.peer.id == self.entrance).expect("the entrance has answered")
     }
 
     /// Whether `node` takes all of its contacts for dead, although some of them answered: it is behind a

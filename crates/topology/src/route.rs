@@ -13,7 +13,7 @@ impl Topology {
     /// The nodes from the entrance to the one whose stretch has `key` on `arc`, both included. Each passes
     /// the lookup to the furthest live node that it points to and that does not lie beyond the key.
     pub fn route(&self, arc: u8, key: &Key) -> Vec<NodeId> {
-        let nodes: HashMap<_, _> = self.nodes.iter().map(|node| (node.peer.id, node)).collect();
+        let nodes: HashMap<_, _> = self.nodes_and_gateways().map(|node| (node.peer.id, node)).collect();
         let target = (arc, key.clone());
         let goal = (Some(&target), NodeId(u64::MAX));
         let next_hop = |here: &&Report| {

@@ -22,7 +22,7 @@ impl Topology {
     }
 
     pub(crate) fn client_totals(&self) -> Vec<ClientTraffic> {
-        let histories = || self.nodes.iter().map(|node| &node.vitals.client_traffic);
+        let histories = || self.nodes_and_gateways().map(|node| &node.vitals.client_traffic);
         let intervals = histories().map(Vec::len).max().unwrap_or_default();
         let mut totals = vec![ClientTraffic::default(); intervals];
         for history in histories() {

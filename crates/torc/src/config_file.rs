@@ -1,4 +1,4 @@
-//! `torc node --config FILE`: a TOML file whose settings are the command's flags, without the dashes.
+//! `--config FILE` of `torc node` and `torc gateway`: a TOML file whose settings are the command's flags, without the dashes.
 //!
 //! They join the command line before it is parsed, so that every flag is a setting, checked the same way.
 
@@ -15,7 +15,8 @@ use toml::{Table, Value};
 /// The command line, with the file's settings for those flags that it does not have.
 pub fn complete(torc: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>> {
     let Ok(matches) = torc.clone().ignore_errors(true).try_get_matches_from(&line) else { return Ok(line) };
-    if let (Some(node), Some(given)) = (torc.find_subcommand("node"), matches.subcommand_matches("node"))
+    if let Some((name @ ("node" | "gateway"), given)) = matches.subcommand()
+        && let Some(node) = torc.find_subcommand(name)
         && let Some(file) = given.get_one::<PathBuf>("config")
     {
         line.extend(torc_tls::files::read(file, |text| flags(text, node, given))?);
@@ -27,7 +28,9 @@ fn flags(text: &str, node: &Command, given: &ArgMatches) -> Result<Vec<OsString>
     let mut flags = Vec::new();
     for (name, setting) in text.parse::<Table>()? {
         let flag = node.get_arguments().find(|flag| flag.get_long() == Some(&name) && name != "config");
-        let flag = flag.with_context(|| format!("`{name}` is no setting; `torc node --help` lists them"))?;
+        let flag = flag.with_context(|| {
+            format!("`{name}` is no setting; `torc {} --help` lists them", node.get_name())
+        })?;
         if given.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine) {
             continue;
         }

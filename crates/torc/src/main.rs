@@ -38,6 +38,8 @@ const OUT: u8 = 5;
 enum Command {
     /// Run one node
     Node(node::Args),
+    /// Run a node that stores nothing, beside an application that uses it as its only endpoint
+    Gateway(node::GatewayArgs),
     /// Set this machine up as a node of a ring, from an invitation
     Join(join::Args),
     /// Run a whole ring on this machine
@@ -91,6 +93,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Node(args) => node::run(args)?,
+        Command::Gateway(args) => node::run_gateway(args)?,
         Command::Join(args) => block_on(join::run(args))?,
         Command::Up(args) => block_on(up::run(args))?,
         Command::Status(args) => return block_on(status::run(args)),

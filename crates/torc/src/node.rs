@@ -1,4 +1,4 @@
-//! `torc node`: turns flags into a node's settings, and runs it.
+//! `torc node` and `torc gateway`: turns flags into a node's settings, and runs it.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use clap::value_parser;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 use nix::unistd::{gethostname, getppid};
-use torc_node::{Addresses, Ending, Settings};
+use torc_node::{Addresses, Ending, Role, Settings};
 use torc_protocol::config::Tuning;
 use torc_protocol::identity::Location;
 use torc_tls::{Address, Invitation};
@@ -28,58 +28,18 @@ const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
     after_help = "SIGTERM hands this node's ranges over, wipes its data and exits. SIGINT exits within a second and keeps its place."
 )]
 pub struct Args {
-    /// A TOML file with any of these flags as settings, such as `site = "north"`
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
     /// The folder for this node's data
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Where this node listens for peers; its traffic to them leaves from this address too
-    #[arg(long, value_name = "IP:PORT")]
-    listen: SocketAddr,
-    /// Where peers dial this node, if that is not --listen, which may then be 0.0.0.0
-    #[arg(long, value_name = "HOST:PORT")]
-    advertise: Option<Address>,
-    /// Where this node listens for clients
-    #[arg(long, value_name = "IP:PORT")]
-    client: SocketAddr,
-    /// Where clients dial this node [default: --client, with the advertised IP address in place of 0.0.0.0]
-    #[arg(long, value_name = "HOST:PORT")]
-    advertise_client: Option<Address>,
-    /// The site, so that replicas can be spread over sites [default: the invitation's]
-    #[arg(long, value_name = "NAME", value_parser = flags::name)]
-    site: Option<String>,
-    /// The machine, so that no two replicas share one [default: the hostname]
-    #[arg(long, value_name = "NAME", value_parser = flags::name)]
-    host: Option<String>,
     // Gains a ring where there is none. It is off because a node that founds in place of joining makes a
     // second ring. Turn it on for the first node only. The gain was not measured. See journal/ring-time.md,
     // on what the founder fixes.
     /// Start a new ring, unless the data folder already belongs to one
     #[arg(long, conflicts_with = "join")]
     found: bool,
-    /// Enter the ring of these peer addresses; not needed once the node has data
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    join: Vec<Address>,
     /// With --found: the copies of each key, 3, 5 or 7 [default: 5]
     #[arg(long, value_name = "N", value_parser = flags::replicas)]
     replicas: Option<u8>,
-    // Gains encryption, and keeps strangers out. It is off because it needs an authority's certificate. Turn
-    // it on for any ring beyond loopback. On nine overloaded nodes of a development build, an operation took
-    // 321 and 267 µs of CPU with it, and 298 and 260 without. See journal/certificates.md.
-    /// Speak only TLS, with this file from `torc authority invite`. Replacing the file renews the certificate
-    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
-    invitation: Option<PathBuf>,
-    // Saves certificates and their CPU, which was 23 and 7 µs of about 300 an operation in two runs of a
-    // development build. It is off because anyone who reaches a port could read and write everything. Turn it
-    // on only in a closed test network. See journal/certificates.md.
-    /// Allow plain text on addresses other than loopback
-    #[arg(long)]
-    insecure: bool,
-    /// How long old revisions stay readable
-    #[arg(long, value_name = "N", default_value_t = Tuning::default().history.as_secs())]
-    #[arg(value_parser = value_parser!(u64).range(1..=YEAR_SECS))]
-    history_secs: u64,
     /// How long a whole site may be away before its replicas are made again elsewhere
     #[arg(long, value_name = "N", default_value_t = Tuning::default().site_grace.as_secs())]
     #[arg(value_parser = value_parser!(u64).range(..=YEAR_SECS))]
@@ -108,6 +68,75 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 256)]
     scrub_kib_per_second: u32,
     #[command(flatten)]
+    common: CommonArgs,
+    // Tests the roll call without a reboot. It is off because a node that was only killed could then not vote
+    // on its own word. Turn it on only in a drill. The gain was not measured. See journal/boot-token.md.
+    /// Start as if the machine had been rebooted, and so without proof that the data folder is no old copy
+    #[arg(long, help_heading = "Fault drills")]
+    after_power_cut: bool,
+    // Gains many splits and moves from little data: 128 gave 190 to 330 segments for 3,000 articles. It is
+    // off because each segment costs work and memory. Turn it on only in a drill. See journal/power-loss.md.
+    /// Split segments at this size, so that little data makes many [default: by the ring's data]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MIB))]
+    #[arg(help_heading = "Fault drills")]
+    segment_kib: Option<u64>,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "SIGTERM and SIGINT see the requests in hand through, and exit. The ring loses nothing with a gateway."
+)]
+pub struct GatewayArgs {
+    /// A folder in which to remember the ring's members, so that a restart needs none of those in --join
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+#[derive(clap::Args)]
+struct CommonArgs {
+    /// A TOML file with any of these flags as settings, such as `site = "north"`
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Where this node listens for peers; its traffic to them leaves from this address too
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Where peers dial this node, if that is not --listen, which may then be 0.0.0.0
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+    /// Where this node listens for clients
+    #[arg(long, value_name = "IP:PORT")]
+    client: SocketAddr,
+    /// Where clients dial this node [default: --client, with the advertised IP address in place of 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_client: Option<Address>,
+    /// The site, so that replicas can be spread over sites [default: the invitation's]
+    #[arg(long, value_name = "NAME", value_parser = flags::name)]
+    site: Option<String>,
+    /// The machine, so that no two replicas share one [default: the hostname]
+    #[arg(long, value_name = "NAME", value_parser = flags::name)]
+    host: Option<String>,
+    /// Enter the ring of these peer addresses; not needed once the node has data
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<Address>,
+    // Gains encryption, and keeps strangers out. It is off because it needs an authority's certificate. Turn
+    // it on for any ring beyond loopback. On nine overloaded nodes of a development build, an operation took
+    // 321 and 267 µs of CPU with it, and 298 and 260 without. See journal/certificates.md.
+    /// Speak only TLS, with this file from `torc authority invite`. Replacing the file renews the certificate
+    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
+    invitation: Option<PathBuf>,
+    // Saves certificates and their CPU, which was 23 and 7 µs of about 300 an operation in two runs of a
+    // development build. It is off because anyone who reaches a port could read and write everything. Turn it
+    // on only in a closed test network. See journal/certificates.md.
+    /// Allow plain text on addresses other than loopback
+    #[arg(long)]
+    insecure: bool,
+    /// How long old revisions stay readable
+    #[arg(long, value_name = "N", default_value_t = Tuning::default().history.as_secs())]
+    #[arg(value_parser = value_parser!(u64).range(1..=YEAR_SECS))]
+    history_secs: u64,
+    #[command(flatten)]
     logging: logging::Flags,
     // Gains the cause of each slow or refused request. It is off so that a healthy node's log stays quiet.
     // Turn it on while you look for a delay. The traces are kept either way, for 0.4% of the simulator's
@@ -127,11 +156,6 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
     clock_offset_ms: i64,
-    // Tests the roll call without a reboot. It is off because a node that was only killed could then not vote
-    // on its own word. Turn it on only in a drill. The gain was not measured. See journal/boot-token.md.
-    /// Start as if the machine had been rebooted, and so without proof that the data folder is no old copy
-    #[arg(long, help_heading = "Fault drills")]
-    after_power_cut: bool,
     // Another file lets a test announce a restore without a hypervisor. None is set by default, because the
     // node then no longer hears of a real restore. Set it only in a drill. The gain was not measured. See
     // journal/announced-restores.md.
@@ -143,12 +167,6 @@ pub struct Args {
     /// Read this JSON file every second; its `clock_offset_ms` and `copy_mib_per_second` override those flags
     #[arg(long, value_name = "FILE", help_heading = "Fault drills")]
     drill_file: Option<PathBuf>,
-    // Gains many splits and moves from little data: 128 gave 190 to 330 segments for 3,000 articles. It is
-    // off because each segment costs work and memory. Turn it on only in a drill. See journal/power-loss.md.
-    /// Split segments at this size, so that little data makes many [default: by the ring's data]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MIB))]
-    #[arg(help_heading = "Fault drills")]
-    segment_kib: Option<u64>,
     // Keeps a launcher that is killed from leaving nodes behind. It is off because a real node must outlive
     // the shell that started it. Launchers such as `torc up` turn it on. The gain was not measured. It has no
     // journal entry.
@@ -158,18 +176,30 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    as_a_service(&args.common, || run_until_it_ends(&args))
+}
+
+pub fn run_gateway(GatewayArgs { data, common }: GatewayArgs) -> Result<()> {
+    as_a_service(&common, || {
+        torc_node::run(common.settings(Role::Gateway { data }, false)?)?;
+        tracing::info!("stopped");
+        Ok(())
+    })
+}
+
+fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<()>) -> Result<()> {
     if let Some(parent) = args.die_with_parent {
         set_pdeathsig(Signal::SIGKILL)?;
         ensure!(getppid().as_raw() == parent, "the process that started this node has already ended");
     }
     let log = args.logging.start()?;
-    let outcome = run_until_it_ends(args);
+    let outcome = run();
     log.flush();
     outcome
 }
 
-fn run_until_it_ends(args: Args) -> Result<()> {
-    match torc_node::run(args.into_settings()?)? {
+fn run_until_it_ends(args: &Args) -> Result<()> {
+    match torc_node::run(args.settings()?)? {
         Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
         Ending::HandedOver => {
             tracing::info!("left the ring; others hold all that this node held, and its copy is wiped")
@@ -182,56 +212,15 @@ fn run_until_it_ends(args: Args) -> Result<()> {
 }
 
 impl Args {
-    /// A node that named no site among nodes that do would count as a site of its own. Its real site could then be
-    /// given a majority of some replicas.
-    fn site(&self, invitation: Option<&Invitation>) -> Result<String> {
-        if let Some(site) = self.site.as_ref().or(invitation.and_then(|invitation| invitation.site.as_ref()))
-        {
-            return Ok(site.clone());
-        }
-        // One that has data is let in all the same, since the ring may need its vote.
-        ensure!(invitation.is_none() || torc_node::has_data(&self.data), flags::NO_SITE);
-        if !self.found {
-            tracing::warn!(
-                "no site was given; if other nodes name theirs, this one makes a new site, {DEFAULT_SITE:?}"
-            );
-        }
-        Ok(DEFAULT_SITE.into())
-    }
-
-    fn into_settings(self) -> Result<Settings> {
-        let invitation = self.invitation.as_deref().map(Invitation::read).transpose()?;
-        let site = self.site(invitation.as_ref())?;
-        let host = match self.host {
-            Some(host) => host,
-            None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
-        };
-        let sizes = self.segment_kib.map_or_else(Tuning::default, |kib| with_segments_of(kib * KIB));
-        let mut seeds = self.join;
-        if let Some(invitation) = invitation
-            && seeds.is_empty()
-            && !self.found
-        {
-            seeds = invitation.seeds;
-            seeds.retain(|seed| *seed != self.listen.into() && Some(seed) != self.advertise.as_ref());
-        }
-        let addresses = Addresses {
-            listen: self.listen,
-            advertise: self.advertise,
-            client: self.client,
-            advertise_client: self.advertise_client,
-            seeds,
-            may_leave_loopback: self.insecure || self.invitation.is_some(),
-        };
+    fn settings(&self) -> Result<Settings> {
+        let common = self.common.settings(Role::Member { data: self.data.clone() }, self.found)?;
+        let sizes = self
+            .segment_kib
+            .map_or_else(|| common.tuning.clone(), |kib| with_segments_of(kib * KIB, &common.tuning));
         Ok(Settings {
-            data: self.data,
-            addresses,
-            location: Location { site: site.into(), host: host.into() },
             found_with_replicas: self.found.then_some(self.replicas.unwrap_or(flags::DEFAULT_REPLICAS)),
             expected_replicas: self.replicas,
             tuning: Tuning {
-                suspect_rate: self.suspect_rate,
-                history: Duration::from_secs(self.history_secs),
                 site_grace: Duration::from_secs(self.site_grace_secs),
                 sick_after: Duration::from_secs(self.sick_after_secs),
                 copy_bandwidth: self.copy_mib_per_second * MIB,
@@ -240,19 +229,84 @@ impl Args {
             },
             scrub_rate: u64::from(self.scrub_kib_per_second) << 10,
             keeps_clients_when_sick: self.keep_clients_when_sick,
-            log_slow_requests: self.log_slow_requests,
-            invitation: self.invitation,
-            clock_offset_ms: self.clock_offset_ms,
             after_power_cut: self.after_power_cut,
-            vmclock: self.vmclock,
-            drill_file: self.drill_file,
+            ..common
+        })
+    }
+}
+
+impl CommonArgs {
+    /// A node that named no site among nodes that do would count as a site of its own. Its real site could then be
+    /// given a majority of some replicas.
+    fn site(&self, invitation: Option<&Invitation>, role: &Role, founds: bool) -> Result<String> {
+        if let Some(site) = self.site.as_ref().or(invitation.and_then(|invitation| invitation.site.as_ref()))
+        {
+            return Ok(site.clone());
+        }
+        let Role::Member { data } = role else { return Ok(DEFAULT_SITE.into()) };
+        // One that has data is let in all the same, since the ring may need its vote.
+        ensure!(invitation.is_none() || torc_node::has_data(data), flags::NO_SITE);
+        if !founds {
+            tracing::warn!(
+                "no site was given; if other nodes name theirs, this one makes a new site, {DEFAULT_SITE:?}"
+            );
+        }
+        Ok(DEFAULT_SITE.into())
+    }
+
+    fn settings(&self, role: Role, founds: bool) -> Result<Settings> {
+        let invitation = self.invitation.as_deref().map(Invitation::read).transpose()?;
+        let site = self.site(invitation.as_ref(), &role, founds)?;
+        let host = match self.host.clone() {
+            Some(host) => host,
+            None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
+        };
+        let mut seeds = self.join.clone();
+        if let Some(invitation) = invitation
+            && seeds.is_empty()
+            && !founds
+        {
+            seeds = invitation.seeds;
+            seeds.retain(|seed| *seed != self.listen.into() && Some(seed) != self.advertise.as_ref());
+        }
+        let addresses = Addresses {
+            listen: self.listen,
+            advertise: self.advertise.clone(),
+            client: self.client,
+            advertise_client: self.advertise_client.clone(),
+            seeds,
+            may_leave_loopback: self.insecure || self.invitation.is_some(),
+        };
+        Ok(Settings {
+            role,
+            addresses,
+            location: Location { site: site.into(), host: host.into() },
+            found_with_replicas: None,
+            expected_replicas: None,
+            tuning: Tuning {
+                suspect_rate: self.suspect_rate,
+                history: Duration::from_secs(self.history_secs),
+                ..Tuning::default()
+            },
+            scrub_rate: 0,
+            keeps_clients_when_sick: true,
+            log_slow_requests: self.log_slow_requests,
+            invitation: self.invitation.clone(),
+            clock_offset_ms: self.clock_offset_ms,
+            after_power_cut: false,
+            vmclock: self.vmclock.clone(),
+            drill_file: self.drill_file.clone(),
             release_memory: crate::allocator::release_memory,
         })
     }
 }
 
-fn with_segments_of(bytes: u64) -> Tuning {
-    let usual = Tuning::default();
+fn with_segments_of(bytes: u64, usual: &Tuning) -> Tuning {
     let samples = usual.min_segment_bytes / usual.sample_bytes;
-    Tuning { min_segment_bytes: bytes, max_segment_bytes: bytes, sample_bytes: bytes / samples, ..usual }
+    Tuning {
+        min_segment_bytes: bytes,
+        max_segment_bytes: bytes,
+        sample_bytes: bytes / samples,
+        ..usual.clone()
+    }
 }

@@ -81,7 +81,7 @@ fn node_at(topology: &Topology, address: &str) -> Result<NodeId> {
     let has_it = |node: &&Report| {
         [node.client_address, node.peer.address].iter().any(|its| its.to_string() == address)
     };
-    match Vec::from_iter(topology.nodes.iter().filter(has_it))[..] {
+    match Vec::from_iter(topology.nodes_and_gateways().filter(has_it))[..] {
         [node] => Ok(node.peer.id),
         [] => bail!("no node that answers has the address {address}; `torc status` lists them"),
         _ => bail!("several nodes have the address {address}; give the peer address in its place"),
@@ -102,7 +102,7 @@ async fn await_heartbeats(asked: Instant, mut look: impl AsyncFnMut() -> Result<
 /// Returns the longest silence between two members of the segments concerned, in whole seconds.
 fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
     ensure!(!topology.segments.is_empty(), "the node has not reached its ring");
-    let has_answered = |id: &NodeId| topology.nodes.iter().any(|node| node.peer.id == *id);
+    let has_answered = |id: &NodeId| topology.nodes_and_gateways().any(|node| node.peer.id == *id);
     ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
     let mut silent_secs = 0;
     for segment in &topology.segments {

@@ -86,6 +86,17 @@ fn as_json(topology: &Topology) -> Value {
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
         })
     };
+    let gateway = |gateway: &Report| {
+        json!({
+            "client": gateway.client_address,
+            "peer": gateway.peer.address,
+            "site": gateway.location.site,
+            "host": gateway.location.host,
+            "release": gateway.release,
+            "wire": gateway.speaks,
+            "client_ops_per_second": client_ops_per_second(gateway),
+        })
+    };
     let end_of =
         |range: &KeyRange| range.end.key().map(|end| BASE64_STANDARD.encode(end)).unwrap_or_default();
     let cover = |CoverReport { range, is_open, .. }: &CoverReport| json!({ "start": BASE64_STANDARD.encode(&range.start), "end": end_of(range), "open": is_open });
@@ -108,6 +119,7 @@ fn as_json(topology: &Topology) -> Value {
         "recovering": topology.is_recovering(),
         "concerns": Vec::from_iter(verdict.concerns.iter().map(|concern| &concern.text)),
         "nodes": Vec::from_iter(topology.nodes.iter().map(node)),
+        "gateways": Vec::from_iter(topology.gateways.iter().map(gateway)),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),
         "sites": topology.sites(),
         "failures": topology.failures(),
@@ -118,7 +130,9 @@ fn as_json(topology: &Topology) -> Value {
 }
 
 fn as_text(topology: &Topology) -> String {
-    let mut parts = vec![verdict(topology), sites(topology), nodes(topology), segments(topology)];
+    let mut parts = vec![verdict(topology), sites(topology), nodes(topology)];
+    parts.extend(gateways(topology));
+    parts.push(segments(topology));
     parts.extend(moves(topology));
     parts.join("\n\n")
 }
@@ -182,6 +196,21 @@ fn nodes(topology: &Topology) -> String {
         ],
         rows,
     )
+}
+
+fn gateways(topology: &Topology) -> Option<String> {
+    let rows = topology.gateways.iter().map(|gateway| {
+        [
+            gateway.peer.address.to_string(),
+            gateway.client_address.to_string(),
+            gateway.location.site.to_string(),
+            gateway.location.host.to_string(),
+            format!("{:.0}", client_ops_per_second(gateway)),
+            gateway.release.clone(),
+        ]
+    });
+    let header = ["GATEWAY", "CLIENT", "SITE", "HOST", "CLIENT OPS/S", "RELEASE"];
+    (!topology.gateways.is_empty()).then(|| table(header, rows))
 }
 
 fn segments(topology: &Topology) -> String {

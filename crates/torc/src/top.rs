@@ -28,7 +28,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let topology = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, true).await?;
-    let usage = Usage::busiest(topology.nodes.iter().map(|node| &node.vitals.usage), args.rows);
+    let usage = Usage::busiest(topology.nodes_and_gateways().map(|node| &node.vitals.usage), args.rows);
     let silent = topology.silent.len();
     Ok(print(&if args.json { format!("{:#}", as_json(&usage, silent)) } else { as_text(&usage, silent) })?)
 }

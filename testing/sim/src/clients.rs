@@ -66,7 +66,7 @@ impl Clients {
     pub fn act(&mut self, world: &mut World) {
         self.take_answers(world);
         while let Some((_, client)) = self.idle.take_due(world.now()) {
-            let mut nodes = world.running();
+            let mut nodes = world.endpoints();
             // Otherwise every client would soon be waiting for a paused node.
             if self.dice.chance(0.9) {
                 nodes.retain(|&node| !world.is_paused(node));

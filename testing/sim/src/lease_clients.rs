@@ -128,7 +128,7 @@ impl LeaseClients {
     }
 
     fn submit(&mut self, world: &mut World, request: Request) {
-        let Some(via) = self.dice.pick(&world.running()) else { return };
+        let Some(via) = self.dice.pick(&world.endpoints()) else { return };
         let timeout =
             if self.dice.chance(0.1) { self.dice.millis(1.0, 300.0) } else { self.dice.millis(500.0, 10e3) };
         self.open.push((self.history.len(), world.submit_lease_call(via, request.clone(), timeout)));

@@ -31,7 +31,7 @@ pub struct Trust {
     invitation: PathBuf,
     addresses: Vec<IpAddr>,
     tls: watch::Sender<TlsState>,
-    stored_list: PathBuf,
+    stored_list: Option<PathBuf>,
     stored_fingerprint: Mutex<Option<u64>>,
     pub refusals: Counter,
     /// While this is set, a client that speaks both versions of HTTP is given the first.
@@ -77,11 +77,12 @@ impl TlsState {
 
 impl Trust {
     /// Clients and peers will accept the node at any of `addresses`.
-    pub fn open(file: &Path, addresses: Vec<IpAddr>, data: &Path) -> Result<Arc<Self>> {
+    pub fn open(file: &Path, addresses: Vec<IpAddr>, data: Option<&Path>) -> Result<Arc<Self>> {
         let invitation = Invitation::read(file)?;
         let credentials = invitation.credentials(&addresses)?;
-        let stored_list = data.join(STORED_LIST);
-        let stored = std::fs::read(&stored_list).ok().and_then(|pem| {
+        let stored_list = data.map(|data| data.join(STORED_LIST));
+        let stored = stored_list.as_ref().and_then(|stored_list| {
+            let pem = std::fs::read(stored_list).ok()?;
             let list = credentials.verify(&String::from_utf8_lossy(&pem));
             list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
         });
@@ -189,7 +190,10 @@ impl Trust {
         let mut stored_fingerprint = self.stored_fingerprint.lock().await;
         let (lists, path) = (self.tls().revocations.clone(), self.stored_list.clone());
         let fingerprint = Some(lists.fingerprint());
-        if lists.edition() > 0 && fingerprint != *stored_fingerprint {
+        if let Some(path) = path
+            && lists.edition() > 0
+            && fingerprint != *stored_fingerprint
+        {
             spawn_blocking(move || lists.save(&path)).await??;
             *stored_fingerprint = fingerprint;
         }

@@ -85,6 +85,7 @@ impl Disks {
         };
         let seal = Era { number: 1, nonce: 1 };
         let response = Response {
+            is_gateway: false,
             peer: peer(node),
             client_address: peer(node).address,
             ring: None,

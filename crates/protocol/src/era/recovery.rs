@@ -250,8 +250,10 @@ impl Recovery {
                 view.peers().chain(former).for_each(|peer| add(peer, None));
             }
         }
-        add(response.peer, Some(response.client_address));
-        self.responses.insert(response.peer.id, (response, now));
+        if !response.is_gateway {
+            add(response.peer, Some(response.client_address));
+            self.responses.insert(response.peer.id, (response, now));
+        }
     }
 
     /// Whether the node is in the last era, or has signed for that and done nothing since.

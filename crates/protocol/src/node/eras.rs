@@ -97,7 +97,8 @@ impl Node {
             }
         }
         // A signer of this era's plan may be waiting under a later seal, whose release it has missed.
-        if self.is_sealed() || has_summary && (!is_foreign || self.eras.row.summary.has_signer(from.id)) {
+        let may_be_waiting = has_summary && (!is_foreign || self.eras.row.summary.has_signer(from.id));
+        if (self.is_sealed() || may_be_waiting) && !packet.is_from_gateway {
             self.eras.callers.insert(from.id, from);
         }
         if is_foreign
@@ -129,6 +130,8 @@ impl Node {
         }
         let (io, row) = (&mut self.cx.io, &mut self.eras.row);
         match action {
+            // It has no disk to speak for, and follows the ring once it hears of the next era.
+            _ if io.is_gateway => {}
             Action::Seal { seal, ring, era }
                 if self.identity.ring_config == Some(ring)
                     && seal > row.promised
@@ -164,6 +167,7 @@ impl Node {
         let serving = self.server.replicas.iter().filter(|replica| replica.is_voting(io));
         Some(Box::new(Response {
             peer: io.me.peer,
+            is_gateway: io.is_gateway,
             client_address: self.ring.descriptor.client_address,
             ring: self.identity.public_ring_config(&io.disk),
             era: self.eras.present(),
@@ -235,6 +239,9 @@ impl Node {
             // Whatever it has signed was for the era that has ended.
             self.eras.row.promised = summary.era;
             self.identity.ring_config = Some(ring);
+            if self.cx.io.is_gateway {
+                self.ring.remember(&mut self.cx.io, vec![from.address]);
+            }
             self.install(Share { summary, assignments: Vec::new() });
         } else {
             // It must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.

@@ -77,7 +77,7 @@ impl Node {
             (None, Follower::Child(caller)) => return cx.io.reply(caller, Reply::NotServing),
         };
         if let Some(Task::Feed(feed)) = tasks.get_mut(id) {
-            feed.add(&mut cx.io, shared_by_feeds, follower, after);
+            feed.add(cx, shared_by_feeds, follower, after);
             if feed.note_newcomer() {
                 tasks.wake(id);
             }

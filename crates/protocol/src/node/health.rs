@@ -25,9 +25,9 @@ impl Node {
     }
 
     /// Why clients should turn to other nodes, if they should. A sick node is still better than none, so it keeps
-    /// them unless most of its peers are well.
+    /// them unless most of its peers are well. A gateway's clients know of no other.
     pub fn reason_to_send_clients_away(&self) -> Option<Ailment> {
-        self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well)
+        self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well && !self.cx.io.is_gateway)
     }
 
     /// Also drops the reads that have come too late. A packet that is bulky or has been relayed is slow by nature.

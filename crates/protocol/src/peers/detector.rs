@@ -55,6 +55,7 @@ struct Observations {
     doubt: Option<Unresponsive>,
     probation_until: Instant,
     health: Health,
+    is_gateway: bool,
     silences: Silences,
 }
 
@@ -124,6 +125,14 @@ impl Detector {
         if peer.clock.0 != from.incarnation || peer.clock.1 < clock {
             peer.clock = (from.incarnation, clock);
         }
+    }
+
+    pub fn note_gateway(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().is_gateway = true;
+    }
+
+    pub fn is_gateway(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_gateway)
     }
 
     /// Returns whether this makes the peer a suspect.

@@ -70,6 +70,11 @@ impl Context {
         overruns.fold(self.io.disk.overrun_of(syncs), Duration::max)
     }
 
+    /// A gateway must be given no job. Views and contacts never name one, so only a caller may be one.
+    pub fn is_gateway(&self, node: NodeId) -> bool {
+        if node == self.io.me.peer.id { self.io.is_gateway } else { self.peers.detector.is_gateway(node) }
+    }
+
     /// Whether a peer is silent or slow, so that another should be given any job that only one member does.
     pub fn avoids(&self, node: NodeId) -> bool {
         self.peers.detector.is_doubtful(node) || self.flow.checkup.is_peer_slow(node)

@@ -4,7 +4,7 @@
 //! reaching twice as far as the one before, so a lookup takes a logarithmic number of hops however
 //! the keys are skewed. Everything here is a hint: a wrong ring delays a lookup and nothing more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -27,6 +27,8 @@ pub(crate) const QUIESCENT_TICKS: u32 = 4;
 const SLOW_TICK: u64 = 20;
 const REMEMBERED_KEY: &[u8] = b"contacts";
 const REMEMBERED: usize = 8;
+/// No member ever looks for a gateway, so these are its only way back after a long absence.
+const REMEMBERED_BY_GATEWAY: usize = 48;
 
 /// A node that shares a segment with this one, and so sends it heartbeats anyway. It does so at every tick, unless
 /// all the segments that they share are quiescent.
@@ -186,15 +188,17 @@ impl Ring {
         }
 
         if self.successors.is_empty() {
-            for &seed in &self.seeds {
+            for seed in self.addresses_to_try() {
                 self.probe_seed(cx, seed);
             }
         } else if self.ticks.is_multiple_of(SLOW_TICK) || self.remembered.is_empty() {
             self.remember_contacts(cx);
-            if let Some(&seed) = cx.io.rng.choice(&self.seeds) {
+            if let Some(seed) = cx.io.rng.choice(self.addresses_to_try()) {
                 self.probe_seed(cx, seed);
             }
             cx.peers.detector.forget_idle_peers(cx.io.now);
+        } else if cx.io.is_gateway && self.remembers_few(cx) {
+            self.remember_contacts(cx);
         }
     }
 
@@ -411,18 +415,35 @@ impl Ring {
         cx.io.outbox.send_to_address(seed, probe);
     }
 
+    fn addresses_to_try(&self) -> Vec<SocketAddr> {
+        if !self.descriptor.is_gateway {
+            return self.seeds.clone();
+        }
+        Vec::from_iter(BTreeSet::from_iter(self.seeds.iter().chain(&self.remembered).copied()))
+    }
+
+    fn remembers_few(&self, cx: &Context) -> bool {
+        let live = self.contacts.live(cx);
+        let remembered = live.iter().filter(|it| self.remembered.contains(&it.peer.address));
+        remembered.count() < live.len().min(REMEMBERED_BY_GATEWAY / 2)
+    }
+
     fn remember_contacts(&mut self, cx: &mut Context) {
-        let live: Vec<SocketAddr> = self
-            .contacts
-            .live(cx)
-            .iter()
-            .take(REMEMBERED)
-            .map(|descriptor| descriptor.peer.address)
-            .collect();
-        if live != self.remembered {
-            cx.io.disk.write(vec![Change::put(Table::Meta, REMEMBERED_KEY, &live)]);
-            cx.io.disk.sync_soon(cx.io.now);
-            self.remembered = live;
+        let live = self.contacts.live(cx).iter().map(|descriptor| descriptor.peer.address).collect();
+        self.remember(&mut cx.io, live);
+    }
+
+    /// At a gateway, earlier members fill the room that is left, since it may only have been cut off from them.
+    pub fn remember(&mut self, io: &mut Io, mut members: Vec<SocketAddr>) {
+        if io.is_gateway {
+            let earlier = Vec::from_iter(self.remembered.iter().filter(|it| !members.contains(it)));
+            members.extend(earlier);
+        }
+        members.truncate(if io.is_gateway { REMEMBERED_BY_GATEWAY } else { REMEMBERED });
+        if members != self.remembered {
+            io.disk.write(vec![Change::put(Table::Meta, REMEMBERED_KEY, &members)]);
+            io.disk.sync_soon(io.now);
+            self.remembered = members;
         }
     }
 }

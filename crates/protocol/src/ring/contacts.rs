@@ -1,6 +1,7 @@
 //! A bounded sample of the ring's nodes, kept fresh by gossip. No node needs to know them all.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub(crate) fn clockwise<'a>(origin: RingPlace<'_>, place: RingPlace<'a>) -> (boo
 #[derive(Debug, Default)]
 pub(crate) struct Contacts {
     descriptors: BTreeMap<NodeId, Arc<NodeDescriptor>>,
+    /// Those that have recently called. They are no contacts, and are kept only for the operator to see.
+    gateways: BTreeMap<SocketAddr, Arc<NodeDescriptor>>,
     /// Descriptors issued before this are stale.
     cutoff: Timestamp,
     recent_from: Timestamp,
@@ -35,7 +38,9 @@ pub(crate) struct Contacts {
 impl Contacts {
     pub fn learn(&mut self, io: &Io, descriptor: Arc<NodeDescriptor>) {
         let known = self.descriptors.get(&descriptor.peer.id);
-        if descriptor.is_enrolled
+        if descriptor.is_gateway {
+            self.gateways.insert(descriptor.peer.address, descriptor);
+        } else if descriptor.is_enrolled
             && descriptor.peer.id != io.me.peer.id
             && descriptor.issued > known.map_or(self.cutoff, |known| known.issued)
         {
@@ -49,6 +54,10 @@ impl Contacts {
 
     pub fn all(&self) -> impl Iterator<Item = &Arc<NodeDescriptor>> {
         self.descriptors.values()
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = &Arc<NodeDescriptor>> {
+        self.gateways.values()
     }
 
     pub fn live<'a>(&'a self, cx: &Context) -> Vec<&'a Arc<NodeDescriptor>> {
@@ -118,6 +127,7 @@ impl Contacts {
         let now = cx.io.timestamp();
         self.cutoff = now - lifetime;
         self.recent_from = now - cx.io.tuning.probe_interval * RECENT;
+        self.gateways.retain(|_, gateway| gateway.issued >= self.recent_from);
         let mut loose: Vec<&Arc<NodeDescriptor>> =
             self.all().filter(|descriptor| !pinned(descriptor.peer.id)).collect();
         loose.sort_by_key(|descriptor| std::cmp::Reverse(descriptor.issued));

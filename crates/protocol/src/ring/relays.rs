@@ -52,7 +52,11 @@ impl Relays {
         #[expect(clippy::disallowed_methods, reason = "each entry is kept or dropped by itself")]
         self.routes.retain(|_, (heard_at, _)| cx.io.now - *heard_at < SILENT_AFTER);
         let enough = cx.io.tuning.crowded_packets / if self.is_crowded() { 4 } else { 3 } * 3;
-        if rate < enough || cx.peers.detector.count_heard_within(cx.io.now, span) < enough / SPARSE {
+        // A gateway's traffic would fill the links of its relays.
+        if cx.io.is_gateway
+            || rate < enough
+            || cx.peers.detector.count_heard_within(cx.io.now, span) < enough / SPARSE
+        {
             return self.own.clear();
         }
         let here = &ring.descriptor.location;

@@ -1,4 +1,4 @@
-//! A store for unit tests.
+//! A store in memory, for the few rows of a gateway and for unit tests.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use super::keys::{Direction, Value};
 use super::store::{Change, Store, Table, Visitor};
 
 #[derive(Default)]
-pub(crate) struct Memory {
+pub struct Memory {
     rows: BTreeMap<(Table, Vec<u8>), Value>,
     /// Counts gets and scans.
     pub reads: Cell<usize>,

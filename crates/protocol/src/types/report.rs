@@ -22,6 +22,8 @@ pub struct Report {
     pub peer: Peer,
     pub client_address: SocketAddr,
     pub location: Location,
+    #[serde(default)]
+    pub is_gateway: bool,
     pub release: String,
     pub speaks: Versions,
     /// Peers that have lately turned out to be too old or too new. Only the driver knows them.
@@ -62,6 +64,9 @@ pub struct Report {
     pub lookups_by_hops: Vec<u64>,
     /// Following these from any live node reaches every other.
     pub contacts: Vec<ContactReport>,
+    /// The gateways that have probed it in the last seconds.
+    #[serde(default)]
+    pub gateways: Vec<ContactReport>,
     /// Unlike its contacts, it still knows of these after a restart.
     pub witnesses: Vec<(Peer, Location)>,
     /// The segments whose newest known view names this node.

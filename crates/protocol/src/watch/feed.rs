@@ -111,35 +111,43 @@ impl Feed {
     }
 
     /// The feed must reach `after`, and be run afterwards.
-    pub fn add(&mut self, io: &mut Io, shared: &mut SharedByFeeds, follower: Follower, after: Timestamp) {
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut SharedByFeeds,
+        follower: Follower,
+        after: Timestamp,
+    ) {
         let deadline = match follower {
             Follower::Client { deadline, .. } => deadline,
             Follower::Child(caller) => {
-                if let Err(reply) = self.adopt(io, caller.peer) {
-                    return io.reply(caller, reply);
+                if let Err(reply) = self.adopt(cx, caller.peer) {
+                    return cx.io.reply(caller, reply);
                 }
-                io.now + MAX_WAIT_OF_CHILD
+                cx.io.now + MAX_WAIT_OF_CHILD
             }
         };
+        let io = &mut cx.io;
         self.last_wanted = io.now;
         if !serve(io, shared, &self.backlog, follower, after) {
             self.waiters.push(BatchWaiter { follower, after, deadline });
         }
     }
 
-    fn adopt(&mut self, io: &mut Io, peer: Peer) -> Result<(), Reply> {
+    /// A gateway is never made a parent, so a feed whose children are all gateways takes more.
+    fn adopt(&mut self, cx: &mut Context, peer: Peer) -> Result<(), Reply> {
         if matches!(&self.source, FeedSource::Peer(upstream) if upstream.parent.id == peer.id) {
             return Err(Reply::NotServing);
         }
-        self.children.retain(|_, &mut asked| io.now - asked < CHILD_LASTS);
-        if self.children.len() == MAX_CHILDREN
-            && !self.children.contains_key(&peer)
-            && let Some(&child) = self.children.keys().nth(io.rng.usize(..MAX_CHILDREN))
-        {
-            io.count(Event::FeedRedirected);
-            return Err(Reply::FollowInstead(child));
+        self.children.retain(|_, &mut asked| cx.io.now - asked < CHILD_LASTS);
+        if self.children.len() >= MAX_CHILDREN && !self.children.contains_key(&peer) {
+            let parents = Vec::from_iter(self.children.keys().filter(|child| !cx.is_gateway(child.id)));
+            if let Some(&child) = cx.io.rng.choice(parents) {
+                cx.io.count(Event::FeedRedirected);
+                return Err(Reply::FollowInstead(child));
+            }
         }
-        self.children.insert(peer, io.now);
+        self.children.insert(peer, cx.io.now);
         Ok(())
     }
 

@@ -98,6 +98,8 @@ pub(crate) enum Action {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
     pub(crate) peer: Peer,
+    /// A gateway may be the operator's own node. It only names its contacts.
+    pub(crate) is_gateway: bool,
     pub(crate) client_address: SocketAddr,
     pub(crate) ring: Option<RingConfig>,
     pub(crate) era: Era,

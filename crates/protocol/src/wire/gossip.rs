@@ -37,6 +37,8 @@ pub(crate) struct NodeDescriptor {
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so
     /// nobody may count on it.
     pub is_enrolled: bool,
+    /// A gateway never enrols.
+    pub is_gateway: bool,
     /// Whether its last few runs were all short, so that it should hold no seats.
     pub keeps_restarting: bool,
     /// Whether it has long been slower than its peers, so that it should hold no seats that others could have.

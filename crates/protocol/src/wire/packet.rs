@@ -23,6 +23,7 @@ pub struct Packet {
     pub(crate) ring_config: Option<RingConfig>,
     pub(crate) era: Era,
     pub(crate) from: Sender,
+    pub(crate) is_from_gateway: bool,
     /// Unknown when the sender has only an address, such as a seed's. Otherwise a new node at an old address must
     /// ignore the packet.
     pub(crate) to: Option<NodeId>,

@@ -48,7 +48,7 @@ enum Errand {
 
 impl Courier {
     pub fn new(caller: Caller, topology: &Topology) -> Self {
-        let ids = topology.nodes.iter().map(|node| node.peer.id);
+        let ids = topology.nodes_and_gateways().map(|node| node.peer.id);
         let mut courier = Self {
             caller,
             client_ports: ids.filter_map(|id| Some((id, topology.client_port_of(id)?))).collect(),

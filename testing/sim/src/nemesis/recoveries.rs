@@ -102,10 +102,10 @@ impl Nemesis {
 
     fn cut_off_a_side(&mut self, world: &mut World, entrance: MachineId) {
         let mut side = site_of(world, entrance);
-        if side.len() == world.machines().len() || self.dice.chance(0.5) {
+        if side.len() == world.machines_and_gateways().len() || self.dice.chance(0.5) {
             let share = self.dice.between(0.3, 0.9);
             side = world
-                .machines()
+                .machines_and_gateways()
                 .into_iter()
                 .filter(|&it| it == entrance || self.dice.chance(share))
                 .collect();

@@ -52,6 +52,7 @@ impl fmt::Debug for MachineId {
 pub(super) struct Machine {
     site: u8,
     pub host: usize,
+    pub is_gateway: bool,
     /// Its own number, unless it was started in a twin's place.
     pub address: MachineId,
     /// The machine that gets the packets for this machine's number.
@@ -87,14 +88,14 @@ pub(super) struct Machine {
 }
 
 impl World {
-    /// Those that still have a disk, whether they run or not.
+    /// Those that still have a disk, whether they run or not. Gateways are not among them.
     pub fn machines(&self) -> Vec<MachineId> {
-        self.machines_that(|machine| machine.disk.is_some())
+        self.machines_that(|machine| !machine.is_gateway && machine.disk.is_some())
     }
 
     /// Paused ones too.
     pub fn running(&self) -> Vec<MachineId> {
-        self.machines_that(|machine| machine.process.is_some())
+        self.machines_that(|machine| !machine.is_gateway && machine.process.is_some())
     }
 
     pub fn site(&self, id: MachineId) -> u8 {
@@ -152,6 +153,7 @@ impl World {
         self.machines.push(Machine {
             site,
             host: id.0 / self.spec.nodes_per_host,
+            is_gateway: false,
             address: id,
             receiver: id,
             node: None,
@@ -431,7 +433,7 @@ impl World {
 
     fn swap_disk(&mut self, id: MachineId, disk: Option<Disk>) {
         self.forget_runs_on(id);
-        if !self.part_from_twin(id) {
+        if !self.part_from_twin(id) && !self.is_gateway(id) {
             self.destroyed.extend(self.last_report(id).map(|report| (report.peer.id, self.now)));
         }
         self.crash(id);
@@ -449,18 +451,19 @@ impl World {
     }
 
     fn config(&self, id: MachineId) -> Config {
-        let Machine { founder, seeds, address, .. } = &self.machines[id.0];
+        let Machine { founder, seeds, address, is_gateway, .. } = &self.machines[id.0];
         Config {
             address: address.address(1),
             client_address: address.address(2),
             location: self.location(id),
+            is_gateway: *is_gateway,
             found_with_replicas: founder.then_some(self.spec.replicas),
             seeds: seeds.iter().map(|seed| self.machines[seed.0].address.address(1)).collect(),
             tuning: self.spec.tuning.clone(),
         }
     }
 
-    fn machines_that(&self, qualify: impl Fn(&Machine) -> bool) -> Vec<MachineId> {
+    pub(super) fn machines_that(&self, qualify: impl Fn(&Machine) -> bool) -> Vec<MachineId> {
         (0..self.machines.len()).filter(|&index| qualify(&self.machines[index])).map(MachineId).collect()
     }
 }

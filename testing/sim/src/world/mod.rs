@@ -10,6 +10,7 @@ mod commands;
 mod disk;
 mod disk_speed;
 mod eras;
+mod gateways;
 mod histories;
 mod jumps;
 mod lease_calls;

@@ -145,7 +145,7 @@ impl World {
         self.weather = Weather::default();
         self.network.message_faults.clear();
         self.network.lines = Lines::default();
-        self.machines().into_iter().for_each(|id| self.lift_disk_cap(id));
+        self.machines_and_gateways().into_iter().for_each(|id| self.lift_disk_cap(id));
         self.partition(None);
     }
 

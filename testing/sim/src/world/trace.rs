@@ -41,7 +41,7 @@ impl World {
         if self.trace == Trace::Silent {
             return;
         }
-        for id in self.machines() {
+        for id in self.machines_and_gateways() {
             let Some(report) = self.report(id) else {
                 self.note(format_args!("{id:?} is down"));
                 continue;

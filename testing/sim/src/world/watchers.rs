@@ -136,7 +136,7 @@ impl World {
     }
 
     pub(super) fn follow(&mut self, number: usize) {
-        let running = self.running();
+        let running = self.endpoints();
         let Watchers { dice, watchers, record, are_diligent, .. } = &mut self.watchers;
         let watcher = &mut watchers[number];
         if watcher.via.is_none_or(|via| !running.contains(&via)) || dice.chance(0.02) {

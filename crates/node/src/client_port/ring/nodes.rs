@@ -48,6 +48,7 @@ struct Figures<'a> {
     release: &'a str,
     /// The arc and the segment at which its stretch begins. A spare has none.
     place: Option<(u8, usize)>,
+    is_gateway: bool,
     bytes: u64,
     max_bytes: Option<u64>,
     disk_free_bytes: Option<u64>,
@@ -59,6 +60,7 @@ struct Figures<'a> {
 pub fn list(topology: &Topology) -> Vec<Node<'_>> {
     let mut reports = Vec::from_iter(&topology.nodes);
     reports.sort_by_key(|report| report.place());
+    reports.extend(&topology.gateways);
     let mut nodes = Vec::from_iter(reports.into_iter().map(|report| present(topology, report)));
     nodes.extend(absentees(topology));
 
@@ -91,6 +93,7 @@ fn present<'a>(topology: &Topology, report: &'a Report) -> Node<'a> {
         client_address: report.client_address,
         release: &report.release,
         place: report.position.as_ref().and_then(|(arc, key)| Some((*arc, topology.segment_at(key)?))),
+        is_gateway: report.is_gateway,
         bytes: report.bytes,
         max_bytes: report.max_bytes,
         disk_free_bytes: report.vitals.disk.map(|disk| disk.free),

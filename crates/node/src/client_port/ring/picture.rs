@@ -13,7 +13,7 @@ use super::nodes::{self, id};
 pub fn of(topology: &Topology, lifetime: Duration) -> Value {
     json!({
         "entrance": id(topology.entrance),
-        "replicas": topology.nodes[0].ring_config.map(|ring_config| ring_config.replicas),
+        "replicas": topology.report_of_entrance().ring_config.map(|ring_config| ring_config.replicas),
         "lifetime_ms": lifetime.as_millis() as u64,
         "verdict": topology.verdict(),
         "traffic": topology.client_traffic(),

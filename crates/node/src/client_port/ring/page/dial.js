@@ -81,7 +81,7 @@ export class Dial {
   constructor(ring) {
     this.ring = ring;
     this.arcs = [...Array(ring.replicas ?? 0).keys()];
-    const spares = ring.nodes.filter(node => node.figures && !node.figures.place);
+    const spares = ring.nodes.filter(node => node.figures && !node.figures.place && !node.figures.is_gateway);
     this.opening = Math.min(OPENING[1], OPENING[0] + OPENING_PER_SPARE * spares.length);
     this.arcWidth = (TURN - this.opening + ARC_GAP) / this.arcs.length;
     this.seats = this.arcs.flatMap(arc =>

@@ -23,7 +23,8 @@ const worst = node => node.conditions[0] ?? "healthy";
 export const health = node =>
   node.conditions.length ? node.conditions.map(name => CONDITIONS[name].text).join(", ") : "healthy";
 
-function holds({ place, bytes, max_bytes }) {
+function holds({ place, bytes, max_bytes, is_gateway }) {
+  if (is_gateway) return "a gateway";
   if (!place && !bytes) return "a spare";
   return max_bytes ? `${size(bytes)} of ${size(max_bytes)}` : size(bytes);
 }

@@ -11,8 +11,9 @@ use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::reserved::RENEWAL_BACKLOG;
+use torc_protocol::room::{Room, Space};
 use torc_sim::script::*;
-use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Trace, simulate};
+use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Topology, Trace, simulate};
 
 const OUTAGE: Duration = Duration::from_secs(30);
 
@@ -138,6 +139,22 @@ fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
     }
     counts.insert(entries(&mut ring).len());
     assert_eq!(counts, BTreeSet::from([0, 3000]));
+}
+
+/// Reads go on meanwhile, so only the members' own word shows the outage.
+#[test]
+fn leases_outlast_a_time_in_which_most_disks_are_too_full_to_renew_them() {
+    let three_disks_fill_up = |ring: &mut Scenario| {
+        let members = Topology::of(ring).group_of("key1").machines();
+        for id in ring.machines() {
+            let space = if members[..3].contains(&id) { Space::Exhausted } else { Space::Low };
+            ring.set_room(id, Room { spare: 0, space });
+        }
+        assert_eq!(call(ring, Request::Renew { lease: 1 }), Reply::Refused);
+        ring.run_for(OUTAGE);
+        ring.machines().into_iter().for_each(|id| ring.set_room(id, Room::UNLIMITED));
+    };
+    assert_eq!(survivors(None, three_disks_fill_up), 10);
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub(super) fn note_delay(backend: &impl Backend, delay: Duration) {
 }
 
 /// Does nothing if another stream has just done it. The report goes on if its stream ends, as it may for that very backlog.
-fn report(backend: &impl Backend) {
+pub(super) fn report(backend: &impl Backend) {
     let Ok(mut reported_at) = REPORTED_AT.try_lock() else { return };
     if reported_at.is_some_and(|at| at.elapsed() < BACKLOG_REPORTED_EVERY) {
         return;
@@ -54,7 +54,10 @@ fn report(backend: &impl Backend) {
     tokio::spawn(async move {
         let host = OnRuntime(&backend);
         let call = Call::new(&host, REPORT_TIMEOUT);
-        while call.report_backlog().await == Err(Refusal::Overloaded) {
+        let began = Instant::now();
+        while matches!(call.report_backlog().await, Err(Refusal::Overloaded | Refusal::NoRoom))
+            && began.elapsed() < REPORT_TIMEOUT
+        {
             sleep(AFTER_SHEDDING).await;
         }
         drop(reported_at);

@@ -197,7 +197,12 @@ async fn renew<B: Backend>(
             Err(Error::Refused(Refusal::Overloaded)) => {
                 return Err(lease_failure(Refusal::Unavailable.into()));
             }
-            Err(error) => return Err(lease_failure(error)),
+            Err(error) => {
+                if matches!(error, Error::Refused(Refusal::NoRoom)) && !seems_gone {
+                    backlog::report(backend);
+                }
+                return Err(lease_failure(error));
+            }
         }
     };
     Ok(pb::LeaseKeepAliveResponse {

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use strum::VariantArray;
 use torc_protocol::keys::{Direction, Value};
+use torc_protocol::room::Room;
 use torc_protocol::store::{Change, Extent, Loaded, LostRows, Miss, Store, Table, Visitor};
 
 use super::cache::Cache;
@@ -91,6 +92,7 @@ struct Platter {
     scans: usize,
     value_bytes_read: Arc<AtomicUsize>,
     cold_share: f64,
+    room: Room,
     logged: Option<Logged>,
 }
 
@@ -123,6 +125,10 @@ impl Disk {
     /// From now on, this share of the reads that may not wait find that their rows are not in memory.
     pub fn set_cold_share(&self, share: f64) {
         self.platter().cold_share = share;
+    }
+
+    pub fn set_room(&self, room: Room) {
+        self.platter().room = room;
     }
 
     /// From now on, each sync goes through a WAL.
@@ -229,6 +235,10 @@ impl Mounted {
 }
 
 impl Store for Mounted {
+    fn room(&self) -> Room {
+        self.disk.platter().room
+    }
+
     fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
         self.visible.0[table as usize].get(key).cloned()
     }

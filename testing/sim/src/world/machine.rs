@@ -14,6 +14,7 @@ use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::Key;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::Report;
+use torc_protocol::room::Room;
 use torc_protocol::store::{LostRows, Table};
 use torc_protocol::time::{Instant, Timestamp};
 
@@ -394,6 +395,13 @@ impl World {
         self.note(format_args!("{id:?} lacks {cold_share} of its rows in memory"));
         if let Some(disk) = &self.machines[id.0].disk {
             disk.set_cold_share(cold_share);
+        }
+    }
+
+    pub fn set_room(&mut self, id: MachineId, room: Room) {
+        self.note(format_args!("{id:?} has {room:?}"));
+        if let Some(disk) = &self.machines[id.0].disk {
+            disk.set_room(room);
         }
     }
 

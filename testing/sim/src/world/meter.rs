@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use torc_protocol::keys::{Direction, Value};
+use torc_protocol::room::Room;
 use torc_protocol::store::{Change, HEAD_BYTES, Head, Loaded, LostRows, Miss, Store, Table, Visitor};
 
 pub(super) struct Metered<S> {
@@ -20,6 +21,10 @@ impl<S> Metered<S> {
 }
 
 impl<S: Store> Store for Metered<S> {
+    fn room(&self) -> Room {
+        self.store.room()
+    }
+
     fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
         self.store.get(table, key).inspect(|value| self.count(table, value))
     }

@@ -18,4 +18,7 @@ If most of a group is that slow, the promise can still be missed.
 
 **The test** is `a_voter_releases_an_expired_intent_although_views_change_faster_than_it_pulls`. It also shows that the lock stays if new views cancel the round.
 
+**The model** `expiry` was written afterwards, and found both rules safe. It did correct the argument above. A round may count a source that then loses its seat, while the commit was applied by a majority of the next view.
+The intent then goes without its write. That is harmless, since that majority has it, and the voter merely lags.
+
 **What stays open.** A split, or a restart of a source that is still needed, begins the round anew.

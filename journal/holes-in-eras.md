@@ -35,5 +35,17 @@ A file that marks the folder, with a step to remove it, would have mended only t
 ## What was not changed
 
 - **A commit that the signers of a lossy range have only accepted is dropped**, which the old design kept. Their disks are the same as in the run in which the lost managers aborted it, and its client was told so. To keep it would trade a loss that the operator has confirmed for a write that never happened.
-- **A learner that was rebooted and seated again is believed** when its disk says that it never voted, so its predecessor counts. That is the trust which a recovery gives every rebooted disk.
-- These were seen only on paper, and each needs several rounds and a further fault. A witness that has installed a plan no longer objects to a disk that has not. And a repeat needs fewer of the old seats if some were empty, so two operators on two sides of a cut could both be told that they lose nothing.
+
+## The second attack
+
+Three suspicions had been left on paper, as needing several rounds and a further fault. All three were real, and reading them again gave a fourth. In each the command said that nothing was lost.
+The first has a story in `seals.rs`. All have tests on hand-written inventories, and all but the second are flaws of the models `era::repeat` and `era::plan`.
+
+| hole | the fix |
+|---|---|
+| A witness that had installed a plan no longer objected to an old disk that had not. The repeat counted that disk. | The plan's summary says which signers were refuted. That also outlasts the witness's death, which keeping its rows would not. |
+| A spare that had installed a plan likewise forgot that it had heard of later views. | The summary lists those epochs, until the range has a higher one. |
+| A repeat counted a seat that the first plan had found empty, although its node was cut off by then. There the node made a majority with the silent ones, and both sides served. | The empty seats' nodes must sign again. |
+| A learner voted, went back to an older disk, and was seated again. The view then named the new run, so the witnesses' objection was spent, and the predecessor counted for the seat. Heirs and excused members passed for empty in the same way. | A stay with a gap does not count, as in a catch-up. An heir's disk must speak for the run that signed, and an excused member's for all its runs. |
+
+The last had been put down as the trust that every rebooted disk gets. That was wrong, since that trust ends at an objection. The price of the last two fixes is that a bare majority with a learner in it is more often called lossy.

@@ -10,7 +10,9 @@ use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
+use torc_models::era::repeat::Repeat;
 use torc_models::era::seals::Seals;
+use torc_models::expiry::Expiry;
 use torc_models::handover::Handover;
 use torc_models::mending::Mending;
 use torc_models::read_locks::ReadLocks;
@@ -33,6 +35,8 @@ enum Command {
     Commit(Commit),
     RollCall(RollCall),
     EraSeals(Seals),
+    EraRepeat(Repeat),
+    Expiry(Expiry),
     EraPlan(Plan),
     EraOrphan(Orphan),
     Vacancy(Vacancy),
@@ -67,6 +71,8 @@ fn main() -> ExitCode {
         Command::Handover(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),
+        Command::EraRepeat(model) => exhaust(model),
+        Command::Expiry(model) => exhaust(model),
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),

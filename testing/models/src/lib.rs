@@ -11,6 +11,7 @@
 //! - [`mending`]: a replica that has lost a key to damage must fetch it, and its intents, from a majority of sound ones;
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
 //! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
+//! - [`expiry`]: the first majority to answer is enough to release an expired intent, and to resolve a timestamp;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
@@ -32,6 +33,7 @@ pub mod commit;
 pub mod cover;
 pub mod descent;
 pub mod era;
+pub mod expiry;
 pub mod handover;
 pub mod mending;
 pub mod read_locks;

@@ -8,7 +8,9 @@ use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
+use torc_models::era::repeat::{self, Repeat};
 use torc_models::era::seals::{self, Seals};
+use torc_models::expiry::{self, Expiry};
 use torc_models::handover::{self, Handover};
 use torc_models::mending::{self, Mending};
 use torc_models::read_locks::{self, ReadLocks};
@@ -466,7 +468,7 @@ fn a_lossless_plan_has_every_write() {
 
 #[test]
 fn a_lossless_plan_bears_an_old_disk() {
-    check(&[plan::Flaw::RefutedDiskCounts], |flaw| {
+    check(&[plan::Flaw::RefutedDiskCounts, plan::Flaw::GapIsIgnored], |flaw| {
         exhaust(Plan { changes: 1, spares: 1, old_disk: true, flaw })
     });
 }
@@ -477,4 +479,16 @@ fn a_plan_that_confuses_the_halves_of_a_split_loses_a_write() {
     let flaw = Some(plan::Flaw::HighestViewOfEitherHalf);
     let result = exhaust(Plan { changes: 3, spares: 1, old_disk: false, flaw });
     assert!(matches!(result, Err(Refutation::Violated { .. })), "{result:?}");
+}
+
+#[test]
+fn a_repeat_counts_no_old_disk_and_no_seat_twice() {
+    check(&[repeat::Flaw::ObjectionIsForgotten], |flaw| exhaust(Repeat { old_disk: true, flaw }));
+    check(&[repeat::Flaw::EmptySeatNeedNotSign], |flaw| exhaust(Repeat { old_disk: false, flaw }));
+}
+
+#[test]
+fn the_first_majority_releases_an_expired_intent_although_the_view_changes() {
+    use expiry::Flaw::*;
+    check(&[FailedPullCounts, DroppedPullCounts, ResolvesByBestSources], |flaw| exhaust(Expiry { flaw }));
 }

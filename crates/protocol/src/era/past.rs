@@ -53,8 +53,9 @@ impl<'a> Past<'a> {
             Seat::Found(node) => Some(node),
             _ => None,
         }));
-        let empty = seats.iter().filter(|&&seat| seat == Seat::Empty).count();
-        let has_majority = found.len() + empty >= view.majority();
+        let empty = view.members.iter().zip(&seats).filter(|&(_, &seat)| seat == Seat::Empty);
+        let voteless = Vec::from_iter(empty.map(|(member, _)| member.peer.id));
+        let has_majority = found.len() + voteless.len() >= view.majority();
         let kept_to = kept_to(&sources);
         let lacks_older_data =
             kept_to < base_to_reach(view.bases(), |arc| matches!(seats[arc], Seat::Found(_)));
@@ -72,14 +73,16 @@ impl<'a> Past<'a> {
 
         let quorum = match unserved {
             Some(old) => {
-                let mut speakers = old.speakers.clone();
-                speakers.retain(|&node| sources.iter().any(|it| it.node() == node));
-                let suffices = speakers.len() >= usize::from(old.needed) && kept_to >= old.base;
-                suffices.then_some(OldQuorum { speakers, ..*old })
+                let mut left = old.clone();
+                left.speakers.retain(|&node| sources.iter().any(|it| it.node() == node));
+                left.voteless.retain(|node| signers.contains_key(node) && !left.speakers.is_empty());
+                let seats = left.speakers.len() + left.voteless.len();
+                (seats >= usize::from(old.needed) && kept_to >= old.base).then_some(left)
             }
             None if has_majority && is_last && !found.is_empty() && !lacks_older_data => Some(OldQuorum {
-                needed: view.majority().saturating_sub(empty).max(1) as u8,
+                needed: view.majority() as u8,
                 speakers: found.clone(),
+                voteless,
                 base: view.bases().map(|(_, base)| base).max().unwrap_or_default().min(kept_to),
             }),
             None => None,
@@ -101,7 +104,8 @@ impl<'a> Past<'a> {
 
     fn lossy(view: Option<&'a Arc<View>>, sources: Vec<Held<'a>>, kind: LossKind) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
-        let quorum = OldQuorum { needed: speakers.len() as u8, speakers, base: Timestamp::ZERO };
+        let quorum =
+            OldQuorum { needed: speakers.len() as u8, speakers, voteless: Vec::new(), base: Timestamp::ZERO };
         Self { view, sources, quorum, loss: Some(kind) }
     }
 }
@@ -188,13 +192,17 @@ impl Evidence<'_> {
         }
         let heir = matches!(member.origin, Origin::Heir(_));
         let stays = member.stays().skip(member.is_lost().into()).take(if heir { 1 } else { usize::MAX });
-        for Predecessor { peer, incarnation, replica_id, .. } in stays {
+        for Predecessor { peer, incarnation, replica_id, has_gap, .. } in stays {
             let Some(signer) = signers.get(&peer.id) else { return Seat::Silent };
             let copy = held.iter().find(|it| {
                 let is_of_stay = |id| id == replica_id || replica_id.is_merged_from(id);
                 it.node() == peer.id && it.holding.replica_id.is_some_and(is_of_stay)
             });
-            let mut runs = [incarnation].into_iter().chain(copy.and_then(|it| it.holding.caught_up_in));
+            // The view names only the run that was seated last. An heir may have voted in any since its seal.
+            let has_installed = held.iter().all(|it| it.signer.era <= signer.era);
+            let signature = signer.inventory.summary.signature_of(peer.id).filter(|_| heir && has_installed);
+            let first_run = copy.map_or(signature.map(|it| it.sealed_in), |it| it.holding.caught_up_in);
+            let mut runs = [incarnation].into_iter().chain(first_run);
             if runs.any(|run| !signer.speaks_for(run) || signer.is_copied_since(run) && !is_moved_whole) {
                 return Seat::Refuted;
             }
@@ -204,6 +212,9 @@ impl Evidence<'_> {
                 Some(copy) if copy.holding.is_whole => return Seat::Refuted,
                 // It has voted, or may have let go of a copy with which it had.
                 _ if copy.is_some() || has_moved_on => return Seat::Silent,
+                // An earlier run may have voted, and a witness's objection ends once the next has been seated.
+                _ if has_gap && !heir => return Seat::Silent,
+                _ if member.origin == Origin::Excused && !signer.has_every_run() => return Seat::Silent,
                 _ => {}
             }
         }

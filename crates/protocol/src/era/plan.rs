@@ -28,6 +28,7 @@ struct PlannedRange<'a> {
     /// The highest that any signer has heard of.
     epoch: Epoch,
     past: Past<'a>,
+    later_epochs: BTreeSet<(NodeId, KeyRange, Epoch)>,
 }
 
 impl EraPlan {
@@ -37,14 +38,14 @@ impl EraPlan {
         if signers.len() <= replicas / 2 {
             return Err(too_few(replicas / 2 + 1));
         }
-        let pieces = pieces(signers)?;
+        let pieces = pieces(signers, last)?;
         let silent = silent(signers, &pieces);
         let clock = signers.values().map(|it| it.inventory.clock).max().unwrap_or_default();
         let leap = leap_from(clock, signers);
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
-        for PlannedRange { range, epoch, past } in &pieces {
+        for PlannedRange { range, epoch, past, .. } in &pieces {
             let mut view = View {
                 range: range.clone(),
                 epoch: epoch.next(),
@@ -82,9 +83,11 @@ impl EraPlan {
                     node,
                     sealed_in: signers[&node].sealed_in,
                     assignments,
+                    is_refuted: signers[&node].is_refuted,
                 })
                 .collect(),
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
+            later_epochs: pieces.iter().flat_map(|it| it.later_epochs.iter().cloned()).collect(),
         });
         let losses = pieces.into_iter().filter_map(|PlannedRange { range, past, .. }| {
             Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources) })
@@ -114,7 +117,7 @@ fn leap_from(clock: Timestamp, signers: &Signers) -> Timestamp {
 
 /// Judges the keys between each two borders of any replica, and joins the neighbours that are alike. So half a split stands,
 /// and a merge that a source has missed is undone.
-fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<PlannedRange<'a>>, Obstacle> {
+fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<PlannedRange<'a>>, Obstacle> {
     let held = || {
         signers
             .values()
@@ -136,6 +139,7 @@ fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<PlannedRange<'a>>, Obstacle> 
     for (&node, signer) in signers {
         signer.inventory.records.iter().for_each(|(range, epoch)| note_epoch(node, range, *epoch));
     }
+    last.later_epochs.iter().for_each(|(node, range, epoch)| note_epoch(*node, range, *epoch));
 
     let mut pieces: Vec<PlannedRange> = Vec::new();
     for (index, start) in starts.iter().enumerate() {
@@ -143,9 +147,15 @@ fn pieces<'a>(signers: &Signers<'a>) -> Result<Vec<PlannedRange<'a>>, Obstacle> 
         let range = KeyRange { start: start.clone(), end };
         let epoch = heard[index].iter().map(|&(_, epoch)| epoch).max().unwrap_or_default();
         let past = Past::of(&range, &covering[index], &heard[index], signers)?;
+        let later =
+            heard[index].iter().filter(|&&(_, epoch)| past.view.is_some_and(|view| epoch > view.epoch));
+        let mut later_epochs = later.map(|&(node, epoch)| (node, range.clone(), epoch)).collect();
         match pieces.last_mut().filter(|before| before.past == past) {
-            Some(before) => (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch)),
-            None => pieces.push(PlannedRange { range, epoch, past }),
+            Some(before) => {
+                (before.range.end, before.epoch) = (range.end, epoch.max(before.epoch));
+                before.later_epochs.append(&mut later_epochs);
+            }
+            None => pieces.push(PlannedRange { range, epoch, past, later_epochs }),
         }
     }
     Ok(pieces)

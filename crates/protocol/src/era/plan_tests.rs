@@ -135,7 +135,7 @@ impl Disks {
 
     fn try_plan(&self) -> Result<EraPlan, Obstacle> {
         let era = Era { number: self.1.era.number + 1, nonce: 1 };
-        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values())), 5)
+        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values()), &self.1), 5)
     }
 
     fn plan(&self) -> EraPlan {
@@ -163,7 +163,10 @@ impl Disks {
                 (copy.view, copy.replica_id, copy.caught_up_in, copy.is_whole) =
                     (view.clone(), None, None, !was_empty);
             }
-            self.inventory(node).clock = plan.summary.began_at;
+            let inventory = self.inventory(node);
+            (inventory.clock, inventory.summary) = (plan.summary.began_at, plan.summary.clone());
+            inventory.witnessed.clear();
+            inventory.records.clear();
             self.0.get_mut(&node).unwrap().era = plan.summary.era;
         }
         Self(self.0, plan.summary)
@@ -253,6 +256,71 @@ fn a_repeat_loses_nothing_as_long_as_the_past_is_on_its_signers() {
         assert_eq!(of(&[0, 1, 2]).without(0).loss(), Some(LossKind::RecentWrites), "one of three dies");
         assert_eq!(of(&[0, 1, 2]).merged(1).without(0).loss(), None, "it had been merged");
     }
+}
+
+#[test]
+fn a_repeat_remembers_the_objection_of_a_witness_that_has_installed_the_plan() {
+    let of = |nodes: &[u64]| {
+        Disks::of(&first_view(), nodes)
+            .with(|it| it.inventory(24).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })])
+            .installed(|node| node == 24)
+    };
+    assert_eq!(of(&[0, 1, 2]).loss(), Some(LossKind::RefutedDisks));
+    assert_eq!(of(&[0, 1, 2, 3]).without(3).loss(), Some(LossKind::RefutedDisks));
+    assert_eq!(of(&[0, 1, 2]).installed(|node| node == 24).loss(), Some(LossKind::RefutedDisks));
+    assert_eq!(of(&[0, 1, 2, 3]).loss(), None);
+}
+
+#[test]
+fn a_repeat_remembers_a_later_view_of_which_only_a_spare_had_heard() {
+    let disks = Disks::of(&first_view(), &[0, 1, 2])
+        .with(|it| it.inventory(24).records.push((KeyRange::ALL, Epoch(9))))
+        .installed(|node| node == 24);
+    assert_eq!(disks.loss(), Some(LossKind::RecentWrites));
+    assert!(disks.installed(|_| true).plan().summary.later_epochs.is_empty());
+}
+
+/// Node 0 has never voted. It signs, misses the plan, and is then cut off together with the two that had been silent.
+#[test]
+fn an_empty_seat_does_not_count_on_both_sides_of_a_cut() {
+    let mut founding = first_view();
+    founding.members[0].origin = Origin::Founder;
+    let with_empty = |nodes: &[u64]| Disks::of(&founding, nodes).with(|it| _ = it.inventory(0));
+    let first_side = || with_empty(&[1, 2]).installed(|node| node != 0);
+    assert_eq!([first_side().loss(), with_empty(&[3, 4]).loss()], [None; 2]);
+    assert_eq!(first_side().without(0).loss(), Some(LossKind::RecentWrites));
+}
+
+/// Each may have voted, and has gone back to a disk from before. A witness has objected, and the new run has been seated.
+#[test]
+fn an_old_disk_that_was_seated_again_does_not_pass_for_one_that_has_never_voted() {
+    let run = Incarnation(2);
+    let loss = |disks: Disks, node: u64| {
+        let disks = disks.with(|it| {
+            it.inventory(node).runs =
+                DiskRuns { runs: vec![Milestone { run, count: 8 }], floor: 7, copied: 0 };
+            (it.copy(node).replica_id, it.copy(node).caught_up_in) = (None, None);
+            for holding in it.0.values_mut().flat_map(|it| &mut it.inventory.as_mut().unwrap().holdings) {
+                Arc::make_mut(&mut holding.view).members[0].incarnation = run;
+            }
+        });
+        disks.loss().is_some()
+    };
+    let mut relief = relieved(None);
+    let Origin::Relieves { has_gap, .. } = &mut relief.members[0].origin else { unreachable!() };
+    *has_gap = true;
+    let mut excused = first_view();
+    excused.members[0].origin = Origin::Excused;
+    let mut vacated = excused.clone();
+    vacated.members[0].vacant_until = Some(Epoch(5));
+    let heirs = Disks::of(&first_view(), &[0, 1, 2, 3, 4]).installed(|_| true).merged(1).merged(2);
+    let losses = [
+        loss(Disks::of(&relief, &[0, 9, 1, 2]), 9),
+        loss(Disks::of(&excused, &[0, 1, 2]), 0),
+        loss(Disks::of(&vacated, &[0, 1, 2]), 0),
+        loss(heirs.without(3).without(4), 0),
+    ];
+    assert_eq!(losses, [true; 4]);
 }
 
 #[test]

@@ -332,7 +332,7 @@ impl Recovery {
         if !is_forced && stuck.is_empty() && responses.iter().all(|it| it.seals.is_empty()) {
             return self.finish(now, self.success());
         }
-        let signers = signers(&responses);
+        let signers = signers(&responses, &self.last);
         let plan =
             match EraPlan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas()) {
                 Ok(plan) => plan,

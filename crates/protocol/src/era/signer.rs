@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::types::{Era, Incarnation, NodeId, Peer};
-use crate::wire::{Holding, Inventory, Milestone, Response};
+use crate::wire::{Holding, Inventory, Milestone, PlanSummary, Response};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Signer<'a> {
@@ -25,8 +25,8 @@ pub(super) struct Held<'a> {
     pub holding: &'a Holding,
 }
 
-/// Leaves out the responses that have no inventory.
-pub(super) fn signers<'a>(responses: &[&'a Response]) -> Signers<'a> {
+/// Leaves out the responses that have no inventory. `last` sums up the newest plan that any of them has installed.
+pub(super) fn signers<'a>(responses: &[&'a Response], last: &PlanSummary) -> Signers<'a> {
     let inventories = responses.iter().filter_map(|&response| Some((response, response.inventory.as_ref()?)));
     let by_id = BTreeMap::from_iter(inventories.map(|answer| (answer.0.peer.id, answer)));
     let mut refuted = BTreeSet::new();
@@ -42,7 +42,8 @@ pub(super) fn signers<'a>(responses: &[&'a Response]) -> Signers<'a> {
         }
     }
     let signer = |(node, (response, inventory)): (NodeId, (&Response, &'a Inventory))| {
-        let is_refuted = refuted.contains(&node);
+        let was_refuted = response.era < last.era && last.signature_of(node).is_some_and(|it| it.is_refuted);
+        let is_refuted = was_refuted || refuted.contains(&node);
         (
             node,
             Signer {
@@ -68,6 +69,11 @@ impl Signer<'_> {
     /// Whether its disk has everything that `run` wrote, as far as any witness knows.
     pub fn speaks_for(&self, run: Incarnation) -> bool {
         !self.is_refuted && self.inventory.runs.runs.iter().any(|it| it.run == run)
+    }
+
+    /// Whether its disk has never been objected to or copied, as far as it can still tell.
+    pub fn has_every_run(&self) -> bool {
+        (self.inventory.runs.floor, self.inventory.runs.copied) == (0, 0)
     }
 
     /// Whether its files have been copied since `run`, so that the originals may have gone on.

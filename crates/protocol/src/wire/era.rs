@@ -24,6 +24,8 @@ pub(crate) struct PlanSummary {
     pub signatures: Vec<Signature>,
     /// At or above every timestamp that a signer has served.
     pub began_at: Timestamp,
+    /// The epochs that signers knew of beyond the views on which it builds. They forget those when they install it.
+    pub later_epochs: Vec<(NodeId, KeyRange, Epoch)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub(crate) struct Signature {
     pub sealed_in: Incarnation,
     /// How many its share has.
     pub assignments: u32,
+    /// Whether a witness had objected to its disk. That too is forgotten by installing the plan.
+    pub is_refuted: bool,
 }
 
 impl PlanSummary {

@@ -154,7 +154,9 @@ pub(crate) struct Heir {
 pub(crate) struct OldQuorum {
     /// The signers that have the past of a seat.
     pub speakers: Vec<NodeId>,
-    /// So many of them have it all between them, if one of the copies has resolved `base`.
+    /// The signers whose seats have never voted. If those counted without signing, they would count on both sides of a cut.
+    pub voteless: Vec<NodeId>,
+    /// So many of both kinds have it all between them, if one is a speaker and one of the copies has resolved `base`.
     pub needed: u8,
     pub base: Timestamp,
 }

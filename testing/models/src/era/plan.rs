@@ -47,6 +47,8 @@ pub enum Flaw {
     RefutedDiskCounts,
     /// A member that has let go of its copy passes for one that has never voted.
     FormerMemberCounts,
+    /// A learner that was seated again after a reboot is believed when its disk says that it has never voted.
+    GapIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -262,9 +264,12 @@ impl Plan {
         let Some((node, old)) = state.snapshot.filter(|_| state.is_written) else { return true };
         let mut disks = state.disks;
         disks[usize::from(node)] = old;
-        let refuted = (old.views != state.disk(node).views).then_some(node);
+        // Once such a learner has been seated again no witness objects, but its view notes a gap.
+        let has_gap = !old.has_caught_up[KEY] && state.disk(node).has_caught_up[KEY];
+        let is_known = old.views != state.disk(node).views || has_gap && !self.has(Flaw::GapIsIgnored);
+        let refuted = is_known.then_some(node);
         let mut cases =
-            Set::all_within(self.nodes()).filter(|it| refuted.is_some() || it.count() == self.nodes());
+            Set::all_within(self.nodes()).filter(|it| is_known || has_gap || it.count() == self.nodes());
         cases.all(|signers| {
             let outcome =
                 self.base(state, &disks, signers).map(|view| self.outcome(view, &disks, signers, refuted));

@@ -7,6 +7,8 @@ use torc_protocol::era::{self, Era, Stage};
 use torc_sim::script::*;
 use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
+use super::late_views::changes_a_view;
+
 const FORCED: Operator = Operator { even_if_healthy: true, ..LOSING_NOTHING };
 const ENTRANCE: MachineId = MachineId(0);
 const LAST: MachineId = MachineId(4);
@@ -159,4 +161,52 @@ fn a_recovery_from_a_disk_that_was_copied_while_sealed_leaps_again() {
     assert_eq!(read(&mut ring, members[1], Span::new("a", "z")), ["a"]);
     let given_up_at = ring.report(members[1]).expect("it runs").seats[0].given_up_at;
     assert!(given_up_at.0.cast_signed() > lost.revision, "a write is lost, but the history goes on");
+}
+
+/// A write was on three disks, of which two are lost and one is old. Only spares install the first plan, and so clear their rows
+/// as witnesses.
+#[test]
+fn a_second_command_still_knows_that_a_disk_is_old() {
+    let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning::default());
+    ring.ignore_invariants();
+    write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
+    let members = ring.settle().group_of("a").machines();
+    let (old, lost, unaware) = (members[0], [members[1], members[2]], [members[3], members[4]]);
+    ring.run_for(PROMISE);
+    let copy = ring.copy_disk(old).expect("it has a disk");
+    lose(&mut ring, move |it| changes_a_view(it) || unaware.contains(&it.to) != unaware.contains(&it.from));
+    write(&mut ring, old, |_| Request::of([put("b", "lost")]));
+    ring.run_for(3 * PROMISE);
+    lost.into_iter().for_each(|node| ring.destroy(node));
+    ring.roll_back(old, copy);
+    ring.run_for(SECOND);
+    // The old disk does not hear the objections itself.
+    let is_held_up =
+        move |it: &Envelope| changes_a_view(it) || it.to == old && it.carries(MessageKind::WitnessAck);
+    lose(&mut ring, is_held_up);
+    ring.start(old);
+    ring.run_for(PROMISE);
+
+    let spare = ring.running().into_iter().rfind(|node| !members.contains(node)).expect("there are spares");
+    let command = ring.begin_recovery(spare, TRUSTING_OLD_DISKS);
+    assert!(ring.step_until(2 * PROMISE, |ring| ring.running().into_iter().all(|it| is_sealed(ring, it))));
+    let spreads_plan = |it: &Envelope| carries_any(it, &[MessageKind::EraOrder, MessageKind::EraShare]);
+    lose(&mut ring, move |it| is_held_up(it) || members.contains(&it.to) && spreads_plan(it));
+    run_to(&mut ring, command, Stage::Installing);
+    ring.run_for(2 * SECOND);
+    ring.kill_command(command);
+    let has_new_seat = |&node: &MachineId| {
+        ring.era_of(node) > Some(Era::FIRST) && !ring.report_from_disk(node).unwrap().seats.is_empty()
+    };
+    let seated = Vec::from_iter(ring.running().into_iter().filter(has_new_seat));
+    assert_eq!(seated.len(), 2);
+    seated.into_iter().for_each(|node| ring.destroy(node));
+    ring.run_for(SECOND);
+    heal(&mut ring);
+    let outcome = ring.try_to_recover(unaware[0], LOSING_NOTHING);
+    assert_eq!(
+        outcome,
+        Some(era::RecoveryOutcome::Declined),
+        "a write is lost, but it has said that nothing is"
+    );
 }

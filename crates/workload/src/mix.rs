@@ -62,9 +62,9 @@ impl Habits {
     }
 }
 
-type Weights = [u32; Kind::ALL.len()];
+pub type Weights = [u32; Kind::ALL.len()];
 
-fn parse_weights(text: &str) -> Result<Weights> {
+pub fn parse_weights(text: &str) -> Result<Weights> {
     let mut weights = Weights::default();
     for part in text.split(',') {
         let (kind, weight) = part.split_once('=').context("each part must be KIND=WEIGHT")?;

@@ -57,6 +57,10 @@ impl Kind {
         (Self::NewestPage, 8),
     ];
 
+    /// What a crowd does, most of the time.
+    const WEIGHTS_IN_A_CROWD: [(Self, u32); 4] =
+        [(Self::NewestPage, 10), (Self::Append, 6), (Self::Get, 3), (Self::Edit, 1)];
+
     pub fn all() -> impl Iterator<Item = Self> {
         Self::WEIGHTS.into_iter().map(|(kind, _)| kind).chain([Self::NextPage, Self::PastRead])
     }
@@ -71,6 +75,7 @@ pub struct Workload {
     follow_ups: BTreeMap<usize, (Kind, Read)>,
     values_written: u64,
     appended: u64,
+    is_crowd: bool,
 }
 
 impl Workload {
@@ -83,15 +88,23 @@ impl Workload {
             follow_ups: BTreeMap::new(),
             values_written: 0,
             appended: 0,
+            is_crowd: false,
         }
+    }
+
+    /// In a crowd, most requests append to the listing or ask for one and the same page of it.
+    pub fn set_crowd(&mut self, is_crowd: bool) {
+        self.is_crowd = is_crowd;
     }
 
     pub fn next(&mut self, client: usize) -> (Kind, Request) {
         if let Some((kind, read)) = self.follow_ups.remove(&client) {
             return (kind, Request::of([Step::Read(read)]));
         }
+        let follows_crowd = self.is_crowd && self.rng.random_ratio(9, 10);
+        let weights = if follows_crowd { &Kind::WEIGHTS_IN_A_CROWD[..] } else { &Kind::WEIGHTS };
         let (kind, _) =
-            *Kind::WEIGHTS.choose_weighted(&mut self.rng, |(_, weight)| *weight).expect("positive weights");
+            *weights.choose_weighted(&mut self.rng, |(_, weight)| *weight).expect("positive weights");
         let step = match kind {
             Kind::Edit => return (kind, self.edit()),
             Kind::Mixed => return (kind, self.mixed()),
@@ -232,7 +245,8 @@ impl Workload {
     }
 
     fn newest_page(&mut self) -> Read {
-        Read { limit: Some(self.rng.random_range(1..=5)), descending: true, ..Read::of(self.listing()) }
+        let limit = if self.is_crowd { 4 } else { self.rng.random_range(1..=5) };
+        Read { limit: Some(limit), descending: true, ..Read::of(self.listing()) }
     }
 
     fn listing(&self) -> Span {

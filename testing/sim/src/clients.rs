@@ -21,6 +21,8 @@ pub struct Load {
     pub in_step: bool,
     /// The share of calls whose timeout may well end in mid-commit.
     pub short_timeouts: f64,
+    /// Whether they mostly write one listing and read its newest page, so that this comes to be shared.
+    pub is_crowd: bool,
 }
 
 impl Load {
@@ -47,9 +49,11 @@ impl Clients {
     pub fn new(load: Load, mut dice: Dice) -> Self {
         let mut idle = Schedule::default();
         (0..load.clients).for_each(|client| _ = idle.plan(Duration::ZERO, client));
+        let mut workload = Workload::new(dice.seed(), "", load.cells);
+        workload.set_crowd(load.is_crowd);
         Self {
             load,
-            workload: Workload::new(dice.seed(), "", load.cells),
+            workload,
             dice,
             idle,
             last_asked: vec![Kind::Get; load.clients],
@@ -93,6 +97,7 @@ impl Clients {
     pub fn start_afresh(&mut self, world: &World) {
         self.take_answers(world);
         self.load.burst_gap = Duration::from_millis(100);
+        self.workload.set_crowd(false);
         self.never_answered = Kind::all().collect();
     }
 

@@ -36,6 +36,11 @@ pub struct Options {
     /// Gives every run clients of leases and named requests, and not only a quarter of them
     #[arg(long)]
     pub leases: bool,
+    // Gives every run to shared reads. It is off so that most runs have a wider mix of requests. Turn it on after a
+    // change to shared pages or to the sequencer. See journal/shared-pages.md.
+    /// Gives every run a crowd that reads one page, and not only a fifth of them
+    #[arg(long)]
+    pub crowd: bool,
     // Demands of every run that it heals without an operator. It is off because reboots and old disks need
     // runs too. Turn it on after a change to restarts. The gain was not measured. See
     // journal/tests-that-were-eased.md.
@@ -92,6 +97,7 @@ impl fmt::Display for Options {
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
             self.default_tuning.then(|| "default-tuning".into()),
             self.leases.then(|| "leases".into()),
+            self.crowd.then(|| "crowd".into()),
             self.only_kills.then(|| "only-kills".into()),
             self.long_life.then(|| "long-life".into()),
             self.bug.map(|bug| format!("bug {bug}")),

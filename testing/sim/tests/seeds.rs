@@ -2,10 +2,10 @@
 
 use rayon::prelude::*;
 use strum::VariantArray;
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::{Event, Events};
-use torc_sim::script::{PROMISE, SECOND, put, read, small_and_forgetful, write};
+use torc_sim::script::{SECOND, put, read, small_and_forgetful, write};
 use torc_sim::{Fault, Layout, MachineId, Options, Scenario, Tally, Trace, Verdict, simulate};
 
 fn seeds(count: u64) -> impl ParallelIterator<Item = u64> {
@@ -26,24 +26,6 @@ fn pass(seeds: impl ParallelIterator<Item = u64>, options: Options) -> Tally {
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     sum
-}
-
-/// Only about one seed in 500 has two readers want the same page at the same moment. Here they all do.
-fn crowd_at_a_tail() -> Events {
-    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
-    ring.settle();
-    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
-    for (client, via) in ring.running().into_iter().cycle().take(600).enumerate() {
-        let step = match client % 4 {
-            0 => put(&format!("tail/{client:03}"), client.to_string()),
-            _ => Step::Read(newest.clone()),
-        };
-        ring.submit(via, client, Request::of([step]), PROMISE);
-        ring.run_for(SECOND / 300);
-    }
-    ring.run_for(PROMISE);
-    ring.judge().unwrap();
-    ring.events()
 }
 
 /// Feeds share what they read only among hundreds of wide watches, which no seed has. Here a replica crashes under them.
@@ -78,7 +60,7 @@ fn crowd_of_wide_watches() -> Events {
 #[test]
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
     let mut tally = pass(seeds(400), Options::default());
-    *tally.entry("node.page_shared".into()).or_default() += crowd_at_a_tail().get(Event::PageShared);
+    assert!(tally["node.page_shared"] > 100, "the seeds seldom share a page");
     *tally.entry("node.sweep_shared".into()).or_default() += crowd_of_wide_watches().get(Event::SweepShared);
     // Seats are vacated only after long absences in rings without a spare.
     let small_rings = Options { nodes: Some(3), replicas: Some(3), long_life: true, ..Options::default() };

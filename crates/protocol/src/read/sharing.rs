@@ -37,7 +37,9 @@ pub(crate) struct SharedPageCall {
 impl SharedPageCall {
     /// Returns nothing unless the page is popular.
     pub fn begin(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
-        let read = only_page(transaction).filter(|read| cx.peers.popular_pages.contains(cx.io.now, read))?;
+        let read = only_page(transaction).filter(|read| {
+            cx.io.tuning.shares_every_page || cx.peers.popular_pages.contains(cx.io.now, read)
+        })?;
         Self::ask(cx, read.clone(), cx.io.now + timeout(cx))
     }
 

@@ -79,6 +79,21 @@ impl Packet {
         self.messages.iter().map(Message::weight).sum()
     }
 
+    /// The kind and the encoded size of each message inside. A relayed packet counts as its messages.
+    #[cfg(feature = "planted-bugs")]
+    pub fn sizes(&self) -> Vec<(Kind, usize)> {
+        let mut sizes = Vec::with_capacity(self.messages.len());
+        for (message, kind) in self.messages.iter().zip(self.kinds()) {
+            match message {
+                Message::Relay { packet, .. } | Message::Relayed(packet) => {
+                    sizes.extend(Self::decode(packet[0], &packet[1..]).iter().flat_map(Self::sizes))
+                }
+                _ => sizes.push((kind, crate::types::encoded_size(message))),
+            }
+        }
+        sizes
+    }
+
     /// The kinds of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torc_protocol::config::{Bug, Tuning};
-use torc_workload::{Day, FLEET_NODES, Kind};
+use torc_workload::{Day, FLEET_NODES, Habits, Kind, Weights, parse_weights};
 
 use super::rush::Bottleneck;
 use super::site::SHRINKAGE;
@@ -18,6 +18,12 @@ pub struct Setup {
     /// The traffic and the data grow with this
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(9..=1000))]
     pub nodes: u16,
+    /// Gives each node a link of so many Mbit/s each way and the values their full size, and lists the busiest links
+    #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u64).range(1..=100_000))]
+    pub links: Option<u64>,
+    /// Operations a second, in place of this ring's share of the day's traffic
+    #[arg(long, value_name = "KIND=RATE,...", value_parser = parse_weights)]
+    pub mix: Option<Weights>,
     /// How many nodes share a machine, and so fall sick together
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub nodes_per_machine: u16,
@@ -76,6 +82,20 @@ impl Setup {
         f64::from(self.nodes) / FLEET_NODES
     }
 
+    pub(super) fn habits(&self, day: Day) -> Habits {
+        let usual = day.habits();
+        Habits { mix: self.mix.unwrap_or(usual.mix), ..usual }
+    }
+
+    /// The site's operations a second.
+    pub(super) fn rate(&self, day: Day) -> f64 {
+        self.mix.map_or(day.peak() * self.scale(), |mix| mix.into_iter().map(f64::from).sum())
+    }
+
+    pub(super) fn shrinkage(&self) -> usize {
+        if self.links.is_some() { 1 } else { SHRINKAGE }
+    }
+
     /// Peak keeps it almost half busy, so that little traffic has to be simulated to overload it.
     pub(super) fn processor(&self, day: Day) -> Option<Processor> {
         (self.cpu || day.has_flood() || day == Day::Rush && self.bottleneck == Bottleneck::Processor)
@@ -83,7 +103,7 @@ impl Setup {
                 packet: Duration::from_micros(20),
                 message: Duration::from_micros(60),
                 client_request: Duration::from_micros(60),
-                kilobyte: Duration::from_micros(20) * SHRINKAGE as u32,
+                kilobyte: Duration::from_micros(20) * self.shrinkage() as u32,
             })
     }
 
@@ -107,15 +127,15 @@ impl Setup {
 }
 
 pub fn tuning(day: Day, setup: &Setup) -> Tuning {
-    let usual = Tuning::default();
+    let (usual, shrinkage) = (Tuning::default(), setup.shrinkage());
     let mut tuning = Tuning {
         suspect_rate: day.suspect_rate(),
-        copy_bandwidth: usual.copy_bandwidth / SHRINKAGE as u64,
-        chunk_bytes: usual.chunk_bytes / SHRINKAGE,
-        bulk_write_bytes: usual.bulk_write_bytes / SHRINKAGE,
-        sample_bytes: usual.sample_bytes / SHRINKAGE as u64,
-        min_segment_bytes: usual.min_segment_bytes / SHRINKAGE as u64,
-        max_segment_bytes: usual.max_segment_bytes / SHRINKAGE as u64,
+        copy_bandwidth: usual.copy_bandwidth / shrinkage as u64,
+        chunk_bytes: usual.chunk_bytes / shrinkage,
+        bulk_write_bytes: usual.bulk_write_bytes / shrinkage,
+        sample_bytes: usual.sample_bytes / shrinkage as u64,
+        min_segment_bytes: usual.min_segment_bytes / shrinkage as u64,
+        max_segment_bytes: usual.max_segment_bytes / shrinkage as u64,
         trace_after: Kind::Read.on_time_within(),
         planted_bug: setup.bug,
         ..usual

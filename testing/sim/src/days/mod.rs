@@ -9,6 +9,7 @@ mod day;
 mod history;
 mod jobs;
 mod keys;
+mod links;
 mod requests;
 mod rush;
 mod site;
@@ -71,7 +72,7 @@ impl<'a> Play<'a> {
         await_founding(&mut ring)?;
 
         let mut dice = Dice::new(setup.seed).fork();
-        let site = Site::new(day, setup.articles(), jobs::past_changes(day, setup), &mut dice);
+        let site = Site::new(day, setup, jobs::past_changes(day, setup), &mut dice);
         let traffic = Traffic::new(&ring, day, site, dice.fork());
         Ok(Self { day, setup, ring, traffic, dice, notes: Vec::new() })
     }
@@ -91,7 +92,10 @@ impl<'a> Play<'a> {
         if self.day == Day::Rush {
             self.setup.bottleneck.narrow(&mut self.ring, Duration::from_millis(self.setup.queue_ms));
         }
-        self.traffic.open(&mut self.ring, self.setup.scale());
+        for id in self.ring.running() {
+            trouble::connect(&mut self.ring, self.setup, id);
+        }
+        self.traffic.open(&mut self.ring, self.setup.rate(self.day));
         self.traffic.add_watchers(&mut self.ring, [self.setup.watch_recent, self.setup.watch_everything]);
         if self.day != Day::PowerCut {
             self.traffic.run_for(&mut self.ring, self.setup.warm_up * SECOND)?;
@@ -133,6 +137,9 @@ impl<'a> Play<'a> {
         let Self { day, setup, .. } = *self;
         self.notes.push(describe_ring(&self.ring));
         let events_before = self.ring.events();
+        if setup.links.is_some() {
+            self.ring.begin_counting_bytes();
+        }
         let struck = trouble::strike(&mut self.ring, day, setup)?;
         if day.sickness().is_some() {
             self.notes.push(format!("The sick machine runs {struck:?}."));
@@ -152,6 +159,7 @@ impl<'a> Play<'a> {
                 && let Some(replacement) =
                     trouble::replace(&mut self.ring, day, is_graceful, &struck, &mut self.dice)
             {
+                trouble::connect(&mut self.ring, setup, replacement.newcomer);
                 self.traffic.client.add_endpoint(replacement.newcomer);
                 if let Some(leaver) = replacement.leaver {
                     self.traffic.client.remove_endpoint(leaver);
@@ -166,6 +174,9 @@ impl<'a> Play<'a> {
             self.notes.push(format!("The bulk job did {rate} keys a second."));
         }
         self.notes.push(describe_changes(&events_before, &self.ring.events(), churn.departures));
+        if setup.links.is_some() {
+            self.notes.extend(links::describe(&mut self.ring, setup.length(day)));
+        }
         Ok(struck)
     }
 

@@ -1,4 +1,4 @@
-//! The benchmark's site in the simulator's short keys, and with all sizes divided by [`SHRINKAGE`].
+//! The benchmark's site in the simulator's short keys, and usually with all sizes divided by [`SHRINKAGE`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use torc_protocol::keys::Direction;
 use torc_protocol::time::Timestamp;
 use torc_workload::{Day, Listing, Mix, Operation, Page, Record, Shape, Share, Stamp};
 
+use super::day::Setup;
 use super::keys::SiteKey;
 use super::requests::{Query, Update};
 use crate::dice::Dice;
@@ -22,17 +23,18 @@ const CATEGORIES_PER_PIECE: usize = 5;
 pub struct Site {
     data: torc_workload::Site,
     mix: Mix,
+    shrinkage: usize,
     /// The number of the next entry in recent changes.
     next_change: usize,
 }
 
 impl Site {
     /// Recent changes begins with `past_changes` entries, which the caller loads.
-    pub fn new(day: Day, articles: usize, past_changes: usize, dice: &mut Dice) -> Self {
-        let shape = Shape { bots: day.habits().needs_bots(), ..Shape::plain(articles as u32) };
+    pub fn new(day: Day, setup: &Setup, past_changes: usize, dice: &mut Dice) -> Self {
+        let shape = Shape { bots: setup.habits(day).needs_bots(), ..Shape::plain(setup.articles() as u32) };
         let data = torc_workload::Site::new(String::new(), dice.seed(), shape);
-        let mix = Mix::new(&data, day.habits(), Share::WHOLE, dice.rng());
-        Self { data, mix, next_change: past_changes }
+        let mix = Mix::new(&data, setup.habits(day), Share::WHOLE, dice.rng());
+        Self { data, mix, shrinkage: setup.shrinkage(), next_change: past_changes }
     }
 
     /// Every key that is there from the start, but for recent changes, with the length of its value.
@@ -89,7 +91,7 @@ impl Site {
 
     fn puts(&self, records: impl IntoIterator<Item = Record>) -> Vec<(SiteKey, usize)> {
         let put = |record: Record| {
-            (SiteKey::of(record.listing, record.position()), self.data.value_bytes(record) / SHRINKAGE)
+            (SiteKey::of(record.listing, record.position()), self.data.value_bytes(record) / self.shrinkage)
         };
         let mut puts: Vec<_> = records.into_iter().map(put).collect();
         puts.sort_unstable();

@@ -90,10 +90,10 @@ impl Traffic {
         }
     }
 
-    /// Visitors begin to arrive, at `scale` times the fleet's peak.
-    pub fn open(&mut self, world: &mut World, scale: f64) {
+    /// Visitors begin to arrive, so many in a second.
+    pub fn open(&mut self, world: &mut World, rate: f64) {
         self.open_since = Some(world.now());
-        self.schedule.plan(world.now(), Due::Arrival(Source::Site, self.day.peak() * scale));
+        self.schedule.plan(world.now(), Due::Arrival(Source::Site, rate));
         self.edit_hot_article(world);
     }
 

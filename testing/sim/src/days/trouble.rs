@@ -41,6 +41,13 @@ pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineI
     Ok(sick)
 }
 
+pub fn connect(world: &mut World, setup: &Setup, id: MachineId) {
+    if let Some(megabits) = setup.links {
+        world.deepen_lines(Duration::from_millis(setup.queue_ms));
+        world.limit_line(id, megabits * 1_000_000);
+    }
+}
+
 /// Gives a machine what all have on this day.
 fn equip(world: &mut World, day: Day, id: MachineId) {
     if day == Day::PoorDisks {

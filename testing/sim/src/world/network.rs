@@ -6,6 +6,7 @@ use std::time::Duration;
 use torc_protocol::{Kind, Lane, MessageKind, Packet, RequestKind};
 
 use super::lines::Lines;
+use super::link_use::LinkUse;
 use super::schedule::Slot;
 use super::tcp::Tcp;
 use super::{MachineId, Weather, World, WorldEvent};
@@ -114,6 +115,8 @@ pub(super) struct Network {
     rule: Option<Rule>,
     held: Vec<Envelope>,
     pub lines: Lines,
+    /// Only while it is being counted.
+    pub link_use: Option<BTreeMap<MachineId, LinkUse>>,
     /// If set, it alone decides when packets arrive.
     pub tcp: Option<Tcp>,
 }
@@ -165,6 +168,7 @@ impl World {
 
     /// Returns when the packet, and any duplicate of it, will arrive.
     pub(super) fn send(&mut self, envelope: Envelope) -> impl Iterator<Item = Slot> + use<> {
+        self.count_bytes(&envelope);
         if self.network.tcp.is_some() {
             return [self.send_over_tcp(envelope), None].into_iter().flatten();
         }

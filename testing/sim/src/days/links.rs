@@ -1,0 +1,51 @@
+//! Says which nodes need the most of their links, and for what. The traffic of clients is not counted.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use torc_protocol::Kind;
+
+use super::keys::SiteKey;
+use crate::topology::Topology;
+use crate::world::{OneWay, World};
+
+const BUSIEST_NODES: usize = 10;
+const BUSIEST_KINDS: usize = 5;
+
+/// Ends the count, which has gone on for `span`.
+pub fn describe(world: &mut World, span: Duration) -> Vec<String> {
+    let mut links = Vec::from_iter(world.end_counting_bytes());
+    links.sort_by_key(|(_, link)| Reverse(link.sent.bytes.max(link.received.bytes)));
+    let topology = Topology::of(world);
+    let tail = topology.group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
+    let sequencer = topology.sequencer();
+    let mut lines = vec!["Mbit/s (packets or messages a second):".to_owned()];
+    for (rank, (id, link)) in links.iter().enumerate() {
+        let role = match rank {
+            _ if sequencer == Some(*id) => "sequencer",
+            _ if tail.contains(id) => "tail",
+            ..BUSIEST_NODES => "",
+            _ if rank == links.len() / 2 => "median",
+            _ => continue,
+        };
+        let name = format!("{id:?} at {} {role}", char::from(b'a' + world.site(*id)));
+        lines.push(format!("{name:<20}out {}", describe_way(&link.sent, span)));
+        lines.push(format!("{:<20} in {}", "", describe_way(&link.received, span)));
+    }
+    lines
+}
+
+fn describe_way(way: &OneWay, span: Duration) -> String {
+    let rates = |count: usize, bytes: usize| {
+        let seconds = span.as_secs_f64();
+        format!("{:.1} ({:.0})", bytes as f64 * 8e-6 / seconds, count as f64 / seconds)
+    };
+    let mut kinds = Vec::from_iter(&way.kinds);
+    kinds.sort_by_key(|(_, (_, bytes))| Reverse(*bytes));
+    let kinds = kinds.into_iter().take(BUSIEST_KINDS).map(|(kind, &(count, bytes))| match kind {
+        Kind::Message(kind) => format!("{kind:?} {}", rates(count, bytes)),
+        Kind::Request(kind) => format!("{kind:?} {}", rates(count, bytes)),
+        Kind::Reply(kind) => format!("{kind:?} {}", rates(count, bytes)),
+    });
+    format!("{:>13}: {}", rates(way.packets, way.bytes), Vec::from_iter(kinds).join(", "))
+}

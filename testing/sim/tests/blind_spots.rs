@@ -1,5 +1,7 @@
 //! Faults that random seeds once missed. With each fix undone, they must now find it, and for the right reason.
 
+use std::iter::successors;
+
 use rayon::prelude::*;
 use torc_protocol::config::Bug;
 use torc_sim::{Fault, Options, Trace, simulate};
@@ -9,10 +11,13 @@ const SEEDS: u64 = 500;
 
 fn assert_found(bug: Bug, fault: Fault, complaint: &str) {
     let options = Options { bug: Some(bug), faults: Some(vec![fault]), ..Options::default() };
-    let is_found = (0..SEEDS).into_par_iter().any(|seed| {
+    let shows_it = |seed| {
         let failure = simulate(seed, &options, Trace::Silent).failure;
         failure.is_some_and(|failure| failure.contains(complaint))
-    });
+    };
+    // A failing run is slow, so the blocks start small: a common bug is then not found by every thread at once.
+    let blocks = successors(Some(0..2), |last| (last.end < SEEDS).then(|| last.end..SEEDS.min(4 * last.end)));
+    let is_found = blocks.map(IntoParallelIterator::into_par_iter).any(|seeds| seeds.any(shows_it));
     assert!(is_found, "no seed fails with \"{complaint}\": torc-sim run --seeds {SEEDS}{options}");
 }
 

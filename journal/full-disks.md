@@ -36,4 +36,20 @@ Deletes freed nothing by themselves, for three reasons. Checkpoints waited for a
 
 Five nodes on 300 MiB of tmpfs each, with random values of 32 KiB, refused writes after 228 MiB. Values below 1 KiB fill only about a third to a half of a small disk, since the reserve must hold a compaction of all tables, up to 2 GiB.
 
-**Not done.** A program that takes every byte again as soon as it is free wears the ballast down, since each checkpoint has to free some. At 20 tries a second it used up a ballast of about 7 MiB within 50 seconds on four of five nodes, and one of them exited. A format 10 folder on a disk that is already full has no ballast, and needs half a MiB and the size of its WAL from a person. While the ballast is used up, a sync waits, and so does a stop by SIGINT.
+## A start that needs no room
+
+A node could still exit and fail to open. The test that met this was a race, and its filler was not the culprit that it was taken for: that stops at its first error.
+A filler that never stops showed the cause in the nodes' logs. A checkpoint borrowed the size of its WAL file and of the values that this refers to, which is twice what it writes, and so the whole ballast. Whoever wrote in that moment got it all.
+A start then had to write the same values again, to replay the WAL into RocksDB, and had nothing left.
+
+| option | why it was or was not taken |
+|---|---|
+| Probe with one page before freeing more, and let the start wait for room | Built first. One of two runs still lost the whole ballast, since the probe was skipped while a few bytes were free, and that node waited for ever. A start must not depend on winning a race. |
+| Keep a start's needs out of every loan | The start's own loan is taken just the same. |
+| **Replay the WAL into the cache, and open RocksDB for reading if it has no room** | Taken. Every start replays so, and it is thus no second way to run: the files simply await their checkpoints. |
+| **Keep small files that become the WAL's by a rename** | Taken. Their blocks are never free. RocksDB truncates each file that it creates, so the same cannot be done for it. |
+
+A loan is now the size of the rows that remain. `nodes_serve_and_open_while_another_program_keeps_taking_every_byte` deletes, restarts all five nodes and reads, twice over, while a thread takes every free byte each 100 µs.
+
+**Not done.** While the other program never stops, the WAL's files last for 256 syncs in the smallest store and 16,000 in a large one. Nothing can be given back meanwhile, since whatever a checkpoint frees is taken. Then syncs wait, and so do reads and a stop by SIGINT.
+To go on for ever, the WAL would have to be compacted within its own blocks. A format 10 folder on a disk that is already full has no reserve, and needs a little room from a person.

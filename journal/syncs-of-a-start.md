@@ -12,7 +12,7 @@
 
 Six cuts of the same kinds took 7.8 to 8.6 s, except one with tiny segments, which took 10.1 s. That was 7.4 s from when the nodes ran. In all these runs, RocksDB's three calls of `fdatasync` took only 250 ms each.
 
-**The test** is `a_restart_waits_for_six_syncs_in_a_row`, which counted fifteen before.
+**The test** is `a_restart_waits_for_five_syncs_in_a_row`, which counted fifteen before this and six after.
 
 **The cost.** A start reads RocksDB's manifest and the ends of its tables twice.
 
@@ -24,7 +24,7 @@ These were found after that fix, and have entries of their own.
 
 ## What stays open
 
-If the ten seconds count from the start of the processes, six syncs of 500 ms can still be too many (`a_restart_with_slow_syncs_leaves_time_to_resolve_orphans`). A start that finds more than three WAL files waits for some twenty more.
+The sixth, for the file of values, went when [the WAL came to be replayed into the cache](full-disks.md#a-start-that-needs-no-room). A start that finds more than three WAL files waits for some twenty more.
 
 RocksDB has no setting that leaves out its options file, which takes two of its five. To reuse the manifest would mean appending to it, and [a garbled append loses synced records](../docs/design/storage.md).
-The sync of a file of values cannot be put off, since RocksDB may flush the pointers into it at any moment. What is left to try is to serve from RocksDB opened for reading, with the old WAL in the cache.
+What is left to try is to serve from RocksDB opened for reading at every start.

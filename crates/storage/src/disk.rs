@@ -1,38 +1,35 @@
-//! All that waits for the disk, on other threads than the node's: syncing the WAL, and checkpointing it.
+//! Syncs the WAL on another thread than the node's, and hands its full files over to be checkpointed.
 
-use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread::{self, JoinHandle};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, io, mem};
+use std::{io, mem, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torc_protocol::room::Room;
 use torc_protocol::store::Table;
 use torc_wal::{
-    Action, Contents, DirectFile, EntryBuffer, GROWTH_BYTES, Lsn, SyncPoint, SyncPointFile, Writer, files,
+    BLOCK_BYTES, DirectFile, EntryBuffer, GROWTH_BYTES, Lsn, SyncPoint, SyncPointFile, Writer, files,
 };
 
+use crate::backlog::{Backlog, FullFile, Logged};
+use crate::cache::Cache;
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
-use crate::parity::{self, Finding};
 use crate::reclaim::Reclaimer;
 use crate::recovery::Recovered;
-use crate::reserve::{ENGINE_OVERHEAD, Holdings, Measurement, Reserve};
+use crate::reserve::Measurement;
 use crate::span::Span;
-use crate::values::Emptying;
-use crate::{checkpoint, lost, recovery};
+use crate::tables::Tables;
+use crate::{lost, recovery};
 
-/// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
-const EXIT_DELAY: Duration = Duration::from_millis(250);
-const PROTECTED_AT_ONCE: u64 = 64 << 20;
 const AWAIT_ROOM: Duration = Duration::from_millis(500);
+/// With more files to replay than this, earlier runs have ended before their checkpoints. The start then waits for those, so
+/// that the files cannot pile up.
+const MOST_UNFINISHED_FILES: usize = 3;
 /// A writer who is this far ahead of the disk waits for it.
 const MAX_UNWRITTEN_WEIGHT: usize = 64 << 20;
 /// One commit may change so many rows that it fills several files. Rather than hold the node up for a checkpoint after
@@ -75,8 +72,6 @@ pub struct Disk {
     tables: Arc<Tables>,
     pub wal_bytes: AtomicU64,
     pub scrubbed_bytes: AtomicU64,
-    /// How often parity has mended a file while the store was open.
-    pub mended: AtomicU64,
 }
 
 /// What the node has written since the last sync began.
@@ -97,79 +92,45 @@ struct ActiveFile {
     wal: Writer<DirectFile>,
     sync_point: SyncPointFile,
     /// Changes places with the unwritten entries, so that the node can go on while those are written.
-    entries: EntryBuffer,
-    values: Vec<Bytes>,
+    taken: Unwritten,
+    logged: Logged,
     weight: usize,
     old_at: Instant,
-    /// The checkpoint of the file before. It gives back what it has read, whose memory the next one can use.
-    checkpoint: Option<JoinHandle<Contents>>,
     reclaimer: Reclaimer,
 }
 
-struct Tables {
-    engine: Engine,
-    _lock: File,
-    sizes: Sizes,
-    reserve: Reserve,
-    /// What the engine held after the last checkpoint or compaction.
-    holdings: Mutex<Holdings>,
-    /// The room when the WAL ended at this LSN.
-    measured: Mutex<(Lsn, Measurement)>,
-    /// Whether the tables may hold deleted rows that no compaction for room has seen.
-    has_garbage: AtomicBool,
-    /// Whether a checkpoint would give room back by emptying files of values.
-    has_wasteful_files: AtomicBool,
-    protecting: Mutex<()>,
-    checkpointed: AtomicU64,
-    /// Where the engine had no rows after the checkpoint that ended at this LSN.
-    empty_ends: Mutex<(Lsn, Vec<(Table, Span)>)>,
-    /// Dropped after `engine`, so that the folder stays locked until that has closed.
-    folder: Folder,
-}
-
 impl Disk {
-    pub fn open(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let Recovered { engine, lock, reserve, replayed, wal, empty_ends } = recovery::open(&folder)?;
-        let checkpointed = AtomicU64::new(wal.start());
-        let sync_point = SyncPointFile::open(&folder.store())?;
-        let empty_ends = Mutex::new((wal.start(), empty_ends));
-        let tables = Arc::new(Tables {
-            engine,
-            _lock: lock,
-            sizes,
-            reserve,
-            holdings: Mutex::default(),
-            measured: Mutex::default(),
-            protecting: Mutex::default(),
-            has_garbage: true.into(),
-            has_wasteful_files: true.into(),
-            checkpointed,
-            empty_ends,
-            folder,
-        });
-        let room_to_flush = tables.reserve.lend(replayed + ENGINE_OVERHEAD)?;
-        tables.take_stock()?;
-        tables.measure(wal.start())?;
-        drop(room_to_flush);
-        let checkpoint = Some(tables.spawn(move |tables| tables.finish_recovery(replayed))?);
+    /// Also gives the caches, with all that the engine lacks, and the end of the WAL.
+    pub fn open(folder: Folder, sizes: Sizes) -> Result<(Self, Vec<Cache>, Lsn), OpenError> {
+        let Recovered { engine, lock, reserve, caches, replayed, wal, empty_ends } =
+            recovery::open(&folder, sizes)?;
+        let (sync_point, written) = (SyncPointFile::open(&folder.store())?, wal.start());
+        let tables = Arc::new(Tables::new((engine, lock), reserve, empty_ends, sizes, folder)?);
+        tables.measure(written)?;
+        let is_piling_up = replayed.len() > MOST_UNFINISHED_FILES;
+        Backlog::add(&tables, replayed.into_iter().map(|logged| FullFile { logged, is_busy: false }))?;
+        if is_piling_up {
+            tables.backlog.wait();
+        }
+        let mut logged = Logged::default();
+        logged.contents.begin_at(written);
         let active = ActiveFile {
             wal,
             sync_point,
-            entries: EntryBuffer::default(),
-            values: Vec::new(),
+            taken: Unwritten::default(),
+            logged,
             weight: 0,
             old_at: draw_old_age(),
-            checkpoint,
             reclaimer: Reclaimer::default(),
         };
-        Ok(Self {
+        let disk = Self {
             unwritten: Mutex::default(),
             active: active.into(),
             tables,
             wal_bytes: 0.into(),
             scrubbed_bytes: 0.into(),
-            mended: 0.into(),
-        })
+        };
+        Ok((disk, caches, written))
     }
 
     pub fn engine(&self) -> &Engine {
@@ -224,23 +185,12 @@ impl Disk {
         self.tables.or_stop(action, result)
     }
 
-    /// Mends what the read finds damaged, and makes it again.
-    pub fn read<T>(&self, mut read: impl FnMut() -> Result<T, OpenError>) -> T {
-        let mut result = read();
-        // One load may come by several files, and another thread may have been the one to mend them.
-        let mut has_retried_in_vain = false;
-        while let Err(error) = &result
-            && (error.is_damage() || error.is_unreadable_file())
-        {
-            let findings = self.or_stop("read", parity::mend_for(&self.folder().store(), &error.to_string()));
-            if findings.contains(&Finding::Mended) {
-                self.mended.fetch_add(1, Ordering::Relaxed);
-            } else if mem::replace(&mut has_retried_in_vain, true) {
-                break;
-            }
-            result = read();
-        }
-        self.or_stop("read", result)
+    pub fn read<T>(&self, read: impl FnMut() -> Result<T, OpenError>) -> T {
+        self.or_stop("read", self.tables.mending(read))
+    }
+
+    pub fn mended(&self) -> &AtomicU64 {
+        &self.tables.mended
     }
 
     pub fn protect_files(&self) {
@@ -253,10 +203,10 @@ impl Disk {
 
     fn sync(&self, caller: Caller) {
         let active = &mut *self.active.lock();
-        let wants_checkpoint = mem::take(&mut self.unwritten.lock().wants_checkpoint);
-        let has_noted_lost_rows = mem::take(&mut self.unwritten.lock().has_noted_lost_rows);
-        self.take_unwritten(active);
-        self.insist(active.entries.size() as u64, || self.write_out(active));
+        mem::swap(&mut *self.unwritten.lock(), &mut active.taken);
+        let wants_checkpoint = mem::take(&mut active.taken.wants_checkpoint);
+        let has_noted_lost_rows = mem::take(&mut active.taken.has_noted_lost_rows);
+        self.or_stop("write", self.write_out_on_a_full_disk_too(active));
         self.or_stop("sync", active.wal.sync());
         let room = self.or_stop("measure", self.tables.measure(active.wal.end()));
         if room.is_short() {
@@ -272,24 +222,24 @@ impl Disk {
 
         let is_busy = !wants_checkpoint && Instant::now() < active.old_at;
         // A node that has gone quiet has no use for the last checkpoint's memory.
-        if !is_busy && active.checkpoint.as_ref().is_some_and(JoinHandle::is_finished) {
-            drop(active.await_checkpoint());
+        if !is_busy {
+            drop(self.tables.backlog.take_spare_memory());
         }
         // Each sync takes at least a block, so a file of many small ones is far longer than their weight.
         let is_full = active.weight.max(synced.offset as usize) >= self.full_size(is_busy);
-        if caller == Caller::Writer
-            && !wants_checkpoint
-            && !room.is_short()
-            && active.may_grow(self.tables.sizes)
-        {
+        let may_grow =
+            caller == Caller::Writer && !wants_checkpoint && !room.is_short() && self.may_grow(active);
+        if may_grow || room.is_stalled {
             return;
         }
         // The file after an empty one would have the same name, and be removed by its checkpoint.
         if (is_full || wants_checkpoint) && synced.end > synced.file_start {
+            // This holds syncs back, and so the writers, when the engine cannot keep up.
+            self.tables.backlog.wait();
             self.or_stop("write", self.begin_next_file(active, is_busy));
         }
         if wants_checkpoint {
-            active.entries = EntryBuffer::default();
+            active.taken = Unwritten::default();
             let mut unwritten = self.unwritten.lock();
             unwritten.entries.shrink_to_fit();
             unwritten.values.shrink_to_fit();
@@ -302,68 +252,92 @@ impl Disk {
         usual.min(self.tables.room().longest_wal_file())
     }
 
+    /// Whether the file may take more although it is full, since it could not end without waiting.
+    fn may_grow(&self, active: &ActiveFile) -> bool {
+        self.tables.backlog.is_running()
+            && active.weight < HEAVIEST_FILE_FACTOR * self.tables.sizes.wal_file
+            && active.wal.end() - active.wal.start() < self.tables.sizes.wal_file as u64
+    }
+
+    fn write_out_on_a_full_disk_too(&self, active: &mut ActiveFile) -> Result<(), OpenError> {
+        let bytes = (active.taken.entries.size() + BLOCK_BYTES) as u64;
+        let mut failures = 0;
+        self.insist(bytes, || {
+            let mut written = self.write_out(active);
+            failures += 1;
+            // The room that was made after the first failure has gone to another program, or there was none.
+            if failures > 1
+                && written.as_ref().is_err_and(OpenError::is_lack_of_room)
+                && self.tables.reserve.hand_file_to_wal(bytes)?
+            {
+                // The frame may be whole although its write has failed, and must not be in both files.
+                active.cut_off_unused()?;
+                active.wal.sync()?;
+                self.begin_next_file(active, false)?;
+                written = self.write_out(active);
+            }
+            written
+        })
+    }
+
     /// Repeats a write of about so many bytes until there is room for it. Meanwhile the disk looks hung to the node, which
     /// goes on by itself once somebody has made room.
-    fn insist<T>(&self, bytes: u64, mut write: impl FnMut() -> io::Result<T>) -> T {
-        let mut has_warned = false;
+    fn insist<T>(&self, bytes: u64, mut write: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
+        let (reserve, mut failures) = (&self.tables.reserve, 0);
         loop {
-            match write().map_err(OpenError::from) {
-                Err(error) if error.is_lack_of_room() => {}
-                result => return self.or_stop("write", result),
+            match write() {
+                Err(error) if error.is_lack_of_room() => failures += 1,
+                result => return result,
             }
-            if !self.or_stop("write", self.tables.reserve.release(bytes + GROWTH_BYTES)) {
+            if failures > 2 {
                 files::remove_spare(&self.folder().store(), 0);
-                if !mem::replace(&mut has_warned, true) {
+                if failures == 3 {
                     tracing::error!("the disk is full and the reserve is used up; waiting for room");
                 }
-                self.tables.measured.lock().1.usable = 0;
+                self.tables.measured.lock().1.exhaust();
                 thread::sleep(AWAIT_ROOM);
+            }
+            if failures == 1 || !reserve.is_contested()? {
+                reserve.release(bytes + GROWTH_BYTES)?;
             }
         }
     }
 
     fn reclaim(&self, active: &mut ActiveFile) -> io::Result<()> {
         files::remove_spare(&self.folder().store(), 2 * self.tables.room().longest_wal_file() as u64);
-        if !active.reclaimer.is_ready() || !self.tables.has_garbage.swap(false, Ordering::Relaxed) {
+        if self.tables.room().is_stalled
+            || !active.reclaimer.is_ready()
+            || !self.tables.has_garbage.swap(false, Ordering::Relaxed)
+        {
             return Ok(());
         }
         let tables = self.tables.clone();
         active.reclaimer.begin(move || tables.or_stop("compact", tables.compact()))
     }
 
-    fn take_unwritten(&self, active: &mut ActiveFile) {
-        let mut unwritten = self.unwritten.lock();
-        mem::swap(&mut unwritten.entries, &mut active.entries);
-        active.values.append(&mut unwritten.values);
-        active.weight += mem::take(&mut unwritten.weight);
-    }
-
-    fn write_out(&self, active: &mut ActiveFile) -> io::Result<()> {
-        let before = active.wal.offset();
-        active.wal.append(&mut active.entries)?;
-        self.wal_bytes.fetch_add(active.wal.offset() - before, Ordering::Relaxed);
+    fn write_out(&self, active: &mut ActiveFile) -> Result<(), OpenError> {
+        let ActiveFile { wal, taken, logged, .. } = active;
+        let before = wal.offset();
+        wal.write(&taken.entries)?;
+        self.wal_bytes.fetch_add(wal.offset() - before, Ordering::Relaxed);
+        logged.contents.take_from(&mut taken.entries);
+        logged.values.append(&mut taken.values);
+        active.weight += mem::take(&mut taken.weight);
         Ok(())
     }
 
-    /// Waits for the last checkpoint. That holds syncs back, and so the writers, when the engine cannot keep up.
-    fn begin_next_file(&self, active: &mut ActiveFile, is_busy: bool) -> io::Result<()> {
-        let buffer = active.await_checkpoint();
-        let full_file = active.wal.start()..active.wal.end();
-        let values = mem::take(&mut active.values);
-        active.wal = self.insist(0, || files::create(&self.folder().store(), full_file.end));
+    /// The file that ends must be synced.
+    fn begin_next_file(&self, active: &mut ActiveFile, is_busy: bool) -> Result<(), OpenError> {
+        let (start, end) = (active.wal.start(), active.wal.end());
+        active.wal = self.insist(0, || Ok(files::create(&self.folder().store(), end)?))?;
+        let mut next = Logged { contents: self.tables.backlog.take_spare_memory(), values: Vec::new() };
+        next.contents.begin_at(end);
+        let logged = mem::replace(&mut active.logged, next);
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
         active.old_at = draw_old_age();
-        let work = move |tables: &Tables| tables.checkpoint(buffer, full_file, &values, is_busy);
-        active.checkpoint = Some(self.tables.spawn(work)?);
-        Ok(())
+        Ok(Backlog::add(&self.tables, (end > start).then_some(FullFile { logged, is_busy }))?)
     }
-}
-
-/// Whether the change deletes what may have been long on the disk.
-pub fn frees_room(table: Table, action: Action) -> bool {
-    matches!(table, Table::Current | Table::History)
-        && matches!(action, Action::Delete | Action::DeleteRange | Action::DeleteOnward)
 }
 
 fn draw_old_age() -> Instant {
@@ -373,12 +347,11 @@ fn draw_old_age() -> Instant {
 impl Drop for Disk {
     fn drop(&mut self) {
         let active = &mut *self.active.lock();
-        self.take_unwritten(active);
+        mem::swap(&mut *self.unwritten.lock(), &mut active.taken);
         if self.write_out(active).is_ok() {
-            let length = active.wal.offset();
-            let _ = active.wal.file_mut().truncate(length);
+            let _ = active.cut_off_unused();
         }
-        active.await_checkpoint();
+        self.tables.backlog.close();
         if active.reclaimer.is_running() {
             self.tables.engine.cancel_compactions();
         }
@@ -388,171 +361,9 @@ impl Drop for Disk {
 }
 
 impl ActiveFile {
-    /// Whether it may take more although it is full, since it could not end without waiting.
-    fn may_grow(&self, sizes: Sizes) -> bool {
-        self.checkpoint.as_ref().is_some_and(|thread| !thread.is_finished())
-            && self.weight < HEAVIEST_FILE_FACTOR * sizes.wal_file
-            && self.wal.end() - self.wal.start() < sizes.wal_file as u64
-    }
-
-    fn await_checkpoint(&mut self) -> Contents {
-        match self.checkpoint.take() {
-            Some(thread) => thread.join().expect("a checkpoint does not panic"),
-            None => Contents::default(),
-        }
-    }
-}
-
-impl Tables {
-    fn spawn(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> Result<Contents, OpenError> + Send + 'static,
-    ) -> io::Result<JoinHandle<Contents>> {
-        let tables = self.clone();
-        thread::Builder::new().name("checkpoint".into()).spawn(move || tables.or_stop("write", work(&tables)))
-    }
-
-    fn room(&self) -> Measurement {
-        self.measured.lock().1
-    }
-
-    fn measure(&self, wal_end: Lsn) -> io::Result<Measurement> {
-        let pending = wal_end - self.checkpointed.load(Ordering::Acquire);
-        let measurement = self.reserve.measure(Holdings { pending, ..*self.holdings.lock() })?;
-        *self.measured.lock() = (wal_end, measurement);
-        Ok(measurement)
-    }
-
-    /// Gives settled files their parity, and deletes that of the others. What fails is tried again the next time, as is
-    /// what would take too long in a large store that has had none.
-    fn protect_files(&self) {
-        let _alone = self.protecting.lock();
-        let (Ok(mut files), Ok(protected)) =
-            (self.engine.settled_files(), parity::protected_files(&self.folder.store()))
-        else {
-            return;
-        };
-        protected.iter().filter(|file| !files.remove(*file)).for_each(|file| parity::remove_for(file));
-        let sized = files.into_iter().filter_map(|file| Some((fs::metadata(&file).ok()?.len(), file)));
-        let mut budget = PROTECTED_AT_ONCE;
-        for (size, file) in BTreeSet::from_iter(sized) {
-            if budget > 0 && parity::write_for(&file).is_err() {
-                parity::remove_for(&file);
-            }
-            budget = budget.saturating_sub(size);
-        }
-    }
-
-    fn take_stock(&self) -> Result<(), OpenError> {
-        let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
-        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), values, pending: 0 };
-        Ok(())
-    }
-
-    /// The tables of old versions come first, since they shrink the most and so make room for the others.
-    fn compact(&self) -> Result<(), OpenError> {
-        for table in [
-            Table::History,
-            Table::ChangeIndex,
-            Table::Deletions,
-            Table::TxnRecords,
-            Table::Intents,
-            Table::Current,
-        ] {
-            let _room = self.reserve.lend(self.engine.table_bytes().min(self.room().usable / 4 * 3))?;
-            self.engine.compact(table);
-        }
-        self.take_stock()
-    }
-
-    fn finish_recovery(&self, replayed: u64) -> Result<Contents, OpenError> {
-        let _room = self.reserve.lend(replayed + ENGINE_OVERHEAD)?;
-        recovery::finish(&self.engine, &self.folder.store(), self.checkpointed.load(Ordering::Acquire))?;
-        self.take_stock()?;
-        self.protect_files();
-        Ok(Contents::default())
-    }
-
-    /// A busy node keeps both the file and the memory for the next time.
-    fn checkpoint(
-        &self,
-        buffer: Contents,
-        file: Range<Lsn>,
-        values: &[Bytes],
-        is_busy: bool,
-    ) -> Result<Contents, OpenError> {
-        let store = self.folder.store();
-        let contents = checkpoint::read_file(&store, file.clone(), buffer)?;
-        let room = self.room();
-        let movable = (room.usable / 2).min(self.sizes.wal_file as u64);
-        let (emptying, moved) = match (room.is_short(), self.has_wasteful_files.load(Ordering::Relaxed)) {
-            (true, true) => (Emptying::Eager(movable), movable),
-            (true, false) => (Emptying::None, 0),
-            (false, _) => (Emptying::Thrifty(self.sizes.emptied_at_once().min(movable / 2)), 0),
-        };
-        let referred: u64 = values.iter().map(|value| value.len() as u64).sum();
-        let loan = self.reserve.lend(file.end - file.start + referred + moved + ENGINE_OVERHEAD)?;
-        checkpoint::run(&self.engine, emptying, &contents, values)?;
-        self.protect_files();
-        drop(loan);
-        self.take_stock()?;
-        let wasteful = self.engine.ledger()?.to_empty(Emptying::Eager(movable));
-        self.has_wasteful_files.store(!wasteful.is_empty(), Ordering::Relaxed);
-        self.has_garbage.fetch_or(
-            contents.entries().any(|entry| frees_room(entry.table, entry.action)),
-            Ordering::Relaxed,
-        );
-        let empty_ends = self.engine.empty_ends()?;
-        *self.empty_ends.lock() = (file.end, empty_ends);
-        self.checkpointed.store(file.end, Ordering::Release);
-        // No other program can take the room of a file that is kept.
-        if is_busy || room.is_short() {
-            files::recycle(&store, file.start)?;
-            Ok(contents)
-        } else {
-            fs::remove_file(files::path(&store, file.start))?;
-            Ok(Contents::default())
-        }
-    }
-
-    fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {
-        result.unwrap_or_else(|error| self.stop(action, &error.into()))
-    }
-
-    /// A failed sync cannot be retried, since the kernel may already have dropped the pages.
-    #[cold]
-    fn stop(&self, action: &str, error: &OpenError) -> ! {
-        tracing::error!("stopping: cannot {action} {}: {error}", self.folder.store().display());
-        if error.is_damage() {
-            let _room = self.reserve.release(GROWTH_BYTES);
-            match self.folder.note_damage(&error.to_string()) {
-                Ok(()) => tracing::error!("the next start will keep what is sound, and fetch the rest again"),
-                Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
-            }
-        }
-        let is_mended = parity::mend_bad_sector(&self.folder.store(), error);
-        thread::sleep(EXIT_DELAY);
-        // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
-        if let Some(restart) =
-            self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage() || is_mended)
-        {
-            restart();
-        }
-        // A log that nobody reads must not keep the process alive.
-        let _ = thread::Builder::new().spawn(|| {
-            thread::sleep(4 * EXIT_DELAY);
-            signal_hook::low_level::exit(1)
-        });
-        // Other threads go on logging. An operator looks at the last line, so none may follow the advice.
-        let mut log = io::stderr().lock();
-        if !error.is_damage() {
-            let _ = writeln!(
-                log,
-                "error: all that was synced is kept: make room or mend the disk, and start again"
-            );
-        }
-        // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
-        signal_hook::low_level::exit(1)
+    fn cut_off_unused(&mut self) -> io::Result<()> {
+        let length = self.wal.offset();
+        self.wal.file_mut().truncate(length)
     }
 }
 
@@ -563,7 +374,7 @@ mod tests {
     use std::process::Command;
     use std::sync::mpsc;
 
-    use torc_wal::Entry;
+    use torc_wal::{Action, Entry};
 
     use super::*;
 
@@ -585,7 +396,7 @@ mod tests {
     fn no_other_thread_has_the_last_word_when_the_disk_is_full() {
         if let Some(path) = env::var_os(WORK_IN) {
             tracing_subscriber::fmt().with_writer(io::stderr).init();
-            let disk = Disk::open(Folder::claim(path.as_ref()).unwrap(), Sizes::default()).unwrap();
+            let disk = Disk::open(Folder::claim(path.as_ref()).unwrap(), Sizes::default()).unwrap().0;
             thread::spawn(|| {
                 loop {
                     tracing::info!("routine news");
@@ -604,9 +415,9 @@ mod tests {
     #[test]
     fn a_writer_of_many_rows_waits_for_a_checkpoint_only_once_the_next_file_is_far_too_heavy() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = &Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap();
+        let disk = &Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap().0;
         // While the start's own checkpoint runs, the first file grows instead of beginning the one that is held up below.
-        drop(disk.active.lock().await_checkpoint());
+        disk.tables.backlog.wait();
         let (sender, written) = mpsc::channel();
         thread::scope(|scope| {
             // No checkpoint can end while this is held.
@@ -629,7 +440,7 @@ mod tests {
     /// In the child no flush ever ends, and so neither does the start's own checkpoint.
     #[test]
     fn the_first_file_has_the_same_bound_while_the_start_finishes_its_recovery() {
-        let open = |path: &Path| Disk::open(Folder::claim(path).unwrap(), Sizes::default()).unwrap();
+        let open = |path: &Path| Disk::open(Folder::claim(path).unwrap(), Sizes::default()).unwrap().0;
         if let Some(path) = env::var_os(WORK_IN) {
             let (disk, (sender, written)) = (Arc::new(open(path.as_ref())), mpsc::channel());
             let writers_disk = disk.clone();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rocksdb::properties::{ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName};
@@ -31,6 +32,8 @@ pub struct Engine {
     pub value_files: ValueFiles,
     /// What a salvage has found to be lost, and the WAL may still refer to.
     pub lost: Vec<LostRows>,
+    /// RocksDB takes no writes if it was opened for reading, or once one has failed.
+    is_writable: AtomicBool,
     block_cache: Cache,
     from_memory: ReadOptions,
 }
@@ -48,7 +51,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
-        Ok(Self::around(db, block_cache))
+        Ok(Self::around(db, block_cache, true))
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
@@ -56,7 +59,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
-        Ok(Self::around(db, block_cache))
+        Ok(Self::around(db, block_cache, false))
     }
 
     pub fn open_damaged(path: &Path, is_read_only: bool) -> Result<Self, Error> {
@@ -65,17 +68,22 @@ impl Engine {
             true => DB::open_cf_descriptors_read_only(&options, path, families, false)?,
             false => DB::open_cf_descriptors(&options, path, families)?,
         };
-        Ok(Self::around(db, Cache::new_lru_cache(0)))
+        Ok(Self::around(db, Cache::new_lru_cache(0), !is_read_only))
     }
 
-    fn around(db: DB, block_cache: Cache) -> Self {
+    fn around(db: DB, block_cache: Cache, is_writable: bool) -> Self {
         Self {
             value_files: ValueFiles::new(db.path()),
             db,
             lost: Vec::new(),
+            is_writable: is_writable.into(),
             block_cache,
             from_memory: from_memory(),
         }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.is_writable.load(Relaxed)
     }
 
     pub fn table_files(&self) -> Result<Vec<TableFile>, Error> {
@@ -179,6 +187,13 @@ impl Engine {
     /// The row as an encoded [`Stored`], without following its pointer.
     pub fn get_head(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
         Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|row| stored(table, &row).to_bytes()))
+    }
+
+    pub fn get_extent(&self, table: Table, key: &[u8], extent: Extent) -> Result<Option<Bytes>, OpenError> {
+        match extent {
+            Extent::Head => Ok(self.get_head(table, key)?),
+            Extent::Whole => self.get(table, key),
+        }
     }
 
     /// Answers from the filters and the block cache alone. Gives `None` if those do not suffice.
@@ -335,7 +350,7 @@ impl Engine {
     pub fn write(&self, mut batch: WriteBatch, ledger: &Ledger, checkpointed: Lsn) -> Result<(), Error> {
         batch.put(LEDGER_KEY, ledger.encode());
         batch.put(CHECKPOINTED_KEY, checkpointed.to_le_bytes());
-        self.db.write_without_wal(batch)
+        self.db.write_without_wal(batch).inspect_err(|_| self.is_writable.store(false, Relaxed))
     }
 
     /// Makes all the batches so far durable.
@@ -343,7 +358,9 @@ impl Engine {
         let records = self.db.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it is opened with the store");
         let families: Vec<_> =
             Table::VARIANTS.iter().map(|&table| self.family(table)).chain([records]).collect();
-        self.db.flush_cfs_opt(&families, &FlushOptions::default())
+        self.db
+            .flush_cfs_opt(&families, &FlushOptions::default())
+            .inspect_err(|_| self.is_writable.store(false, Relaxed))
     }
 
     pub fn family(&self, table: Table) -> &ColumnFamily {

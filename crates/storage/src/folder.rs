@@ -6,7 +6,7 @@
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
 //! store/LOST   the rows that damage has destroyed, until the protocol has taken note
-//! store/RESERVE room that no other program can take
+//! store/RESERVE* room that no other program can take
 //! store/SYNCED how far the WAL is known to have been synced
 //! store/WIPE   left by a node that has handed everything over, until its files are deleted
 //! LEFT         some peers of the ring that the node has left
@@ -25,8 +25,8 @@ use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
 use torc_wal::Lsn;
 
 use crate::lost::{LOST_DRAFT, LOST_FILE};
-use crate::parity;
 use crate::reserve::BALLAST_FILE;
+use crate::{parity, wal_reserve};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
@@ -63,6 +63,10 @@ pub enum OpenError {
 impl OpenError {
     pub(crate) fn wal_ends_at(end: Lsn) -> Self {
         Self::Unsalvageable(format!("its WAL cannot be read beyond LSN {end}"))
+    }
+
+    pub(crate) fn wal_refers_to_nothing() -> Self {
+        Self::Unsalvageable("its WAL refers to a row that is not there".into())
     }
 
     pub(crate) fn changed(file: &Path) -> Self {
@@ -257,7 +261,8 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         "SYNCED",
         DAMAGE_NOTE,
     ];
-    const AROUND_A_NUMBER: [(&str, &str); 9] = [
+    const AROUND_A_NUMBER: [(&str, &str); 10] = [
+        (wal_reserve::PREFIX, ""),
         ("", ".sst"),
         ("", ".values"),
         ("", ".log"),

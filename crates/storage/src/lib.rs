@@ -7,6 +7,7 @@
 //! is open, any failure of the disk that it cannot mend ends the process, so no caller ever sees a doubtful answer.
 //! `docs/design/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
 
+mod backlog;
 mod cache;
 mod checkpoint;
 mod disk;
@@ -21,14 +22,17 @@ mod options;
 mod parity;
 mod reclaim;
 mod recovery;
+mod replay;
 mod reserve;
 mod salvage;
 mod scrub;
 mod side_by_side;
 mod span;
 mod store;
+mod tables;
 mod value_ref;
 mod values;
+mod wal_reserve;
 mod wipe;
 
 pub use disk::Syncer;

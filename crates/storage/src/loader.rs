@@ -65,10 +65,7 @@ fn read(
     let mut rows = Vec::new();
     match &mut miss {
         Miss::Row { table, key, extent } => {
-            let row = match extent {
-                Extent::Head => disk.engine().get_head(*table, key)?,
-                Extent::Whole => disk.engine().get(*table, key)?,
-            };
+            let row = disk.engine().get_extent(*table, key, *extent)?;
             rows.extend(row.map(|row| (key.clone(), row)));
         }
         Miss::Retired { key, from, checksum } => {

@@ -32,7 +32,7 @@ impl Meter {
     pub fn read(&self) -> Figures {
         Figures {
             scrubbed_bytes: self.0.scrubbed_bytes.load(Relaxed),
-            mended: self.0.mended.load(Relaxed),
+            mended: self.0.mended().load(Relaxed),
             wal_bytes: self.0.wal_bytes.load(Relaxed),
             pending_compaction_bytes: self.0.engine().pending_compaction_bytes(),
         }

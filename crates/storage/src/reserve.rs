@@ -7,11 +7,15 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use nix::fcntl::posix_fallocate;
 use nix::sys::statvfs::fstatvfs;
 use parking_lot::Mutex;
 use torc_protocol::room::{Room, Space};
+
+use crate::wal_reserve::{self, WalReserve};
 
 pub const BALLAST_FILE: &str = "RESERVE";
 
@@ -29,6 +33,11 @@ const LARGEST_COMPACTION: u64 = 2048 * MIB;
 const MOST_MARGIN: u64 = 256 * MIB;
 /// A file of the WAL and its checkpoint take no more than a small share of what is left.
 const WAL_FILE_DIVISOR: u64 = 16;
+/// If some of these bytes stay free for so long, no other program is waiting to write.
+const PROBE_BYTES: u64 = 16 << 10;
+const PROBE_TIME: Duration = Duration::from_millis(100);
+/// While checkpoints lack room, the last files that are kept for the WAL are for the marks of reads.
+const FILES_FOR_READS: usize = wal_reserve::FILES / 4;
 
 /// What the store holds, in bytes.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +53,10 @@ impl Holdings {
     fn ballast(self) -> u64 {
         (LEAST_BALLAST + self.tables + self.values / 8).min(MOST_BALLAST)
     }
+
+    fn wal_reserve(self) -> u64 {
+        (self.ballast() / 4).max(2 * ENGINE_OVERHEAD)
+    }
 }
 
 /// The room at one moment.
@@ -53,6 +66,9 @@ pub struct Measurement {
     pub usable: u64,
     pub free: u64,
     pub total: u64,
+    /// Whether a checkpoint is waiting for room.
+    pub is_stalled: bool,
+    has_files_for_deletes: bool,
     /// The store enters each stage of [`Space`] below these.
     low: u64,
     scarce: u64,
@@ -67,6 +83,8 @@ impl Measurement {
             usable: free.saturating_sub(holdings.pending),
             free,
             total,
+            is_stalled: false,
+            has_files_for_deletes: false,
             low: kept + margin,
             scarce: kept + margin / 2,
             exhausted: (holdings.ballast() / 4).max(2 * ENGINE_OVERHEAD),
@@ -77,12 +95,17 @@ impl Measurement {
     pub fn room_after(self, written: u64) -> Room {
         let usable = self.usable.saturating_sub(2 * written);
         let space = match usable {
-            _ if usable < self.exhausted => Space::Exhausted,
+            _ if self.is_stalled && self.has_files_for_deletes => Space::Scarce,
+            _ if self.is_stalled || usable < self.exhausted => Space::Exhausted,
             _ if usable < self.scarce => Space::Scarce,
             _ if usable < self.low => Space::Low,
             _ => Space::Enough,
         };
         Room { spare: usable.saturating_sub(self.low), space }
+    }
+
+    pub fn exhaust(&mut self) {
+        (self.usable, self.has_files_for_deletes) = (0, false);
     }
 
     pub fn is_short(self) -> bool {
@@ -101,6 +124,9 @@ struct Ballast {
     length: u64,
     /// The free space that work in progress is counting on.
     lent: u64,
+    for_wal: WalReserve,
+    /// When the first and the last of the probes were made that have failed in a row.
+    failed_probes: Option<(Instant, Instant)>,
 }
 
 /// Keeps the ballast from growing back into room that was made for some work.
@@ -115,33 +141,75 @@ impl Drop for Loan<'_> {
 impl Reserve {
     pub fn open(store: &Path) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(store.join(BALLAST_FILE))?;
-        Ok(Self(Ballast { length: file.metadata()?.len(), file, lent: 0 }.into()))
+        let (length, for_wal) = (file.metadata()?.len(), WalReserve::open(store));
+        Ok(Self(Ballast { length, file, lent: 0, for_wal, failed_probes: None }.into()))
+    }
+
+    /// The most that can be lent.
+    pub fn available(&self) -> io::Result<u64> {
+        let ballast = self.0.lock();
+        Ok((ballast.free_and_total()?.0 + ballast.length).saturating_sub(ballast.lent))
+    }
+
+    /// Whether another program takes all that becomes free. It may take a moment to find out.
+    pub fn is_contested(&self) -> io::Result<bool> {
+        let mut ballast = self.0.lock();
+        let lacking = PROBE_BYTES.saturating_sub(ballast.free_and_total()?.0);
+        // Each probe that fails costs its bytes, so they grow rarer.
+        if lacking > 0
+            && ballast
+                .failed_probes
+                .is_some_and(|(first, last)| last.elapsed() < PROBE_TIME + (last - first) / 2)
+        {
+            return Ok(true);
+        }
+        ballast.shrink_by(lacking)?;
+        drop(ballast);
+        thread::sleep(PROBE_TIME);
+        let (ballast, now) = (&mut *self.0.lock(), Instant::now());
+        let is_taken = ballast.free_and_total()?.0 < PROBE_BYTES / 2;
+        ballast.failed_probes =
+            is_taken.then(|| (ballast.failed_probes.map_or(now, |(first, _)| first), now));
+        Ok(is_taken)
+    }
+
+    /// Keeps the ballast for when the other program has given up.
+    pub fn lend_unless_contested(&self, bytes: u64) -> io::Result<Option<Loan<'_>>> {
+        let needs_ballast = self.0.lock().lacking(bytes)? > 0;
+        if needs_ballast && self.is_contested()? { Ok(None) } else { self.lend(bytes).map(Some) }
     }
 
     /// Sees to it that so many bytes are free, as far as the ballast reaches.
     pub fn lend(&self, bytes: u64) -> io::Result<Loan<'_>> {
         let ballast = &mut *self.0.lock();
-        let lacking = (ballast.lent + bytes).saturating_sub(ballast.free_and_total()?.0);
-        ballast.shrink_by(lacking)?;
+        ballast.shrink_by(ballast.lacking(bytes)?)?;
         ballast.lent += bytes;
         Ok(Loan(self, bytes))
     }
 
-    /// For a write that has just failed for want of room. Returns whether there was anything left to give.
-    pub fn release(&self, bytes: u64) -> io::Result<bool> {
-        let ballast = &mut *self.0.lock();
-        let had_any = ballast.length > 0;
-        ballast.shrink_by(bytes)?;
-        Ok(had_any)
+    /// For a write that has just failed for want of room.
+    pub fn release(&self, bytes: u64) -> io::Result<()> {
+        self.0.lock().shrink_by(bytes)
+    }
+
+    /// Returns whether the next file of the WAL will have room for so many bytes, whatever other programs do.
+    pub fn hand_file_to_wal(&self, bytes: u64) -> io::Result<bool> {
+        self.0.lock().for_wal.hand_over(bytes)
     }
 
     /// Also brings the ballast to the size that these holdings call for, as far as there is room.
     pub fn measure(&self, holdings: Holdings) -> io::Result<Measurement> {
         let ballast = &mut *self.0.lock();
         let (free, total) = ballast.free_and_total()?;
-        let measurement = Measurement { free, ..Measurement::new(free + ballast.length, total, holdings) };
+        let has_files_for_deletes = ballast.for_wal.files_left() > FILES_FOR_READS;
+        let measurement = Measurement {
+            free,
+            has_files_for_deletes,
+            ..Measurement::new(free + ballast.length, total, holdings)
+        };
         let wanted = (holdings.ballast() + holdings.pending).min(MOST_BALLAST);
-        let growth = wanted.saturating_sub(ballast.length).min(free.saturating_sub(ballast.lent + STEP));
+        let unused = ballast.for_wal.grow(holdings.wal_reserve(), free.saturating_sub(ballast.lent + STEP));
+        let growth = wanted.saturating_sub(ballast.length).min(unused);
         if growth >= STEP {
             ballast.grow_by(growth - growth % STEP)?;
         } else if ballast.length > 2 * wanted {
@@ -159,6 +227,10 @@ impl Ballast {
             return Ok((u64::MAX / 2, u64::MAX));
         }
         Ok((system.blocks_available() * system.fragment_size(), system.blocks() * system.fragment_size()))
+    }
+
+    fn lacking(&self, bytes: u64) -> io::Result<u64> {
+        Ok((self.lent + bytes).saturating_sub(self.free_and_total()?.0))
     }
 
     fn grow_by(&mut self, bytes: u64) -> io::Result<()> {

@@ -46,12 +46,14 @@ impl Scrubber {
             self.disk.scrubbed_bytes.fetch_add(size, Relaxed);
             match finding {
                 Finding::Sound => {}
-                Finding::Mended => _ = self.disk.mended.fetch_add(1, Relaxed),
+                Finding::Mended => _ = self.disk.mended().fetch_add(1, Relaxed),
                 Finding::Unprotected => parity::remove_for(path),
                 // RocksDB has the manifest in memory, and writes a new one at its next change.
                 Finding::Damaged if path.extension().is_none() => {
                     tracing::warn!("{} is damaged, and is being replaced", path.display());
-                    self.disk.or_stop("write", self.disk.engine().renew_manifest());
+                    if self.disk.engine().is_writable() {
+                        self.disk.or_stop("write", self.disk.engine().renew_manifest());
+                    }
                 }
                 Finding::Damaged => self.disk.or_stop("scrub", Err(OpenError::changed(path))),
             }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use strum::VariantArray;
 use torc_protocol::keys::Direction;
 use torc_protocol::room::{Room, Space};
 use torc_protocol::store::{
@@ -20,7 +19,7 @@ use torc_wal::{Action, Entry, Lsn};
 
 use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
 use crate::checkpoint;
-use crate::disk::{Disk, Syncer, Unwritten, frees_room};
+use crate::disk::{Disk, Syncer, Unwritten};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
@@ -28,6 +27,7 @@ use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::scrub::Scrubber;
 use crate::span::Span;
+use crate::tables::frees_room;
 use crate::value_ref::ValueRef;
 use crate::values::LARGE_BYTES;
 
@@ -55,12 +55,10 @@ impl DiskStore {
     }
 
     pub fn open_with(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
-        let disk = Arc::new(Disk::open(folder, sizes)?);
-        let caches = Table::VARIANTS.iter().map(|&table| Cache::new(sizes.cache_of(table)).into()).collect();
-        let written = disk.checkpointed();
+        let (disk, caches, written) = Disk::open(folder, sizes)?;
         let store = Self {
-            disk,
-            caches,
+            disk: Arc::new(disk),
+            caches: caches.into_iter().map(RefCell::new).collect(),
             written,
             ends_learned_at: 0,
             freed_at: 0,

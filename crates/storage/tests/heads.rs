@@ -146,6 +146,7 @@ fn neither_a_head_nor_a_retirement_reads_the_value() {
     let open = || open(dir.path(), 1 << 20);
     let put = |key, value| Change::Put { table: Table::Current, key: vec![key], value };
     open().write((0..10).map(|key| put(key, noise(key.into(), 3000))).collect());
+    drop(open());
     let mut store = open();
     let file = value_files(dir.path()).pop().unwrap();
     let values = fs::read(&file).unwrap();

@@ -40,14 +40,15 @@ pub fn create(folder: &Path, start: Lsn) -> io::Result<Writer<DirectFile>> {
     Ok(Writer::new(DirectFile::new(file)?, start))
 }
 
-/// Reads a file into the memory of an earlier one, because fresh pages cost more than all the rest of a checkpoint.
-pub fn read(folder: &Path, start: Lsn, into: &mut Contents) -> io::Result<()> {
-    into.read(BufReader::with_capacity(READ_AT_ONCE, File::open(path(folder, start))?), start)
+pub fn read(folder: &Path, start: Lsn) -> io::Result<Contents> {
+    let mut contents = Contents::default();
+    contents.read(BufReader::with_capacity(READ_AT_ONCE, File::open(path(folder, start))?), start)?;
+    Ok(contents)
 }
 
-/// Keeps a file that is no longer needed, to be written over. Its frames are valid at no later LSN.
-pub fn recycle(folder: &Path, start: Lsn) -> io::Result<()> {
-    fs::rename(path(folder, start), folder.join(SPARE))
+/// Keeps a file that is no longer needed, to be written over. Any frames in it are valid at no later LSN.
+pub fn keep_as_spare(folder: &Path, file: &Path) -> io::Result<()> {
+    fs::rename(file, folder.join(SPARE))
 }
 
 /// Gives up the room of the file that was kept for reuse, if it is longer than this.

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use crate::block_file::BLOCK_BYTES;
-use crate::frame::{self, Entry, Lsn};
+use crate::frame::{self, Entry, EntryBuffer, Lsn};
 
 /// One file of the WAL, up to its first flaw that is more than a flipped bit.
 #[derive(Default)]
@@ -16,9 +16,7 @@ pub struct Contents {
 impl Contents {
     /// Reads a file that begins at `start`, in place of the one that this held.
     pub fn read(&mut self, mut file: impl Read, start: Lsn) -> io::Result<()> {
-        self.start = start;
-        self.entries.clear();
-        self.corrected = 0;
+        self.begin_at(start);
         // A correction may read beyond its frame, so the next one begins `at` some place in these.
         let (mut blocks, mut at) = (Vec::new(), 0);
         loop {
@@ -64,12 +62,20 @@ impl Contents {
         frame::entries(&self.entries)
     }
 
-    /// Empties it, and makes room for so many bytes of entries.
-    pub fn reserve(&mut self, size: usize) {
-        /// Files differ a little in size. Rounding up to this lets one buffer serve them all.
-        const STEP: usize = 8 << 20;
+    pub fn start(&self) -> Lsn {
+        self.start
+    }
+
+    /// Empties it for a file that begins at `start`, and keeps its memory.
+    pub fn begin_at(&mut self, start: Lsn) {
+        (self.start, self.corrected) = (start, 0);
         self.entries.clear();
-        self.entries.reserve_exact(size.next_multiple_of(STEP));
+    }
+
+    /// For entries that have just been written to its file. It leaves the buffer empty.
+    pub fn take_from(&mut self, entries: &mut EntryBuffer) {
+        self.entries.extend_from_slice(entries.bytes());
+        entries.clear();
     }
 }
 
@@ -78,7 +84,7 @@ mod tests {
     use torc_protocol::store::Table;
 
     use super::*;
-    use crate::frame::{Action, EntryBuffer};
+    use crate::frame::Action;
 
     #[test]
     fn any_one_bit_of_a_frame_may_flip() {

@@ -36,17 +36,21 @@ impl<F: BlockFile> Writer<F> {
         &mut self.file
     }
 
-    /// Writes the entries as one frame, and leaves the buffer empty. After a failure it can be called again.
+    /// Like [`write`](Self::write), and leaves the buffer empty.
+    pub fn append(&mut self, entries: &mut EntryBuffer) -> io::Result<()> {
+        self.write(entries).map(|()| entries.clear())
+    }
+
+    /// Writes the entries as one frame. After a failure it can be called again.
     ///
     /// The rest of the last block is padded and never used. To fill it later would mean writing that block again, and a
     /// power cut during that write could destroy the synced frame at its front.
-    pub fn append(&mut self, entries: &mut EntryBuffer) -> io::Result<()> {
+    pub fn write(&mut self, entries: &EntryBuffer) -> io::Result<()> {
         let size = entries.size();
         if size > 0 {
             let mut blocks = entries.frame(self.end)?;
             blocks.resize(blocks.len().next_multiple_of(BLOCK_BYTES), 0);
             self.file.write_blocks(self.offset, &blocks)?;
-            entries.clear();
             self.end += size as u64;
             self.offset += blocks.len() as u64;
         }

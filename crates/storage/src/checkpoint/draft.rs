@@ -77,8 +77,11 @@ impl<'a> Draft<'a> {
                     self.batch.delete_cf(family, last.key);
                     continue;
                 }
-                let lost = || OpenError::Unsalvageable("its WAL refers to a value that is not there".into());
-                self.put(table, last.key, Stored::Pointer(pointer.ok_or_else(lost)?));
+                self.put(
+                    table,
+                    last.key,
+                    Stored::Pointer(pointer.ok_or_else(OpenError::wal_refers_to_nothing)?),
+                );
             } else if last.action.is_put() && may_point(table) {
                 let stored = self.place_value(table, last)?;
                 self.put(table, last.key, stored);
@@ -119,13 +122,13 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// The values are durable before any row points to them. Returns the files of values that can go once the engine has
-    /// been flushed, since no durable row points into them then.
-    pub fn write(mut self, checkpointed: Lsn) -> Result<Vec<Lsn>, OpenError> {
+    /// The values are durable before any row points to them, and a file goes only once no durable row points into it.
+    pub fn commit(mut self, checkpointed: Lsn) -> Result<(), OpenError> {
         self.new_values.finish()?;
         let unused = self.ledger.take_unused();
         self.engine.write(self.batch, &self.ledger, checkpointed)?;
-        Ok(unused)
+        self.engine.flush()?;
+        Ok(self.engine.value_files.remove(&unused)?)
     }
 
     /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.

@@ -31,15 +31,13 @@ const COMPRESSION: CompressionMode = CompressionMode::FAST(2);
 
 pub struct ValueFiles {
     folder: PathBuf,
-    /// Unset during the start, when there are no syncs of the WAL to make way for.
-    pub trickles: bool,
     /// Held by whoever has begun to read since files were last removed.
     readers: Mutex<Arc<RwLock<()>>>,
 }
 
 impl ValueFiles {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), trickles: false, readers: Mutex::default() }
+        Self { folder: folder.to_owned(), readers: Mutex::default() }
     }
 
     /// No file goes to which `read` may find a pointer.
@@ -68,8 +66,8 @@ impl ValueFiles {
 
     /// The file is created with its first value, in place of any that a crash has left.
     pub fn writer(&self, file: Lsn) -> ValueWriter {
-        let (path, trickles) = (self.path(file), self.trickles);
-        ValueWriter { path, id: file, trickles, file: None, buffer: Vec::new(), written: 0, synced: 0 }
+        let path = self.path(file);
+        ValueWriter { path, id: file, file: None, buffer: Vec::new(), written: 0, synced: 0 }
     }
 
     /// Waits for those who are reading, but holds nobody up who begins later. They cannot find these files.
@@ -150,7 +148,6 @@ fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
 pub struct ValueWriter {
     path: PathBuf,
     id: Lsn,
-    trickles: bool,
     file: Option<File>,
     buffer: Vec<u8>,
     written: u64,
@@ -212,7 +209,7 @@ impl ValueWriter {
         file.write_all(&self.buffer)?;
         self.written += self.buffer.len() as u64;
         self.buffer.clear();
-        if self.trickles && self.written - self.synced >= SYNCED_AT_ONCE {
+        if self.written - self.synced >= SYNCED_AT_ONCE {
             file.sync_data()?;
             self.synced = self.written;
         }

@@ -106,15 +106,14 @@ fn syncs_in_a_row_of_a_restart() -> u64 {
     report.split_once("syncs in a row: ").unwrap().1.trim().parse().unwrap()
 }
 
-/// Five are RocksDB's own, and one is for the file of values.
+/// They are RocksDB's own.
 #[test]
-fn a_restart_waits_for_six_syncs_in_a_row() {
-    assert_eq!(syncs_in_a_row_of_a_restart(), 6);
+fn a_restart_waits_for_five_syncs_in_a_row() {
+    assert_eq!(syncs_in_a_row_of_a_restart(), 5);
 }
 
 /// With syncs of 500 ms, the protocol has taken up to 7.4 s from when the stores were open.
 #[test]
-#[should_panic(expected = "the start leaves too little of the ten seconds")]
 fn a_restart_with_slow_syncs_leaves_time_to_resolve_orphans() {
     let millis = 500 * syncs_in_a_row_of_a_restart() + 7400;
     assert!(millis <= 10_000, "the start leaves too little of the ten seconds: {millis} ms");

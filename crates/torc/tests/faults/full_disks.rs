@@ -3,8 +3,11 @@
 mod as_root {
     use std::fs::{self, File};
     use std::io::Write;
-    use std::path::PathBuf;
+    use std::path::{Path, PathBuf};
     use std::process::Command;
+    use std::sync::mpsc::{self, RecvTimeoutError};
+    use std::thread;
+    use std::time::Duration;
 
     use bytes::Bytes;
     use nix::sched::{CloneFlags, unshare};
@@ -44,9 +47,29 @@ mod as_root {
         }
 
         fn take_every_byte(&self, number: usize) {
-            let mut file =
-                File::options().create(true).append(true).open(self.disks[number].join("films")).unwrap();
-            while file.write_all(&[1; 4096]).is_ok() {}
+            fill_up(&self.disks[number]);
+        }
+
+        /// Until the result is called, or dropped.
+        fn keep_taking_every_byte(&self) -> impl FnOnce() + use<> {
+            let (disks, (goes_on, orders)) = (self.disks.clone(), mpsc::channel::<()>());
+            disks.iter().for_each(|disk| fill_up(disk));
+            let writer = thread::spawn(move || {
+                while orders.recv_timeout(Duration::from_micros(100)) == Err(RecvTimeoutError::Timeout) {
+                    disks.iter().for_each(|disk| fill_up(disk));
+                }
+            });
+            move || {
+                drop(goes_on);
+                writer.join().unwrap();
+            }
+        }
+
+        async fn write_batches(&self, batches: usize) {
+            for batch in 0..batches {
+                let request = txn((0..16).map(|row| put(key(batch, row), noise(16 << 10))));
+                eventually(async || self.call(&request).await).await;
+            }
         }
 
         async fn call(&self, request: &Request) -> Result<serde_json::Value, String> {
@@ -106,6 +129,11 @@ mod as_root {
         }
     }
 
+    fn fill_up(disk: &Path) {
+        let mut file = File::options().create(true).append(true).open(disk.join("films")).unwrap();
+        while file.write_all(&[1; 4096]).is_ok() {}
+    }
+
     fn run(line: &str) {
         let mut words = line.split(' ');
         assert!(Command::new(words.next().unwrap()).args(words).status().unwrap().success(), "{line}");
@@ -153,10 +181,7 @@ mod as_root {
     #[tokio::test]
     async fn nodes_serve_and_open_when_another_program_has_taken_every_last_byte() {
         let mut ring = SmallDisks::found(5).await;
-        for batch in 0..8 {
-            let request = txn((0..16).map(|row| put(key(batch, row), noise(16 << 10))));
-            eventually(async || ring.call(&request).await).await;
-        }
+        ring.write_batches(8).await;
         for round in 0..3 {
             (0..5).for_each(|number| ring.take_every_byte(number));
             ring.await_text("refuse all writes but deletes").await;
@@ -170,15 +195,44 @@ mod as_root {
         eventually(async || ring.call(&put("more", "value")).await).await;
     }
 
+    /// That program gets whatever a node frees of its reserve.
     #[tokio::test]
-    #[should_panic(expected = "gave up")]
+    async fn nodes_serve_and_open_while_another_program_keeps_taking_every_byte() {
+        let mut ring = SmallDisks::found(5).await;
+        ring.write_batches(8).await;
+        let stop_writing = ring.keep_taking_every_byte();
+        ring.await_text("refuse all writes but deletes").await;
+        for round in 0..2 {
+            ring.delete(key(round, 0), key(round + 1, 0)).await;
+            ring.restart_all().await;
+            assert_eq!((ring.rows_in(round).await, ring.rows_in(7).await), (0, 16));
+        }
+        stop_writing();
+        ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
+        eventually(async || ring.call(&put("more", "value")).await).await;
+        assert_eq!((ring.rows_in(1).await, ring.rows_in(2).await), (0, 16));
+        ring.fleet.await_whole().await;
+    }
+
+    #[tokio::test]
     async fn one_full_disk_refuses_no_write_and_its_seat_goes_to_a_node_with_room() {
+        one_disk_fills(SmallDisks::take_every_byte).await;
+    }
+
+    #[tokio::test]
+    async fn nor_does_one_that_has_filled_before_its_node_could_react() {
+        one_disk_fills(|ring, full| {
+            ring.fleet[full].signal(Signal::SIGSTOP);
+            ring.take_every_byte(full);
+            ring.fleet[full].signal(Signal::SIGCONT);
+        })
+        .await;
+    }
+
+    async fn one_disk_fills(fill: impl FnOnce(&SmallDisks, usize)) {
         let ring = SmallDisks::found(6).await;
         let full = ring.fleet.members()[0];
-        // Taken all at once, the room is gone before the node can react. It then cannot open, which is a known issue.
-        ring.fleet[full].signal(nix::sys::signal::Signal::SIGSTOP);
-        ring.take_every_byte(full);
-        ring.fleet[full].signal(nix::sys::signal::Signal::SIGCONT);
+        fill(&ring, full);
         ring.await_text("The disk is full on").await;
         for row in 0..100 {
             let reply = ring.call(&put(key(0, row), noise(16 << 10))).await;

@@ -1,0 +1,267 @@
+//! The engine with its room, and the work that other threads do on it: checkpoints, compactions and parity.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+use std::{mem, thread};
+
+use parking_lot::Mutex;
+use torc_protocol::store::Table;
+use torc_wal::{Action, GROWTH_BYTES, Lsn, files};
+
+use crate::backlog::{Backlog, FullFile};
+use crate::checkpoint::Checkpoint;
+use crate::engine::Engine;
+use crate::folder::{Folder, OpenError};
+use crate::options::Sizes;
+use crate::parity::{self, Finding};
+use crate::reserve::{ENGINE_OVERHEAD, Holdings, Measurement, Reserve};
+use crate::span::Span;
+use crate::values::Emptying;
+
+/// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
+const EXIT_DELAY: Duration = Duration::from_millis(250);
+const PROTECTED_AT_ONCE: u64 = 64 << 20;
+const AWAIT_ROOM: Duration = Duration::from_secs(2);
+
+pub struct Tables {
+    pub engine: Engine,
+    _lock: File,
+    pub sizes: Sizes,
+    pub reserve: Reserve,
+    pub backlog: Backlog,
+    /// What the engine held after the last checkpoint or compaction.
+    holdings: Mutex<Holdings>,
+    /// The room when the WAL ended at this LSN.
+    pub measured: Mutex<(Lsn, Measurement)>,
+    /// Whether the tables may hold deleted rows that no compaction for room has seen.
+    pub has_garbage: AtomicBool,
+    /// Whether a checkpoint would give room back by emptying files of values.
+    pub has_wasteful_files: AtomicBool,
+    protecting: Mutex<()>,
+    /// How often parity has mended a file while the store was open.
+    pub mended: AtomicU64,
+    pub checkpointed: AtomicU64,
+    /// Where the engine had no rows after the checkpoint that ended at this LSN.
+    pub empty_ends: Mutex<(Lsn, Vec<(Table, Span)>)>,
+    /// Dropped after `engine`, so that the folder stays locked until that has closed.
+    pub folder: Folder,
+}
+
+/// Whether the change deletes what may have been long on the disk.
+pub fn frees_room(table: Table, action: Action) -> bool {
+    matches!(table, Table::Current | Table::History)
+        && matches!(action, Action::Delete | Action::DeleteRange | Action::DeleteOnward)
+}
+
+impl Tables {
+    pub fn new(
+        (engine, lock): (Engine, File),
+        reserve: Reserve,
+        empty_ends: Vec<(Table, Span)>,
+        sizes: Sizes,
+        folder: Folder,
+    ) -> Result<Self, OpenError> {
+        let checkpointed = engine.checkpointed()?;
+        let tables = Self {
+            engine,
+            _lock: lock,
+            sizes,
+            reserve,
+            backlog: Backlog::default(),
+            holdings: Mutex::default(),
+            measured: Mutex::default(),
+            protecting: Mutex::default(),
+            mended: 0.into(),
+            has_garbage: true.into(),
+            has_wasteful_files: true.into(),
+            checkpointed: checkpointed.into(),
+            empty_ends: (checkpointed, empty_ends).into(),
+            folder,
+        };
+        tables.take_stock()?;
+        Ok(tables)
+    }
+
+    pub fn room(&self) -> Measurement {
+        self.measured.lock().1
+    }
+
+    pub fn measure(&self, wal_end: Lsn) -> io::Result<Measurement> {
+        let pending = wal_end - self.checkpointed.load(Ordering::Acquire);
+        let mut measurement = self.reserve.measure(Holdings { pending, ..*self.holdings.lock() })?;
+        measurement.is_stalled = self.backlog.is_stalled();
+        *self.measured.lock() = (wal_end, measurement);
+        Ok(measurement)
+    }
+
+    /// Mends what the work finds damaged, and does it again.
+    pub fn mending<T>(&self, mut work: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
+        let mut result = work();
+        // It may come by several files, and another thread may have been the one to mend them.
+        let mut has_retried_in_vain = false;
+        while let Err(error) = &result
+            && (error.is_damage() || error.is_unreadable_file())
+        {
+            if parity::mend_for(&self.folder.store(), &error.to_string())?.contains(&Finding::Mended) {
+                self.mended.fetch_add(1, Ordering::Relaxed);
+            } else if mem::replace(&mut has_retried_in_vain, true) {
+                break;
+            }
+            result = work();
+        }
+        result
+    }
+
+    /// Gives settled files their parity, and deletes that of the others. What fails is tried again the next time, as is
+    /// what would take too long in a large store that has had none.
+    pub fn protect_files(&self) {
+        let _alone = self.protecting.lock();
+        let (Ok(mut files), Ok(protected)) =
+            (self.engine.settled_files(), parity::protected_files(&self.folder.store()))
+        else {
+            return;
+        };
+        protected.iter().filter(|file| !files.remove(*file)).for_each(|file| parity::remove_for(file));
+        let sized = files.into_iter().filter_map(|file| Some((fs::metadata(&file).ok()?.len(), file)));
+        let mut budget = PROTECTED_AT_ONCE;
+        for (size, file) in BTreeSet::from_iter(sized) {
+            if budget > 0 && parity::write_for(&file).is_err() {
+                parity::remove_for(&file);
+            }
+            budget = budget.saturating_sub(size);
+        }
+    }
+
+    pub fn take_stock(&self) -> Result<(), OpenError> {
+        let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
+        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), values, pending: 0 };
+        Ok(())
+    }
+
+    /// The tables of old versions come first, since they shrink the most and so make room for the others.
+    pub fn compact(&self) -> Result<(), OpenError> {
+        for table in [
+            Table::History,
+            Table::ChangeIndex,
+            Table::Deletions,
+            Table::TxnRecords,
+            Table::Intents,
+            Table::Current,
+        ] {
+            let needed = self.engine.table_bytes().min(self.room().usable / 4 * 3);
+            if let Some(_loan) = self.reserve.lend_unless_contested(needed)? {
+                self.engine.compact(table);
+            } else {
+                self.has_garbage.store(true, Ordering::Relaxed);
+            }
+        }
+        self.take_stock()
+    }
+
+    /// Returns false if the store is closed first.
+    pub fn checkpoint_when_there_is_room(&self, file: &FullFile) -> Result<bool, OpenError> {
+        let checkpoint = Checkpoint::of(&file.logged);
+        let needed = checkpoint.bytes() + ENGINE_OVERHEAD;
+        // Compression may make it fit in less, which is worth one try.
+        let mut least = if self.engine.is_writable() { 0 } else { needed };
+        loop {
+            let (emptying, moved) = self.emptying(needed);
+            let available = self.reserve.available()?;
+            if available >= least
+                && let Some(_loan) = self.reserve.lend_unless_contested(needed + moved)?
+            {
+                // RocksDB takes writes again only once it has been opened anew.
+                if !self.engine.is_writable() {
+                    return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+                }
+                match self.mending(|| checkpoint.run(&self.engine, emptying)) {
+                    // The next try gets the room back that this one's files have taken.
+                    Err(error) if error.is_lack_of_room() => {
+                        least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)
+                    }
+                    done => break done.map(|()| self.protect_files())?,
+                }
+            }
+            if !self.backlog.stall(AWAIT_ROOM) {
+                return Ok(false);
+            }
+        }
+        self.end_checkpoint(file).map(|()| true)
+    }
+
+    /// What a checkpoint of so many bytes may empty, and how much room to make for that.
+    fn emptying(&self, needed: u64) -> (Emptying, u64) {
+        let spare = self.reserve.available().unwrap_or(0).saturating_sub(needed);
+        let movable = (spare / 2).min(self.sizes.wal_file as u64);
+        match (self.room().is_short(), self.has_wasteful_files.load(Ordering::Relaxed)) {
+            (true, true) => (Emptying::Eager(movable), movable),
+            (true, false) => (Emptying::None, 0),
+            (false, _) => (Emptying::Thrifty(self.sizes.emptied_at_once().min(movable / 2)), 0),
+        }
+    }
+
+    fn end_checkpoint(&self, FullFile { logged, is_busy }: &FullFile) -> Result<(), OpenError> {
+        let (store, contents) = (self.folder.store(), &logged.contents);
+        self.take_stock()?;
+        let movable = (self.room().usable / 2).min(self.sizes.wal_file as u64);
+        let wasteful = self.engine.ledger()?.to_empty(Emptying::Eager(movable));
+        self.has_wasteful_files.store(!wasteful.is_empty(), Ordering::Relaxed);
+        self.has_garbage.fetch_or(
+            contents.entries().any(|entry| frees_room(entry.table, entry.action)),
+            Ordering::Relaxed,
+        );
+        let empty_ends = self.mending(|| Ok(self.engine.empty_ends()?))?;
+        *self.empty_ends.lock() = (contents.end(), empty_ends);
+        self.checkpointed.store(contents.end(), Ordering::Release);
+        let path = files::path(&store, contents.start());
+        // No other program can take the room of a file that is kept.
+        if *is_busy || self.room().is_short() {
+            Ok(files::keep_as_spare(&store, &path)?)
+        } else {
+            Ok(fs::remove_file(path)?)
+        }
+    }
+
+    pub fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {
+        result.unwrap_or_else(|error| self.stop(action, &error.into()))
+    }
+
+    /// A failed sync cannot be retried, since the kernel may already have dropped the pages.
+    #[cold]
+    fn stop(&self, action: &str, error: &OpenError) -> ! {
+        tracing::error!("stopping: cannot {action} {}: {error}", self.folder.store().display());
+        if error.is_damage() {
+            let _room = self.reserve.release(GROWTH_BYTES);
+            match self.folder.note_damage(&error.to_string()) {
+                Ok(()) => tracing::error!("the next start will keep what is sound, and fetch the rest again"),
+                Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
+            }
+        }
+        let is_mended = parity::mend_bad_sector(&self.folder.store(), error);
+        thread::sleep(EXIT_DELAY);
+        // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
+        if let Some(restart) =
+            self.folder.restart.filter(|_| error.is_lack_of_room() || error.is_damage() || is_mended)
+        {
+            restart();
+        }
+        // A log that nobody reads must not keep the process alive.
+        let _ = thread::Builder::new().spawn(|| {
+            thread::sleep(4 * EXIT_DELAY);
+            signal_hook::low_level::exit(1)
+        });
+        // Other threads go on logging. An operator looks at the last line, so none may follow the advice.
+        let mut log = io::stderr().lock();
+        if !error.is_damage() {
+            let _ = writeln!(
+                log,
+                "error: all that was synced is kept: make room or mend the disk, and start again"
+            );
+        }
+        // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
+        signal_hook::low_level::exit(1)
+    }
+}

@@ -1,0 +1,64 @@
+//! Room for the WAL that is never free, not even for a moment.
+//!
+//! A program that goes on writing to a full disk gets whatever the ballast gives up. So some small files are kept beside
+//! that, each of which can become a file of the WAL by being renamed.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use nix::fcntl::posix_fallocate;
+use torc_wal::{GROWTH_BYTES, files};
+
+pub const PREFIX: &str = "RESERVE-";
+/// Each start uses one up, since no file is appended to after a restart.
+pub const FILES: usize = 8;
+
+pub struct WalReserve {
+    store: PathBuf,
+    lengths: [u64; FILES],
+}
+
+impl WalReserve {
+    pub fn open(store: &Path) -> Self {
+        let mut reserve = Self { store: store.to_owned(), lengths: [0; FILES] };
+        (0..FILES).for_each(|number| reserve.note_length(number));
+        reserve
+    }
+
+    pub fn files_left(&self) -> usize {
+        self.lengths.iter().filter(|&&length| length > 0).count()
+    }
+
+    /// Grows towards `wanted` by at most `free`. Returns what is left of that.
+    pub fn grow(&mut self, wanted: u64, mut free: u64) -> u64 {
+        let each = (wanted / FILES as u64 / GROWTH_BYTES) * GROWTH_BYTES;
+        for number in 0..FILES {
+            let lacking = each.saturating_sub(self.lengths[number]);
+            if (1..=free).contains(&lacking) {
+                free -= lacking;
+                // Another program may have been quicker.
+                let file = File::options().write(true).create(true).truncate(false).open(self.path(number));
+                _ = file.map(|file| posix_fallocate(&file, 0, each as i64));
+                self.note_length(number);
+            }
+        }
+        free
+    }
+
+    /// Leaves one of at least this length for the next file of the WAL to take, if there is one.
+    pub fn hand_over(&mut self, bytes: u64) -> io::Result<bool> {
+        let Some(number) = self.lengths.iter().position(|&length| length >= bytes) else { return Ok(false) };
+        files::keep_as_spare(&self.store, &self.path(number))?;
+        self.lengths[number] = 0;
+        Ok(true)
+    }
+
+    fn note_length(&mut self, number: usize) {
+        self.lengths[number] = fs::metadata(self.path(number)).map_or(0, |file| file.len());
+    }
+
+    fn path(&self, number: usize) -> PathBuf {
+        self.store.join(format!("{PREFIX}{number:06}"))
+    }
+}

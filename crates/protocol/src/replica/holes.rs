@@ -6,49 +6,18 @@
 
 use std::ops::ControlFlow;
 
-use serde::{Deserialize, Serialize};
-
 use super::lost_rows::{change_by_rows, holes_of, rebuild_indexes};
 use super::mvcc::versions::{deletion_of, exact};
 use super::replicas::Replicas;
 use super::server::Server;
-use super::state::{Contents, Replica};
+use super::state::{Contents, Hole, Replica, holes_within};
 use super::transfer::failed::Failed;
 use crate::io::Io;
-use crate::types::{Change, Direction, Key, KeyRange, RangeMap, Ranged, Table, Timestamp, decode};
+use crate::types::{Change, Direction, Key, KeyRange, RangeMap, Table, Timestamp, decode};
 use crate::wire::{Chunk, TxnStatePage};
 
 const PREFIX: &[u8] = b"hole/";
 const PREFIX_END: &[u8] = b"hole0";
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Hole {
-    pub keys: KeyRange,
-    /// The versions that were superseded up to here are lost. At `Timestamp::MAX` the newest ones are too.
-    pub until: Timestamp,
-}
-
-impl Hole {
-    pub fn is_in_history(&self) -> bool {
-        self.until < Timestamp::MAX
-    }
-}
-
-impl Ranged for Hole {
-    fn range(&self) -> &KeyRange {
-        &self.keys
-    }
-
-    fn set_range(&mut self, range: KeyRange) {
-        self.keys = range;
-    }
-}
-
-/// The parts of the holes that lie in `range`.
-pub(super) fn holes_within<'a>(holes: impl IntoIterator<Item = &'a Hole>, range: &KeyRange) -> Vec<Hole> {
-    let overlapping = holes.into_iter().filter(|hole| hole.keys.overlaps(range));
-    overlapping.map(|hole| Hole { keys: hole.keys.intersect(range), ..*hole }).collect()
-}
 
 impl Replica {
     pub fn has_hole_in(&self, range: &KeyRange) -> bool {

@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use super::holes::Hole;
 use super::mvcc::layout::{Timeline, TimelineRow, key_in, parse, timeline_key, timestamp_in};
 use super::mvcc::versions::scan_current;
 use super::replicas::Replicas;
-use super::state::Contents;
+use super::state::{Contents, Hole};
 use crate::io::Io;
 use crate::types::store::LostRows;
 use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Timestamp, Value};

@@ -51,5 +51,8 @@ A start then had to write the same values again, to replay the WAL into RocksDB,
 
 A loan is now the size of the rows that remain. `nodes_serve_and_open_while_another_program_keeps_taking_every_byte` deletes, restarts all five nodes and reads, twice over, while a thread takes every free byte each 100 µs.
 
+One of twenty runs of the older test then refused deletes for good. Each round of killing and filling had taken some of the ballast while it was on loan, until the store counted as exhausted. That stage waits for history to expire, which helps only
+if history has the room. So deletes now go on if it has not, and the ballast grows back as soon as a checkpoint ends.
+
 **Not done.** While the other program never stops, the WAL's files last for 256 syncs in the smallest store and 16,000 in a large one. Nothing can be given back meanwhile, since whatever a checkpoint frees is taken. Then syncs wait, and so do reads and a stop by SIGINT.
 To go on for ever, the WAL would have to be compacted within its own blocks. A format 10 folder on a disk that is already full has no reserve, and needs a little room from a person.

@@ -147,6 +147,10 @@ impl Engine {
         self.sum_over_tables(LIVE_SST_FILES_SIZE)
     }
 
+    pub fn bytes_of(&self, table: Table) -> u64 {
+        self.db.property_int_value_cf(self.family(table), LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
+    }
+
     /// Rewrites the table without its deleted rows. A failure shows at the next flush.
     pub fn compact(&self, table: Table) {
         let mut options = CompactOptions::default();

@@ -38,11 +38,15 @@ const PROBE_BYTES: u64 = 16 << 10;
 const PROBE_TIME: Duration = Duration::from_millis(100);
 /// While checkpoints lack room, the last files that are kept for the WAL are for the marks of reads.
 const FILES_FOR_READS: usize = wal_reserve::FILES / 4;
+/// A deleted row passes through the history, both indexes and a transaction record.
+const PASSING_FACTOR: u64 = 4;
 
 /// What the store holds, in bytes.
 #[derive(Clone, Copy, Default)]
 pub struct Holdings {
     pub tables: u64,
+    /// The part of the tables that goes when the history expires.
+    pub history: u64,
     pub values: u64,
     /// The entries of the WAL that have yet to be checkpointed.
     pub pending: u64,
@@ -69,6 +73,8 @@ pub struct Measurement {
     /// Whether a checkpoint is waiting for room.
     pub is_stalled: bool,
     has_files_for_deletes: bool,
+    /// About how much room the writes so far will give back by themselves.
+    passing: u64,
     /// The store enters each stage of [`Space`] below these.
     low: u64,
     scarce: u64,
@@ -85,6 +91,7 @@ impl Measurement {
             total,
             is_stalled: false,
             has_files_for_deletes: false,
+            passing: PASSING_FACTOR * (holdings.history + holdings.pending),
             low: kept + margin,
             scarce: kept + margin / 2,
             exhausted: (holdings.ballast() / 4).max(2 * ENGINE_OVERHEAD),
@@ -94,10 +101,12 @@ impl Measurement {
     /// After so many more bytes of entries, which go both to the WAL and to the engine.
     pub fn room_after(self, written: u64) -> Room {
         let usable = self.usable.saturating_sub(2 * written);
+        // Deletes wait for the room that earlier ones take. If another program has it instead, they would wait for ever.
+        let is_worth_waiting = !self.is_stalled && self.passing + PASSING_FACTOR * written >= usable;
+        let is_nearly_out = self.is_stalled || usable < self.exhausted;
         let space = match usable {
-            _ if self.is_stalled && self.has_files_for_deletes => Space::Scarce,
-            _ if self.is_stalled || usable < self.exhausted => Space::Exhausted,
-            _ if usable < self.scarce => Space::Scarce,
+            _ if is_nearly_out && (is_worth_waiting || !self.has_files_for_deletes) => Space::Exhausted,
+            _ if is_nearly_out || usable < self.scarce => Space::Scarce,
             _ if usable < self.low => Space::Low,
             _ => Space::Enough,
         };
@@ -210,8 +219,9 @@ impl Reserve {
         let wanted = (holdings.ballast() + holdings.pending).min(MOST_BALLAST);
         let unused = ballast.for_wal.grow(holdings.wal_reserve(), free.saturating_sub(ballast.lent + STEP));
         let growth = wanted.saturating_sub(ballast.length).min(unused);
-        if growth >= STEP {
-            ballast.grow_by(growth - growth % STEP)?;
+        let step = if measurement.is_short() { PROBE_BYTES } else { STEP };
+        if growth >= step {
+            ballast.grow_by(growth - growth % step)?;
         } else if ballast.length > 2 * wanted {
             ballast.shrink_by(ballast.length - wanted)?;
         }
@@ -257,7 +267,7 @@ mod tests {
     fn a_filling_disk_passes_each_stage_with_room_to_open_left() {
         for (total, tables, values) in [(64, 1, 40), (300, 100, 0), (40_000, 8000, 11_000), (4_000_000, 0, 0)]
         {
-            let holdings = Holdings { tables: tables * MIB, values: values * MIB, pending: 0 };
+            let holdings = Holdings { tables: tables * MIB, values: values * MIB, ..Holdings::default() };
             let at = |free| Measurement::new(free, total * MIB, holdings).room_after(0).space;
             let mut stages = Vec::from_iter((0..3000 * 4).rev().map(|quarters| at(quarters * MIB / 4)));
             stages.dedup();

@@ -137,7 +137,8 @@ impl Tables {
 
     pub fn take_stock(&self) -> Result<(), OpenError> {
         let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
-        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), values, pending: 0 };
+        let history = self.engine.bytes_of(Table::History);
+        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), history, values, pending: 0 };
         Ok(())
     }
 
@@ -189,7 +190,10 @@ impl Tables {
                 return Ok(false);
             }
         }
-        self.end_checkpoint(file).map(|()| true)
+        self.end_checkpoint(file)?;
+        // The ballast takes back what was not needed.
+        self.reserve.measure(*self.holdings.lock())?;
+        Ok(true)
     }
 
     /// What a checkpoint of so many bytes may empty, and how much room to make for that.

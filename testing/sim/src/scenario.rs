@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Response};
 use torc_protocol::config::Tuning;
+use torc_protocol::packing::Packing;
 
 use crate::dice::Dice;
 use crate::healing::Healing;
@@ -59,7 +60,8 @@ impl Scenario {
             share_of_kills: 0.0,
             cold_share: 0.0,
             batching: 0.0,
-            tuning,
+            // A script's filler stands for data that does not compress. One that wants otherwise can `retune`.
+            tuning: Tuning { packing: Packing::Never, ..tuning },
         };
         Self(World::new(spec, Dice::new(seed), Trace::Silent))
     }

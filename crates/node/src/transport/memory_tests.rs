@@ -29,7 +29,10 @@ async fn the_outboxes_of_many_slow_peers_keep_to_one_budget() {
     }
     assert!(queued * LARGE <= BUDGET + LARGE, "{queued} large packets are held");
     assert!(outboxes.iter().all(|outbox| outbox.push(&Plain("heartbeat".into()))));
-    let small = Plain(vec![0; 1 << 10].into());
+    // Noise takes its whole length in an outbox.
+    let mut noise = vec![0; 1 << 10];
+    getrandom::fill(&mut noise).unwrap();
+    let small = Plain(noise.into());
     assert!((0..1000).filter(|_| outboxes[0].push(&small)).count() << 10 <= outbox::SPARE_BYTES);
 
     // All the room comes back, whether the frames are written, discarded or dropped with their connection.

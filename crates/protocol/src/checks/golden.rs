@@ -23,8 +23,13 @@ use crate::wire::{
 };
 use crate::witness::Lineage;
 
-const VERSION: Version =
-    Version { at: Timestamp(0x0102_0304_0506), created: Timestamp(7), generation: 8, lease: LeaseId::NONE };
+const VERSION: Version = Version {
+    at: Timestamp(0x0102_0304_0506),
+    created: Timestamp(7),
+    generation: 8,
+    lease: LeaseId::NONE,
+    is_packed: false,
+};
 
 fn path_of(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("golden/{name}.txt"))

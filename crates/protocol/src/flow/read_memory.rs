@@ -33,6 +33,8 @@ struct HeldBytes {
 pub(crate) struct ReadMemory {
     holdings: BTreeMap<TaskId, HeldBytes>,
     total: usize,
+    /// The time of a turn, and how many bytes the values of single keys have grown by in it.
+    unpacked: (Instant, usize),
 }
 
 impl ReadMemory {
@@ -67,6 +69,18 @@ impl ReadMemory {
             return Poll::Ready(());
         }
         io.sleep_until(io.now + ASKS_AGAIN_AFTER)
+    }
+
+    /// Ready once a value may grow by so many bytes. A turn's answers are all held until it ends, and a few small packets
+    /// can bring thousands of the largest values.
+    pub fn poll_unpacking(&mut self, io: &mut Io, growth: usize) -> Poll<()> {
+        let so_far = if self.unpacked.0 == io.now { self.unpacked.1 } else { 0 };
+        if so_far > io.tuning.read_memory_bytes / 4 && growth > io.tuning.read_memory_bytes / UNCOUNTED_SHARE
+        {
+            return io.sleep_until(io.now + ASKS_AGAIN_AFTER);
+        }
+        self.unpacked = (io.now, so_far + growth);
+        Poll::Ready(())
     }
 
     /// The reader that has to let go, if the budget is exceeded.

@@ -94,7 +94,10 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
     if resolved_ts < Some(needed_resolved_ts) {
         return Combined::ValuesMissing;
     }
-    combine(io, slice, sources).map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
+    let unpack = |mut page: Rows| page.rows.iter_mut().try_for_each(Row::unpack).map(|()| page);
+    combine(io, slice, sources)
+        .and_then(unpack)
+        .map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
 }
 
 /// The newest version of each key, as far as every page is complete.

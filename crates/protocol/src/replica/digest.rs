@@ -62,8 +62,9 @@ pub(super) fn digest_of(
             let hash = xxh3_64_with_seed(record, xxh3_64_with_seed(key, 0));
             digest.hash = digest.hash.wrapping_add(hash);
             digest.count += 1;
-            digest.bytes += (key.len() + parse(record).1.len()) as u64;
-            let listed = || KeyDigest { key: Key::copy_from_slice(key), modified: parse(record).0.at, hash };
+            let (version, value) = parse(record);
+            digest.bytes += (key.len() + version.length_of(value)) as u64;
+            let listed = || KeyDigest { key: Key::copy_from_slice(key), modified: version.at, hash };
             digest.keys.extend(lists_keys.then(listed));
         }
         ControlFlow::Continue(())

@@ -129,7 +129,13 @@ mod tests {
     use crate::wire::Version;
 
     fn row(key: Key, generation: u64) -> Row {
-        let version = Version { at: Timestamp(1), created: Timestamp(1), generation, lease: LeaseId::NONE };
+        let version = Version {
+            at: Timestamp(1),
+            created: Timestamp(1),
+            generation,
+            lease: LeaseId::NONE,
+            is_packed: false,
+        };
         Row { key, version, value: Value::new() }
     }
 

@@ -7,6 +7,7 @@ mod compaction;
 mod digesting;
 mod draft;
 mod evaluate;
+mod packed_values;
 mod permit;
 #[cfg(test)]
 mod plain_model_tests;

@@ -33,7 +33,13 @@ fn any_range(rng: &mut fastrand::Rng) -> KeyRange {
 
 fn any_row(rng: &mut fastrand::Rng, at: u64) -> (Key, Row) {
     let (key, at) = (any_key(rng), Timestamp(at));
-    let version = Version { at, created: Timestamp(1), generation: rng.u64(0..4), lease: LeaseId::NONE };
+    let version = Version {
+        at,
+        created: Timestamp(1),
+        generation: rng.u64(0..4),
+        lease: LeaseId::NONE,
+        is_packed: false,
+    };
     (key.clone(), Row { key, version, value: any_value(rng) })
 }
 
@@ -129,7 +135,8 @@ fn has_outcome(
             let old = rows.get(key).map(|row| row.version).filter(|version| version.is_live());
             let (created, generation) =
                 old.map_or((Timestamp::MAX, 1), |old| (old.created, old.generation + 1));
-            let version = Version { at: Timestamp::MAX, created, generation, lease: LeaseId::NONE };
+            let version =
+                Version { at: Timestamp::MAX, created, generation, lease: LeaseId::NONE, is_packed: false };
             rows.insert(key.clone(), Row { key: key.clone(), version, value: value.clone() });
             true
         }

@@ -193,7 +193,7 @@ mod tests {
             view.ancestry.line = Line(line);
             Arc::new(view)
         };
-        let write = Write { key: "k".into(), lease: LeaseId::NONE, value: None };
+        let write = Write { key: "k".into(), lease: LeaseId::NONE, value: None, is_packed: false };
         let prepare = Arc::new(Prepare {
             id: TxnId::default(),
             first_tried: Timestamp::ZERO,

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::packing::Codec;
+
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
@@ -58,6 +60,11 @@ pub trait Versioned: Serialize + DeserializeOwned {
 
     fn encode(&self, _version: u8, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("packets are plain data");
+    }
+
+    /// What its encoding is best packed with.
+    fn codec(&self) -> Codec {
+        Codec::Lz4
     }
 
     fn decode(_version: u8, bytes: &[u8]) -> Option<Self> {

@@ -250,7 +250,10 @@ impl Sweep {
         }
         let mut listed = Vec::new();
         for ChangePage { rows, listed: keys, .. } in pages {
-            rows.into_iter().for_each(|row| self.add(row));
+            for mut row in rows {
+                row.unpack().ok_or(FollowError::Unavailable)?;
+                self.add(row);
+            }
             listed.extend(keys);
         }
         let lacks_values = listed.into_iter().any(|(key, at)| {

@@ -14,6 +14,7 @@ use super::reply::ReplyKind;
 use super::request::Request;
 use super::request::RequestKind;
 use super::sequencer::Appointment;
+use crate::types::packing::Codec;
 use crate::types::{Era, Instant, NodeId, RingConfig, Sender, Timestamp, Versioned, Versions, WIRE};
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
@@ -44,6 +45,12 @@ pub struct Packet {
 
 impl Versioned for Packet {
     const VERSIONS: Versions = WIRE;
+
+    /// Shared pages and feeds carry unpacked values, and one node sends them to many.
+    fn codec(&self) -> Codec {
+        let has_text = |kind| matches!(kind, Kind::Reply(ReplyKind::SharedPage | ReplyKind::FeedBatch));
+        if self.kinds().any(has_text) { Codec::Zstd } else { Codec::Lz4 }
+    }
 }
 
 impl Packet {

@@ -73,6 +73,10 @@ pub(crate) struct Newest {
 }
 
 impl Newest {
+    pub fn value_length(&self) -> usize {
+        self.version.map_or(0, |version| version.length_of(&self.value))
+    }
+
     /// The answer is complete up to this timestamp: no write of the key until then is newer than the one shown.
     pub fn reach(&self) -> Timestamp {
         self.version.map_or(self.tombstone_gc_ts, |version| version.at).max(self.resolved_ts)

@@ -160,7 +160,7 @@ impl Reply {
     /// The size of the rows that it brings to a reader.
     pub fn bytes_read(&self) -> usize {
         match self {
-            Reply::Newest(newest) => newest.value.len(),
+            Reply::Newest(newest) => newest.value_length(),
             Reply::Readout(readout) => encoded_size(&readout.pages),
             Reply::SharedPage { page, .. } => page.weight(),
             Reply::ChangePage(page) => page.weight(),

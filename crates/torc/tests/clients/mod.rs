@@ -6,6 +6,7 @@ mod etcdctl;
 mod example;
 mod late_writes;
 mod leases;
+mod packed_values;
 mod patroni;
 mod rust;
 mod watches;

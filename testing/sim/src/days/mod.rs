@@ -26,6 +26,7 @@ use jobs::Job;
 use keys::SiteKey;
 use site::Site;
 pub use summary::Summary;
+use torc_protocol::config::Tuning;
 use torc_protocol::events::{Event, Events};
 pub use torc_workload::Day;
 use torc_workload::{Churn, Kind};
@@ -65,6 +66,7 @@ impl<'a> Play<'a> {
         // Nodes are dealt to the sites in turn, and a host's name includes its site.
         layout.nodes_per_host = usize::from(setup.nodes_per_machine) * layout.sites.len();
         let mut ring = Scenario::deserted(setup.seed, layout, day::tuning(day, setup));
+        ring.retune(|tuning| tuning.packing = Tuning::default().packing);
         ring.ignore_invariants();
         ring.max_packets_a_second = usize::MAX;
         ring.use_tcp();

@@ -7,6 +7,7 @@ use torc_protocol::keys::{Direction, Value};
 use torc_protocol::time::Timestamp;
 
 use super::keys::SiteKey;
+use crate::dice::Dice;
 
 #[derive(Clone, Debug)]
 pub struct Query {
@@ -67,9 +68,11 @@ impl Update {
                 operand: Operand::Modified(modified.0.cast_signed()),
             });
         }
+        // Random letters compress about as well as short prose.
+        let mut letters = Dice::new(number.into());
         for &(key, length) in &self.puts {
             let mut value = number.to_be_bytes().to_vec();
-            value.resize(length, b'.');
+            value.resize_with(length, || b'a' + letters.among(0..=25) as u8);
             transaction.then.push(Operation::Put { key: key.encode(), value: Value::from(value) });
         }
         if let Some(range) = &self.delete {

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use postcard::experimental::serialized_size;
 use torc_protocol::config::Tuning;
+use torc_protocol::formats::Versioned;
+use torc_protocol::packing::{Packing, pack_packet};
 use torc_protocol::{Lane, ReplyKind};
 
 use super::{Envelope, MachineId, World};
@@ -76,8 +78,14 @@ impl Lines {
     }
 
     /// When a packet arrives that would take `delay` if no line were limited. Gives nothing if it expires.
-    fn arrival(&mut self, envelope: &Envelope, now: Duration, delay: Duration) -> Option<Duration> {
-        let &Envelope { from, to, lane, ref packet } = envelope;
+    fn arrival(
+        &mut self,
+        envelope: &Envelope,
+        packing: Packing,
+        now: Duration,
+        delay: Duration,
+    ) -> Option<Duration> {
+        let &Envelope { from, to, lane, .. } = envelope;
         if !self.by_machine.contains_key(&from) && !self.by_machine.contains_key(&to) {
             return Some(now + delay);
         }
@@ -90,7 +98,7 @@ impl Lines {
             .chunk_scale
             .filter(|_| lane == Lane::Bulk && envelope.carries(ReplyKind::Chunk))
             .unwrap_or(1);
-        let bytes = scale * serialized_size(packet).expect("a packet can be encoded") as u64;
+        let bytes = scale * envelope.bytes_on_link(packing) as u64;
         let mut passed = now;
         for id in [from, to] {
             if let Some(line) = self.by_machine.get_mut(&id) {
@@ -106,9 +114,20 @@ impl Lines {
     }
 }
 
+impl Envelope {
+    /// The size of its packet as the transport would send it. Where values are never packed, packets are not either.
+    pub fn bytes_on_link(&self, packing: Packing) -> usize {
+        if packing == Packing::Never {
+            return serialized_size(&self.packet).expect("a packet can be encoded");
+        }
+        let encoded = postcard::to_stdvec(&self.packet).expect("a packet can be encoded");
+        pack_packet(self.packet.codec(), &encoded).unwrap_or(encoded).len()
+    }
+}
+
 impl World {
     pub(super) fn cross_lines(&mut self, envelope: &Envelope, delay: Duration) -> Option<Duration> {
-        let arrival = self.network.lines.arrival(envelope, self.now, delay);
+        let arrival = self.network.lines.arrival(envelope, self.spec.tuning.packing, self.now, delay);
         if arrival.is_none() {
             self.trace_packet(envelope, format_args!("expired"));
         }

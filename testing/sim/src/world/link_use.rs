@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use postcard::experimental::serialized_size;
 use torc_protocol::Kind;
 
 use super::{Envelope, MachineId, World};
@@ -23,7 +22,7 @@ pub struct OneWay {
     pub packets: usize,
     /// With all headers.
     pub bytes: usize,
-    /// The number of messages of each kind, and their own bytes.
+    /// The number of messages of each kind, and their own bytes before their packets were compressed.
     pub kinds: BTreeMap<Kind, (usize, usize)>,
 }
 
@@ -36,9 +35,9 @@ impl World {
         self.network.link_use.take().unwrap_or_default()
     }
 
-    pub(super) fn count_bytes(&mut self, Envelope { from, to, packet, .. }: &Envelope) {
+    pub(super) fn count_bytes(&mut self, envelope @ Envelope { from, to, packet, .. }: &Envelope) {
         let Some(links) = &mut self.network.link_use else { return };
-        let bytes = FRAME_BYTES + serialized_size(packet).expect("a packet can be encoded");
+        let bytes = FRAME_BYTES + envelope.bytes_on_link(self.spec.tuning.packing);
         let messages = packet.sizes();
         let add = |way: &mut OneWay| {
             way.packets += 1;

@@ -331,8 +331,9 @@ mod tests {
             key: size.to_string().into(),
             lease: LeaseId(7),
             value: Some(vec![size as u8; size].into()),
+            is_packed: false,
         };
-        let deletion = Write { key: "gone".into(), lease: LeaseId::NONE, value: None };
+        let deletion = Write { key: "gone".into(), lease: LeaseId::NONE, value: None, is_packed: false };
         let writes = [deletion].into_iter().chain((0..200).map(|index| write(100 * index))).collect();
         let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
         let intent = Intent {

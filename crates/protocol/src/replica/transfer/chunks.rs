@@ -12,7 +12,7 @@ use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning};
-use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, size_of_row};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row};
 
 /// A leisurely copy counts so many more bytes for each row that is sent.
 const LEISURE_PER_ROW_SENT: u64 = 200;
@@ -106,7 +106,7 @@ pub(in crate::replica) fn touch_chunk(
                     version.at > replica.watermarks.history_gc_ts && !first_versions.includes(version.at);
                 let older = may_have_older.then(|| history::before(store, key, version.at)).flatten();
                 rows += 1;
-                bytes += size_of_row(key, value) + older.map_or(0, |record| record.len());
+                bytes += version.weigh(key, value) + older.map_or(0, |record| record.len());
                 if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
         }
@@ -207,7 +207,7 @@ fn all_versions(
                     return ControlFlow::Break(());
                 }
                 visited += 1;
-                bytes += size_of_row(&key, value);
+                bytes += version.weigh(&key, value);
                 let is_wanted = cursor.only.is_empty() || version.at > cursor.after;
                 if is_wanted && (version.is_live() || !is_last_needed) {
                     rows.push(versions::row_of(key.clone(), record));

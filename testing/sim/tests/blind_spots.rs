@@ -92,3 +92,8 @@ fn a_node_that_hears_another_era() {
 fn members_that_merge_different_copies() {
     assert_found(Bug::MergeFromMajority, Fault::Disaster, "the copies differ");
 }
+
+#[test]
+fn a_caller_that_joins_a_shared_read_late() {
+    assert_found(Bug::JoinSharedReadLate, Fault::Delay, "wrong answer");
+}

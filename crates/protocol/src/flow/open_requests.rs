@@ -28,6 +28,7 @@ pub(crate) type Segments = SmallVec<[Key; 1]>;
 struct OpenRequest {
     came: Instant,
     is_stuck: bool,
+    is_shared_page: bool,
     segments: Segments,
     bulk_bytes: usize,
 }
@@ -37,6 +38,8 @@ pub(crate) struct OpenRequests {
     requests: FxHashMap<RequestId, OpenRequest>,
     in_segment: FxHashMap<Key, usize>,
     stuck: usize,
+    /// How many wait for shared pages. They cost the replicas next to nothing, so they take no place in a segment's window.
+    pub shared_pages: usize,
     /// Bulk writes wait where others are refused, so their memory needs a bound of its own.
     bulk_bytes: usize,
     /// The segments in which a call has lately failed to reach a majority, and when.
@@ -57,6 +60,13 @@ impl OpenRequests {
         open.segments = segments;
     }
 
+    pub fn enter_as_shared_page(&mut self, request: RequestId) {
+        if let Some(open) = self.requests.get_mut(&request) {
+            open.is_shared_page = true;
+            self.shared_pages += 1;
+        }
+    }
+
     /// Counts a request as a bulk write, if there is room for it.
     pub fn reserve_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
         let has_room = self.bulk_bytes < MAX_BULK_BYTES;
@@ -70,6 +80,7 @@ impl OpenRequests {
     pub fn end(&mut self, request: RequestId) {
         let Some(open) = self.requests.remove(&request) else { return };
         self.stuck -= usize::from(open.is_stuck);
+        self.shared_pages -= usize::from(open.is_shared_page);
         self.bulk_bytes -= open.bulk_bytes;
         for segment in open.segments {
             if let Entry::Occupied(mut count) = self.in_segment.entry(segment) {

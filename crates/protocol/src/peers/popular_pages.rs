@@ -13,10 +13,8 @@ const MAX_POPULAR: usize = 8;
 #[derive(Debug, Default)]
 pub(crate) struct PopularPages {
     pages: Vec<(Read, Instant)>,
-    /// A high estimate of how long a replica takes to answer a call for such a page.
+    /// A high estimate of how long such a page takes.
     pub usual_wait: Option<Duration>,
-    /// When this node, as a replica, last began a read for others, or is going to.
-    pub last_shared_at: Instant,
 }
 
 impl PopularPages {

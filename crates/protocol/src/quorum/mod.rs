@@ -6,10 +6,13 @@ mod context;
 mod many_calls;
 mod precautions;
 mod sequencer_call;
+mod silence_check;
 mod tracer;
 
+pub(crate) use awaited::{AwaitedReply, ReplyState};
 pub(crate) use call::Call;
 pub(crate) use context::Context;
 pub(crate) use many_calls::{HasCall, take_in_reply};
 pub(crate) use sequencer_call::SequencerCall;
+pub(crate) use silence_check::SilenceCheck;
 pub(crate) use tracer::{Ended, Queued, Tracer};

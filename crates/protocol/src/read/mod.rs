@@ -3,6 +3,7 @@
 
 mod facts;
 mod fetch;
+mod page_queue;
 mod pages;
 mod paging;
 mod reading;
@@ -13,7 +14,7 @@ mod snapshot;
 
 pub(crate) use facts::{Facts, Need, Seen};
 pub(crate) use fetch::Fetch;
+pub(crate) use page_queue::{PageQueue, SHARED_READ_TIMEOUT};
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
-pub(crate) use round::timeout;
-pub(crate) use sharing::{MAX_GATHERING, MIN_GATHERING, SharedPageCall, only_page};
+pub(crate) use sharing::{SharedPageCall, only_page, popular_page};
 pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};

@@ -1,113 +1,128 @@
 //! Shares one read among all who want the same page of a range that is being written all the time.
 //!
 //! Such a page takes a trip to the sequencer and a round of its replicas, which are the ring's busiest nodes already. So a node that has
-//! read one asks a replica at its own site the next time. That replica collects callers for a moment and then reads
-//! once. It begins after the last caller has come, which makes the answer right for each.
+//! read one asks a replica at its own site the next time. That replica collects callers for a moment, and has a neighbour read once
+//! and answer them all. The read begins after the last caller has come, which makes the answer right for each.
 //!
-//! This file is the caller's side. The replica's is `request/shared_page.rs`.
+//! This file is the caller's side. The replica's is `page_queue.rs`, and the neighbour's is `request/shared_page.rs`.
 
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::round::timeout;
-use crate::quorum::{Call, Context};
-use crate::types::{Answer, Effect, Instant, NodeId, Outcome, Page, Read, Transaction};
-use crate::wire::{Reply, Request};
+use smallvec::SmallVec;
 
-/// A replica begins one read in a third of a round trip at most, within these bounds. A longer read can afford a longer
-/// wait.
-pub(crate) const MIN_GATHERING: Duration = Duration::from_millis(8);
-pub(crate) const MAX_GATHERING: Duration = Duration::from_millis(14);
+use super::round::timeout;
+use crate::quorum::{AwaitedReply, Context, ReplyState, SilenceCheck};
+use crate::types::trace::Delay;
+use crate::types::{Answer, Effect, Instant, NodeId, Outcome, Page, Peer, Read, Transaction};
+use crate::wire::{CallId, Message, Reply, Request, ViewId};
+
+/// How long a caller waits once every member has declined.
+const PAUSE: Duration = Duration::from_millis(50);
 
 /// The transaction's read, if all that it does is to read one page as it is now.
 pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
     transaction.only_read().filter(|read| read.at.is_none() && read.limit.is_some())
 }
 
-/// A read that has been left to one of the page's replicas.
+/// The same, if that page is worth sharing.
+pub(crate) fn popular_page<'a>(cx: &Context, transaction: &'a Transaction) -> Option<&'a Read> {
+    only_page(transaction)
+        .filter(|read| cx.io.tuning.shares_every_page || cx.peers.popular_pages.contains(cx.io.now, read))
+}
+
+/// A read that has been left to the page's replicas. However long it takes, the caller does not read for itself: the others would
+/// too, just when the replicas can least bear it.
 #[derive(Debug)]
 pub(crate) struct SharedPageCall {
     read: Read,
-    replica: NodeId,
-    call: Call,
+    /// All its requests have this id, since the answer to any of them is right.
+    id: CallId,
     began: Instant,
-    gives_up_at: Instant,
+    asked: Option<(Peer, SilenceCheck)>,
+    asks_again_at: Instant,
+    view: Option<ViewId>,
+    /// The members of that view which have declined.
+    declined: SmallVec<[NodeId; 2]>,
 }
 
 impl SharedPageCall {
     /// Returns nothing unless the page is popular.
     pub fn begin(cx: &mut Context, transaction: &Transaction) -> Option<Self> {
-        let read = only_page(transaction).filter(|read| {
-            cx.io.tuning.shares_every_page || cx.peers.popular_pages.contains(cx.io.now, read)
-        })?;
-        Self::ask(cx, read.clone(), cx.io.now + timeout(cx))
-    }
-
-    /// All nodes at one site ask the same replica. Even a distant one is better than each node reading for itself.
-    fn ask(cx: &mut Context, read: Read, gives_up_at: Instant) -> Option<Self> {
-        let Poll::Ready(tiles) = cx.tile_ahead(&read.range, read.direction, 1) else { return None };
-        let tile = tiles.first()?;
-        let nearest = cx.nearest_first(&tile.view, 0);
-        let local = tile.view.members.iter().filter(|member| member.location.site == cx.io.location.site);
-        let replica = local.chain(nearest).find(|member| !cx.avoids(member.peer.id))?.peer;
-        let call = Call::each(
-            cx,
-            &tile.view,
-            &tile.range.front(read.direction),
-            [(replica, Request::SharePage(read.clone()))],
-        );
         Some(Self {
-            read,
-            replica: replica.id,
-            call: call.with_timeout(timeout(cx)),
+            read: popular_page(cx, transaction)?.clone(),
+            id: cx.io.new_call_id(),
             began: cx.io.now,
-            gives_up_at,
+            asked: None,
+            asks_again_at: cx.io.now,
+            view: None,
+            declined: SmallVec::new(),
         })
     }
 
-    /// Returns nothing if the caller has to read for itself after all.
+    /// Returns nothing if the page cannot be shared, or if no member can be reached.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
-        if cx.io.sleep_until(self.gives_up_at).is_ready() {
-            return Poll::Ready(None);
-        }
-        if self.call.poll(cx).is_err() {
-            return self.ask_anew(cx);
-        }
-        if let Some(&Reply::SharedPage { at, ref page, was_shared }) = self.call.replies().next() {
-            cx.peers.popular_pages.note_wait(cx.io.now - self.began);
-            if was_shared {
-                cx.peers.popular_pages.note(cx.io.now, &self.read);
+        match cx.io.take_reply(self.id) {
+            Some((from, Reply::SharedPage { at, page, was_shared })) => {
+                self.report_wait(cx, from.peer, ReplyState::Arrived);
+                let Some(page) = page else { return Poll::Ready(None) };
+                cx.peers.popular_pages.note_wait(cx.io.now - self.began);
+                if was_shared {
+                    cx.peers.popular_pages.note(cx.io.now, &self.read);
+                }
+                let effects = vec![Effect::Read(Page::clone(&page))];
+                let outcome = Outcome { conditions_held: true, effects };
+                return Poll::Ready(Some(Answer { timestamp: at, outcome }));
             }
-            let outcome = Outcome { conditions_held: true, effects: vec![Effect::Read(Page::clone(page))] };
-            return Poll::Ready(Some(Answer { timestamp: at, outcome }));
+            Some((from, _)) if self.asked.take_if(|(peer, _)| peer.id == from.peer.id).is_some() => {
+                self.report_wait(cx, from.peer, ReplyState::Declined);
+                self.declined.push(from.peer.id);
+                self.asks_again_at = cx.io.now;
+            }
+            _ => {}
         }
-        if self.call.heard_from().next().is_some() {
-            return Poll::Ready(None);
+        if let Some((peer, _)) = self.asked.take_if(|(peer, check)| check.poll(cx, peer.id).is_ready()) {
+            self.report_wait(cx, peer, ReplyState::Missing);
+            self.asks_again_at = cx.io.now;
         }
-        if !self.has_gone_silent(cx) {
-            return Poll::Pending;
-        }
-        self.call.report_missing(cx);
-        self.ask_anew(cx)
+        ready!(cx.io.sleep_until(self.asks_again_at));
+        if ready!(self.ask(cx)) { self.advance(cx) } else { Poll::Ready(None) }
     }
 
-    fn ask_anew(&mut self, cx: &mut Context) -> Poll<Option<Answer>> {
-        match Self::ask(cx, self.read.clone(), self.gives_up_at) {
-            Some(call) => *self = call,
-            None => return Poll::Ready(None),
+    /// All nodes at one site ask the same replica. Returns false if every member is silent.
+    fn ask(&mut self, cx: &mut Context) -> Poll<bool> {
+        let tiles = ready!(cx.tile_ahead(&self.read.range, self.read.direction, 1));
+        let Some(tile) = tiles.first() else { return Poll::Ready(false) };
+        let (now, view, key) = (cx.io.now, &tile.view, tile.range.front(self.read.direction));
+        if self.view.replace(view.id()) != Some(view.id()) {
+            self.declined.clear();
         }
-        self.advance(cx)
-    }
-
-    /// Whether the replica is overdue, and has been silent for a while. One that is merely slow keeps its callers.
-    fn has_gone_silent(&self, cx: &mut Context) -> bool {
-        let Some(wait) = cx.peers.popular_pages.usual_wait.map(|usual| usual + MIN_GATHERING) else {
-            return false;
+        if now - self.began >= timeout(cx) {
+            cx.peers.views.look_up(now, &key);
+            cx.peers.popular_pages.note(now, &self.read);
+        }
+        let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
+        let mut members = local.chain(cx.nearest_first(view, 0)).map(|member| member.peer);
+        let Some(replica) = members.find(|peer| !cx.avoids(peer.id) && !self.declined.contains(&peer.id))
+        else {
+            self.asks_again_at = now + PAUSE.max((now - self.began) / 2);
+            return Poll::Ready(!std::mem::take(&mut self.declined).is_empty());
         };
-        let is_overdue = cx.io.sleep_until(self.began + wait).is_ready() && self.replica != cx.io.me.peer.id;
-        if is_overdue {
-            cx.peers.detector.note_waiting(cx.io.now, self.replica, self.began + wait / 4);
-        }
-        is_overdue && cx.peers.detector.is_doubtful(self.replica)
+        let request = Request::SharePage(self.read.clone());
+        let message = Message::Request { call: self.id, segment: view.name_at(&key), request };
+        cx.io.send(cx.peers.detector.locate(now, replica), message);
+        self.asked = Some((replica, SilenceCheck::after(cx, usual_wait(cx))));
+        self.asks_again_at = now + timeout(cx).max(now - self.began);
+        Poll::Ready(true)
     }
+
+    fn report_wait(&self, cx: &mut Context, peer: Peer, state: ReplyState) {
+        AwaitedReply { peer, asked_at: self.began, state, resend: None, if_held: Delay::PeerWorking }
+            .report(cx);
+    }
+}
+
+pub(super) fn usual_wait(cx: &Context) -> Duration {
+    let longest = 3 * cx.peers.detector.slow_round_trip() + PAUSE;
+    cx.peers.popular_pages.usual_wait.map_or(longest, |usual| usual.min(longest))
 }

@@ -14,7 +14,7 @@ use super::permit::Permit;
 use crate::flow::Segments;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
-use crate::read::Fetch;
+use crate::read::{Fetch, popular_page};
 use crate::types::trace::Stage;
 use crate::types::{Instant, Key, RefusalReason, Transaction};
 
@@ -152,6 +152,11 @@ impl Arrival {
     /// Returns its segments if all of them have room, and otherwise one that has none.
     fn find_room(&self, cx: &Context) -> Result<Segments, Key> {
         let (mut segments, is_write) = (Segments::new(), self.transaction.may_write());
+        if let Some(read) = popular_page(cx, &self.transaction) {
+            let waiting = cx.flow.open_requests.shared_pages as f32;
+            let has_room = waiting + self.draw < cx.flow.windows.for_own_clients();
+            return if has_room { Ok(segments) } else { Err(read.range.front(read.direction)) };
+        }
         for view in cx.views_asked_first(&self.transaction) {
             let segment = &view.range.start;
             if cx.flow.open_requests.in_segment(segment) as f32 + self.draw >= cx.window_of(view, is_write) {
@@ -210,6 +215,9 @@ impl Queue {
 impl Admitted {
     fn add(&mut self, cx: &mut Context, arrival: Arrival, segments: Segments) {
         cx.flow.open_requests.enter(arrival.request, segments);
+        if popular_page(cx, &arrival.transaction).is_some() {
+            cx.flow.open_requests.enter_as_shared_page(arrival.request);
+        }
         let (now, queued) = (cx.io.now, arrival.queued(cx.io.now));
         match Fetch::of(now, arrival.request, &arrival.transaction, arrival.deadline, queued) {
             Some(fetch) => self.fetches.push(fetch),

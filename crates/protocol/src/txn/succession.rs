@@ -117,7 +117,7 @@ fn may_be_reconnecting(cx: &Context, ring: &Ring) -> bool {
 
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
     let remoteness = remoteness_of_site(cx);
-    if may_stop(&ring.descriptor) || remoteness.sites == 0 || cx.health() != Health::default() {
+    if ring.descriptor.may_stop() || remoteness.sites == 0 || cx.health() != Health::default() {
         return Remoteness::UNFIT;
     }
     if has_hot_spot(cx, ring) { remoteness.when_busy() } else { remoteness }
@@ -147,17 +147,13 @@ fn stand_in(cx: &Context, ring: &Ring) -> Option<Sender> {
     let is_fit = |other: &&Arc<NodeDescriptor>| {
         other.location.site == cx.io.location.site
             && has_far_less_work(other, ring)
-            && !may_stop(other)
+            && !other.may_stop()
             && cx.peers.detector.heard_within(cx.io.now, other.peer.id, MARGIN)
             && cx.health_of(other.peer.id) == Health::default()
     };
     let chosen = ring.contacts.all().filter(is_fit).min_by_key(|other| other.load.work);
     let chosen = chosen.filter(|_| has_hot_spot(cx, ring))?;
     Some(Sender { peer: chosen.peer, incarnation: chosen.incarnation })
-}
-
-fn may_stop(node: &NodeDescriptor) -> bool {
-    node.leaving || node.keeps_restarting || node.is_sick
 }
 
 fn take_over(cx: &mut Context, former: Appointment, remoteness: Remoteness, cause: SuccessionCause) {

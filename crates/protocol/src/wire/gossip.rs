@@ -58,6 +58,10 @@ impl NodeDescriptor {
         (self.position.as_ref(), self.peer.id)
     }
 
+    pub fn may_stop(&self) -> bool {
+        self.leaving || self.keeps_restarting || self.is_sick
+    }
+
     pub fn is_spare(&self) -> bool {
         self.position.is_none()
     }

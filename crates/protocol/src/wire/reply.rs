@@ -60,10 +60,11 @@ pub(crate) enum Reply {
     Cut(Timestamp),
     /// The read's timestamp is below the history GC timestamp.
     HistoryCollected,
-    /// Answers `SharePage` with the page as of `at`.
+    /// Answers `SharePage` with the page as of `at`. Without one, the caller has to read for itself. That form also
+    /// answers `ReadForCallers`.
     SharedPage {
         at: Timestamp,
-        page: Arc<Page>,
+        page: Option<Arc<Page>>,
         /// Whether the same read answered others too.
         was_shared: bool,
     },
@@ -157,12 +158,14 @@ pub(crate) enum Reply {
 }
 
 impl Reply {
+    pub const NO_SHARED_PAGE: Self = Self::SharedPage { at: Timestamp::ZERO, page: None, was_shared: false };
+
     /// The size of the rows that it brings to a reader.
     pub fn bytes_read(&self) -> usize {
         match self {
             Reply::Newest(newest) => newest.value_length(),
             Reply::Readout(readout) => encoded_size(&readout.pages),
-            Reply::SharedPage { page, .. } => page.weight(),
+            Reply::SharedPage { page: Some(page), .. } => page.weight(),
             Reply::ChangePage(page) => page.weight(),
             Reply::FeedBatch(batch) => batch.weight(),
             _ => 0,

@@ -38,7 +38,7 @@ pub(crate) enum Request {
     /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
     /// at once.
     Refetch { at: Timestamp },
-    /// Asks one member to do a whole read, once for all who want the same.
+    /// Asks one member to have a whole read done, once for all who want the same.
     SharePage(Read),
 
     // Fences.

@@ -24,6 +24,9 @@ pub struct Setup {
     /// Operations a second, in place of this ring's share of the day's traffic
     #[arg(long, value_name = "KIND=RATE,...", value_parser = parse_weights)]
     pub mix: Option<Weights>,
+    /// Prints the faults, and the transitions that nodes report
+    #[arg(long)]
+    pub transitions: bool,
     /// How many nodes share a machine, and so fall sick together
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub nodes_per_machine: u16,

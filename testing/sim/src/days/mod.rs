@@ -37,7 +37,7 @@ use crate::panics;
 use crate::run::{add_machines, await_founding};
 use crate::scenario::{Layout, Scenario};
 use crate::topology::Topology;
-use crate::world::{MachineId, World};
+use crate::world::{MachineId, Trace, World};
 
 const REPLICAS: u8 = 5;
 const SECOND: Duration = Duration::from_secs(1);
@@ -89,6 +89,9 @@ impl<'a> Play<'a> {
         }
         if self.day == Day::PowerCut {
             trouble::cut_power(&mut self.ring)?;
+        }
+        if self.setup.transitions {
+            self.ring.set_trace(Trace::Transitions);
         }
         self.ring.processor = self.setup.processor(self.day);
         if self.day == Day::Rush {

@@ -14,7 +14,9 @@ use super::{Envelope, MachineId, World};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trace {
     Silent,
-    /// Faults, client calls, the transitions that nodes report, and each change of a node's position or seats.
+    /// Faults, client calls and the transitions that nodes report.
+    Transitions,
+    /// Each change of a node's position or seats as well.
     Story,
     /// Every turn, packet and counted event as well.
     Packets,
@@ -33,7 +35,7 @@ impl World {
     }
 
     pub(crate) fn note(&self, line: Arguments) {
-        self.say(Trace::Story, line);
+        self.say(Trace::Transitions, line);
     }
 
     /// Adds every node's report to the story.
@@ -95,7 +97,7 @@ impl World {
     }
 
     pub(super) fn trace_changes(&mut self, id: MachineId) {
-        if self.trace == Trace::Silent {
+        if self.trace < Trace::Story {
             return;
         }
         let Some(process) = &mut self.machines[id.0].process else { return };

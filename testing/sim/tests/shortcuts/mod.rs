@@ -100,6 +100,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::DeleteDetachedKeys
         | Bug::TrustMissingReceipt
         | Bug::ForgetFailedCompare
+        | Bug::JoinSharedReadLate
         | Bug::HideRestarts
         | Bug::TrustWallClock
         | Bug::CountUnseenTime

@@ -1,0 +1,141 @@
+//! A replica's side of sharing a popular page: it collects callers, and deals them out to its neighbours in batches.
+//!
+//! The neighbours take turns, so each sends a small part of the pages, and the replica sends none. It keeps no page: a batch is
+//! closed before its read begins, and goes to another neighbour if the first falls silent.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::sharing::usual_wait;
+use crate::quorum::{Context, SilenceCheck};
+use crate::ring::Ring;
+use crate::types::{Instant, Peer, Read, RefusalReason};
+use crate::wire::{CallId, Caller, Message, NodeDescriptor, Reply, View};
+
+/// A replica closes one batch in a third of a round trip at most, within these bounds. A longer read can afford a longer
+/// wait.
+const MIN_GATHERING: Duration = Duration::from_millis(8);
+const MAX_GATHERING: Duration = Duration::from_millis(14);
+/// Each so many unfinished reads add that time once more, so that trouble brings fewer reads and not more.
+const USUAL_READS: usize = 12;
+const MAX_CALLERS: usize = 4096;
+const READERS: usize = 8;
+/// How long the read for one batch may take.
+pub(crate) const SHARED_READ_TIMEOUT: Duration = Duration::from_secs(4);
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+struct Batch {
+    callers: Vec<Caller>,
+    reader: Peer,
+    call: CallId,
+    closed_at: Instant,
+    check: SilenceCheck,
+}
+
+#[derive(Debug)]
+pub(crate) struct PageQueue {
+    pub read: Read,
+    view: Arc<View>,
+    callers: Vec<Caller>,
+    last_closed_at: Instant,
+    batches: Vec<Batch>,
+    turns: usize,
+    /// They stay for as long as they are fit, since they know the range's views.
+    readers: Vec<Peer>,
+}
+
+impl PageQueue {
+    pub fn new(read: Read, view: Arc<View>, caller: Caller) -> Self {
+        let (batches, readers) = Default::default();
+        Self { read, view, callers: vec![caller], last_closed_at: Instant(0), batches, turns: 0, readers }
+    }
+
+    pub fn add(&mut self, cx: &mut Context, view: Arc<View>, caller: Caller) {
+        self.view = view;
+        if self.callers.len() < MAX_CALLERS {
+            self.callers.push(caller);
+        } else {
+            cx.io.count_refusal(RefusalReason::ReplicaSharedPages);
+            cx.io.reply(caller, Reply::NotServing);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, ring: &Ring) -> Poll<()> {
+        self.batches.retain_mut(|batch| {
+            if let Some((_, reply)) = cx.io.take_reply(batch.call) {
+                if matches!(reply, Reply::NotServing) {
+                    cx.peers.detector.put_on_probation(cx.io.now, batch.reader.id);
+                    batch.callers.iter().for_each(|&caller| cx.io.reply(caller, Reply::NotServing));
+                }
+                cx.peers.popular_pages.note_wait(cx.io.now - batch.closed_at);
+                return false;
+            }
+            if batch.check.poll(cx, batch.reader.id).is_ready() {
+                self.callers.append(&mut batch.callers);
+                return false;
+            }
+            cx.io.sleep_until(batch.closed_at + SHARED_READ_TIMEOUT).is_pending()
+        });
+        let gathering = (cx.peers.detector.slow_round_trip() / 3).clamp(MIN_GATHERING, MAX_GATHERING)
+            * (1 + self.batches.len() / USUAL_READS) as u32
+            * if cx.io.tuning.shares_every_page { 4 } else { 1 };
+        // A caller waits only if another read has just begun. A lone reader does not wait for company.
+        if !self.callers.is_empty() && cx.io.sleep_until(self.last_closed_at + gathering).is_ready() {
+            self.close_batch(cx, ring);
+            return self.advance(cx, ring);
+        }
+        if self.callers.is_empty() && self.batches.is_empty() {
+            return cx.io.sleep_until(self.last_closed_at + IDLE_AFTER);
+        }
+        Poll::Pending
+    }
+
+    fn close_batch(&mut self, cx: &mut Context, ring: &Ring) {
+        let (now, callers) = (cx.io.now, std::mem::take(&mut self.callers));
+        self.last_closed_at = now;
+        // Nodes refuse requests for a segment without a majority, but each has to find that out for itself.
+        let silent = self.view.peers().filter(|peer| cx.peers.detector.has_missed_probes(peer.id));
+        if silent.count() > self.view.slack() {
+            return callers.into_iter().for_each(|caller| cx.io.reply(caller, Reply::NO_SHARED_PAGE));
+        }
+        let neighbour = if callers.len() > 1 { self.next_reader(cx, ring) } else { None };
+        let (reader, call) = (neighbour.unwrap_or(cx.io.me.peer), cx.io.new_call_id());
+        cx.io.send(
+            reader,
+            Message::ReadForCallers { call, read: self.read.clone(), callers: callers.clone() },
+        );
+        let check = SilenceCheck::after(cx, usual_wait(cx));
+        self.batches.push(Batch { callers, reader, call, closed_at: now, check });
+    }
+
+    /// A gateway is nobody's contact, so none is ever chosen.
+    fn next_reader(&mut self, cx: &Context, ring: &Ring) -> Option<Peer> {
+        let mut neighbours = ring.contacts.live(cx);
+        neighbours.retain(|other| other.location.site == cx.io.location.site);
+        let total_work: f64 = neighbours.iter().map(|other| other.load.work as f64).sum();
+        let most_work = cx.io.tuning.light_work.max((1.5 * total_work / neighbours.len() as f64) as u64);
+        let is_light = |other: &NodeDescriptor| other.load.work <= most_work && !other.may_stop();
+        let is_fit = |peer: Peer| {
+            ring.contacts.get(peer.id).is_none_or(|other| other.peer == peer && is_light(other))
+                && !cx.avoids(peer.id)
+                && !cx.health_of(peer.id).is_stopping
+                && self.view.member(peer.id).is_none()
+                && cx.io.appointments.sequencer().is_none_or(|sequencer| sequencer.peer.id != peer.id)
+        };
+        // These come back only if there are too few others.
+        let is_strained = |peer: Peer| {
+            cx.health_of(peer.id).is_overloaded() || cx.peers.detector.is_on_probation(cx.io.now, peer.id)
+        };
+        self.readers.retain(|&peer| is_fit(peer) && !is_strained(peer));
+        if self.readers.len() < READERS {
+            neighbours.retain(|other| is_fit(other.peer) && !self.readers.contains(&other.peer));
+            neighbours.sort_by_key(|other| (is_strained(other.peer), other.load.work));
+            let wanted = READERS - self.readers.len();
+            self.readers.extend(neighbours.iter().take(wanted).map(|other| other.peer));
+        }
+        self.turns += 1;
+        Some(self.readers[self.turns.checked_rem(self.readers.len())?])
+    }
+}

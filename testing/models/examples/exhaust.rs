@@ -19,6 +19,7 @@ use torc_models::read_locks::ReadLocks;
 use torc_models::residues::Residues;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
+use torc_models::shared_reads::SharedReads;
 use torc_models::thin::Thin;
 use torc_models::vacancy::Vacancy;
 use torc_models::waking::Waking;
@@ -43,6 +44,8 @@ enum Command {
     ReadLocks(ReadLocks),
     Residues(Residues),
     Mending(Mending),
+    /// Callers that share a read, and nodes that keep hot values
+    SharedReads(SharedReads),
     Cover(Cover),
     Sequencer(Sequencer),
     Thin(Thin),
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         Command::EraOrphan(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::Mending(model) => exhaust(model),
+        Command::SharedReads(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

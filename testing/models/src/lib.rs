@@ -15,6 +15,7 @@
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
+//! - [`shared_reads`]: so do callers that share a read, and nodes that keep hot values;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!
 //! Each model can be given a flaw, one rule weakened, which the checker must then refute.
@@ -40,6 +41,7 @@ pub mod read_locks;
 pub mod residues;
 pub mod roll_call;
 pub mod sequencer;
+pub mod shared_reads;
 pub mod thin;
 pub mod vacancy;
 pub mod waking;

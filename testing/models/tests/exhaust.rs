@@ -17,6 +17,7 @@ use torc_models::read_locks::{self, ReadLocks};
 use torc_models::residues::{self, Residues};
 use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
+use torc_models::shared_reads::{self, SharedReads};
 use torc_models::thin::{self, Thin};
 use torc_models::vacancy::{self, Vacancy};
 use torc_models::waking::{self, Waking};
@@ -491,4 +492,10 @@ fn a_repeat_counts_no_old_disk_and_no_seat_twice() {
 fn the_first_majority_releases_an_expired_intent_although_the_view_changes() {
     use expiry::Flaw::*;
     check(&[FailedPullCounts, DroppedPullCounts, ResolvesByBestSources], |flaw| exhaust(Expiry { flaw }));
+}
+
+#[test]
+fn shared_reads_and_kept_values_are_never_stale() {
+    use shared_reads::Flaw::*;
+    check(&[JoinLate, ReuseRound, NameByKey, NameByGeneration], |flaw| exhaust(SharedReads { flaw }));
 }

@@ -97,3 +97,13 @@ fn members_that_merge_different_copies() {
 fn a_caller_that_joins_a_shared_read_late() {
     assert_found(Bug::JoinSharedReadLate, Fault::Delay, "wrong answer");
 }
+
+#[test]
+fn a_kept_value_that_has_been_overwritten() {
+    assert_found(Bug::NameValuesByKey, Fault::Delay, "wrong answer");
+}
+
+#[test]
+fn a_kept_value_from_before_a_deletion() {
+    assert_found(Bug::NameValuesByGeneration, Fault::Delay, "wrong answer");
+}

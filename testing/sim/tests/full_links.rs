@@ -21,6 +21,8 @@ fn site() -> Scenario {
         min_segment_bytes: 16 << 10,
         max_segment_bytes: 64 << 10,
         sample_bytes: 2 << 10,
+        // Otherwise the news would fill no link.
+        hot_value_bytes: usize::MAX,
         ..Tuning::default()
     };
     let mut ring = Scenario::calm(1, Layout::even(9, 5), tuning);

@@ -13,6 +13,7 @@ mod damaged_timelines;
 mod days;
 mod full_links;
 mod holds;
+mod hot_values;
 mod large_commits;
 mod late_appends;
 mod lease_moves;

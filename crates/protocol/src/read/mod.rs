@@ -11,6 +11,7 @@ mod round;
 mod scan;
 mod sharing;
 mod snapshot;
+mod value_tree;
 
 pub(crate) use facts::{Facts, Need, Seen};
 pub(crate) use fetch::Fetch;
@@ -18,3 +19,4 @@ pub(crate) use page_queue::{PageQueue, SHARED_READ_TIMEOUT};
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
 pub(crate) use sharing::{SharedPageCall, only_page, popular_page};
 pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};
+pub(crate) use value_tree::{ValueDownload, on_value_query};

@@ -1,11 +1,13 @@
 //! What a reader asks of a replica, and what it is told.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::page::PackedPage;
 use super::row::Version;
 use super::txn::{Heat, Stamper};
-use crate::types::{Direction, KeyRange, Timestamp, Value};
+use crate::types::{Direction, Key, KeyRange, NodeId, Timestamp, Value};
 
 /// One round of a read, as far as it concerns one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +68,9 @@ pub(crate) enum SliceAnswer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub version: Option<Version>,
+    /// It is empty if `digest` names it.
     pub value: Value,
+    pub digest: Option<ValueDigest>,
     pub tombstone_gc_ts: Timestamp,
     pub resolved_ts: Timestamp,
     pub heat: Option<Heat>,
@@ -81,6 +85,23 @@ impl Newest {
     pub fn reach(&self) -> Timestamp {
         self.version.map_or(self.tombstone_gc_ts, |version| version.at).max(self.resolved_ts)
     }
+}
+
+/// Names a value by its bytes, as they are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ValueDigest {
+    pub hash: [u8; 16],
+    pub length: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ValueQuery {
+    pub digest: ValueDigest,
+    pub key: Key,
+    /// The asker's.
+    pub site: Arc<str>,
+    /// A node that has let the asker down, and whose place in the tree it may take.
+    pub failed: Option<NodeId>,
 }
 
 /// Drawn by the reader for each attempt and segment.

@@ -14,7 +14,7 @@ use super::txn::{Decision, Heat, Prepared, Votes};
 use super::view::View;
 use crate::types::changes::ChangeBatch;
 use crate::types::digests::{Digest, NoDigest};
-use crate::types::{Page, Peer, Timestamp, encoded_size};
+use crate::types::{Page, Peer, Timestamp, Value, encoded_size};
 
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
@@ -39,6 +39,8 @@ pub(crate) enum Reply {
     /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
     /// below this.
     NothingAbove(Timestamp),
+    /// Answers an `AskHotValue`, unless `FollowInstead` does.
+    HotValue(Value),
     /// Answers a `Read`.
     Readout(Readout),
     /// The range has been written since the read began, so the reader must try again.
@@ -164,6 +166,7 @@ impl Reply {
     pub fn bytes_read(&self) -> usize {
         match self {
             Reply::Newest(newest) => newest.value_length(),
+            Reply::HotValue(value) => value.len(),
             Reply::Readout(readout) => encoded_size(&readout.pages),
             Reply::SharedPage { page: Some(page), .. } => page.weight(),
             Reply::ChangePage(page) => page.weight(),

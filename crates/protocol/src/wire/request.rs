@@ -36,7 +36,7 @@ pub(crate) enum Request {
     /// `at`.
     Fetch { at: Timestamp, with_value: bool },
     /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
-    /// at once.
+    /// at once, and sends even a hot value whole.
     Refetch { at: Timestamp },
     /// Asks one member to have a whole read done, once for all who want the same.
     SharePage(Read),

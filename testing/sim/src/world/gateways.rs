@@ -5,7 +5,8 @@ use torc_protocol::{Kind, MessageKind, Packet};
 use super::{Image, MachineId, World};
 
 /// Whoever sends one of these counts on its receiver, as does whoever sends a request.
-const JOBS: [MessageKind; 7] = [
+const JOBS: [MessageKind; 8] = [
+    MessageKind::AskHotValue,
     MessageKind::ReadForCallers,
     MessageKind::Relay,
     MessageKind::Stamp,

@@ -101,6 +101,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::TrustMissingReceipt
         | Bug::ForgetFailedCompare
         | Bug::JoinSharedReadLate
+        | Bug::NameValuesByKey
+        | Bug::NameValuesByGeneration
         | Bug::HideRestarts
         | Bug::TrustWallClock
         | Bug::CountUnseenTime

@@ -2,14 +2,14 @@
 
 use super::parked::PendingReply;
 use super::readout::young_from;
-use crate::io::Io;
+use crate::io::{HotValues, Io};
 use crate::replica::locks::table::ids;
 use crate::replica::mvcc::layout::parse;
 use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
-use crate::types::{Key, Table, Timestamp, Value};
+use crate::types::{Bug, Key, Table, Timestamp, Value};
 use crate::wire::{Caller, Newest, Reply, Version, ViewRef};
 
 impl Participant {
@@ -104,9 +104,27 @@ impl Participant {
         Reply::Newest(Newest {
             version,
             value,
+            digest: None,
             tombstone_gc_ts,
             resolved_ts: replica.watermarks.resolved_ts,
             heat: replica.stats.contention.heat(io.now),
         })
+    }
+}
+
+/// Replaces a hot value by its digest.
+pub(super) fn name_if_hot(io: &mut Io, key: &Key, reply: &mut Reply) {
+    if let Reply::Newest(Newest { version: Some(version), value, digest, .. }) = reply
+        && io.hot_values.note_read(&io.tuning, key, value.len())
+    {
+        let name = if io.planted(Bug::NameValuesByKey) {
+            HotValues::weak_digest(key, 0)
+        } else if io.planted(Bug::NameValuesByGeneration) {
+            HotValues::weak_digest(key, version.generation)
+        } else {
+            io.hot_values.digest_of(value)
+        };
+        io.settle_hot_value(name, Some(std::mem::take(value)));
+        *digest = Some(name);
     }
 }

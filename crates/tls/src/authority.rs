@@ -4,6 +4,7 @@
 //! ca.key        the one secret that lets anybody in
 //! ca.crt        what nodes and clients trust
 //! revoked.crl   the list of revocations
+//! shared-name   a host name that every invited node answers to, if there is one
 //! issued/       a copy of each certificate, without its key, so that it can be revoked by name
 //! ```
 
@@ -24,6 +25,7 @@ const KEY: &str = "ca.key";
 const CERTIFICATE: &str = "ca.crt";
 const REVOCATIONS: &str = "revoked.crl";
 const ISSUED: &str = "issued";
+const SHARED_NAME: &str = "shared-name";
 const LIFETIME: Duration = Duration::from_hours(30 * 365 * 24);
 /// How long the certificate lasts with which the authority's operator calls a node.
 const VISIT: Duration = Duration::from_hours(1);
@@ -64,6 +66,16 @@ impl Authority {
         })
     }
 
+    /// Every node that is invited from now on answers to this host name too.
+    pub fn set_shared_name(&self, name: &Name) -> Result<()> {
+        files::write(&self.folder.join(SHARED_NAME), &format!("{name}\n"))
+    }
+
+    pub fn shared_name(&self) -> Result<Option<Name>> {
+        let file = self.folder.join(SHARED_NAME);
+        file.exists().then(|| files::read(&file, |text| text.trim().parse())).transpose()
+    }
+
     /// Writes to `file` all that a machine needs to join the ring at `seeds`.
     pub fn invite(
         &self,
@@ -73,7 +85,14 @@ impl Authority {
         site: Option<&str>,
         file: &Path,
     ) -> Result<()> {
-        let terms = Terms { seeds: seeds.into(), site: site.map(Into::into) };
+        let terms =
+            Terms { seeds: seeds.into(), site: site.map(Into::into), shared_name: self.shared_name()? };
+        if let Some(shared) = &terms.shared_name {
+            ensure!(
+                !shared.to_string().ends_with(&format!(".{name}")),
+                "a node cannot be named {name}, since the shared name {shared} lies in that domain"
+            );
+        }
         let (certificate, key) =
             self.issue(Certificate::new(name.clone(), Role::Node, lifetime), terms.uris()?)?;
         let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
@@ -170,9 +189,10 @@ impl Authority {
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages.push(KeyUsagePurpose::KeyCertSign);
             // A browser that trusts the ring must not trust a donor for other people's host names.
-            let permitted_subtrees = certificate.hosts().map(GeneralSubtree::DnsName).into();
+            let hosts = certificate.hosts(self.shared_name()?.as_ref());
+            let permitted_subtrees = hosts.iter().cloned().map(GeneralSubtree::DnsName).collect();
             // A permitted name includes its subdomains, and a donor's name may be a top-level domain.
-            let excluded_subtrees = (certificate.hosts().iter())
+            let excluded_subtrees = (hosts.iter())
                 // It must still answer to its own name.
                 .filter(|host| !certificate.name.to_string().ends_with(&format!(".{host}")))
                 .map(|host| GeneralSubtree::DnsName(format!(".{host}")))

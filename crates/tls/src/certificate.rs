@@ -125,8 +125,11 @@ impl Certificate {
     }
 
     /// The host names that a node may answer to.
-    pub(crate) fn hosts(&self) -> [String; 2] {
+    pub(crate) fn hosts(&self, shared_name: Option<&Name>) -> Vec<String> {
         [self.name.0.clone(), "localhost".into()]
+            .into_iter()
+            .chain(shared_name.map(Name::to_string))
+            .collect()
     }
 }
 

@@ -22,6 +22,7 @@ pub struct Invitation {
     pub seeds: Vec<Address>,
     pub site: Option<String>,
     pub revocations: Revocations,
+    shared_name: Option<Name>,
     own: CertificateDer<'static>,
     authority: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
@@ -56,19 +57,19 @@ impl Invitation {
             && signed.public_key().subject_public_key.as_ref() == KeyPair::try_from(&key)?.public_key_raw();
         ensure!(is_whole, "its key and its certificates do not belong together");
 
-        let Terms { seeds, site } = match Terms::in_certificate(&signed)? {
+        let Terms { seeds, site, shared_name } = match Terms::in_certificate(&signed)? {
             Some(terms) => terms,
             None => Terms::before_certificate(text)?,
         };
         let revocations = Revocations::verify(text, &authority)?;
-        Ok(Self { certificate, seeds, site, revocations, own, authority, key })
+        Ok(Self { certificate, seeds, site, revocations, shared_name, own, authority, key })
     }
 
     pub fn is_for_same_ring(&self, other: &Self) -> bool {
         self.authority == other.authority
     }
 
-    /// Good for `addresses`, for `localhost`, and for the invited name as a host name.
+    /// Good for `addresses`, for `localhost`, and for the invited name and the shared one as host names.
     pub fn credentials(&self, addresses: &[IpAddr]) -> Result<Credentials> {
         let mut params = self.certificate.params();
         // A subject that equals its issuer would look self-signed.
@@ -76,7 +77,7 @@ impl Invitation {
         params.serial_number = None;
         // This machine's clock may be wrong now, and be corrected later.
         params.not_before = parse_x509_certificate(&self.own)?.1.validity().not_before.to_datetime();
-        for host in self.certificate.hosts() {
+        for host in self.certificate.hosts(self.shared_name.as_ref()) {
             params.subject_alt_names.push(SanType::DnsName(host.try_into()?));
         }
         params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));

@@ -1,6 +1,6 @@
-//! Where an invited machine is, and whom it joins.
+//! Where an invited machine is, whom it joins, and which name it shares with the other nodes.
 //!
-//! Both are among the alternative names of its certificate, as URIs such as `torc:site:north`. So the authority has
+//! All are among the alternative names of its certificate, as URIs such as `torc:site:north`. So the authority has
 //! signed them, and no text around an invitation can be taken for them.
 
 use anyhow::{Context, Result, ensure};
@@ -8,18 +8,20 @@ use percent_encoding::{percent_decode_str, utf8_percent_encode};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
-use crate::Address;
 use crate::prefixes::{ESCAPED, MAX_URI_BYTES};
+use crate::{Address, Name};
 
 /// Marks the certificates that have their terms inside, even if there are none.
 const SIGNED: &str = "torc:invitation";
 const SEED: &str = "torc:join:";
 const SITE: &str = "torc:site:";
+const SHARED_NAME: &str = "torc:shared-name:";
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Terms {
     pub seeds: Vec<Address>,
     pub site: Option<String>,
+    pub shared_name: Option<Name>,
 }
 
 impl Terms {
@@ -28,6 +30,7 @@ impl Terms {
         let mut uris = vec![SIGNED.to_owned()];
         uris.extend(self.site.iter().map(|site| uri(SITE, site)));
         uris.extend(self.seeds.iter().map(|seed| uri(SEED, &seed.to_string())));
+        uris.extend(self.shared_name.iter().map(|name| uri(SHARED_NAME, &name.to_string())));
         let bytes: usize = uris.iter().map(String::len).sum();
         ensure!(bytes <= MAX_URI_BYTES, "so many addresses do not fit into an invitation; a few are enough");
         Ok(uris)
@@ -43,6 +46,8 @@ impl Terms {
                 terms.seeds.push(percent_decode_str(seed).decode_utf8()?.parse()?);
             } else if let Some(site) = uri.strip_prefix(SITE) {
                 terms.site = Some(percent_decode_str(site).decode_utf8()?.into());
+            } else if let Some(name) = uri.strip_prefix(SHARED_NAME) {
+                terms.shared_name = Some(percent_decode_str(name).decode_utf8()?.parse()?);
             }
         }
         Ok(Some(terms))

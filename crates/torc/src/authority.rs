@@ -25,7 +25,16 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Make the authority of a new ring
-    Create,
+    Create {
+        /// A host name that every node answers to, for round-robin DNS or a load balancer
+        #[arg(long, value_name = "HOST")]
+        shared_name: Option<Name>,
+    },
+    /// Give all later invitations a host name that every node answers to, for round-robin DNS or a load balancer
+    ShareName {
+        #[arg(value_name = "HOST")]
+        shared_name: Name,
+    },
     /// Write NAME.invitation, with which a machine joins; for a name that has one, this is a renewal
     Invite {
         #[command(flatten)]
@@ -90,9 +99,14 @@ fn lifetime(text: &str) -> Result<Duration> {
 
 pub async fn run(Args { dir, action }: Args) -> Result<()> {
     let authority =
-        if let Action::Create = action { Authority::create(&dir) } else { Authority::open(&dir) }?;
+        if let Action::Create { .. } = action { Authority::create(&dir) } else { Authority::open(&dir) }?;
     match action {
-        Action::Create => {
+        Action::ShareName { shared_name } => {
+            authority.set_shared_name(&shared_name)?;
+            eprintln!("A node answers to {shared_name} once its invitation has been renewed.")
+        }
+        Action::Create { shared_name } => {
+            shared_name.iter().try_for_each(|name| authority.set_shared_name(name))?;
             eprintln!("Made an authority in {}. Whoever has that folder rules the ring.", dir.display())
         }
         Action::Invite { terms, join, site } => {

@@ -4,14 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use torc_tls::{Authority, Flags, Role};
+use torc_tls::{Authority, Flags, Name, Role};
 
 use super::layout::Layout;
 
 const LIFETIME: Duration = Duration::from_hours(10 * 365 * 24);
 
 /// Invites each node that has no invitation yet, and certifies an admin. A folder that has had TLS keeps it.
-pub fn issue(folder: &Path, layout: &Layout, asked: bool) -> Result<Flags> {
+pub fn issue(folder: &Path, layout: &Layout, asked: bool, shared_name: Option<&Name>) -> Result<Flags> {
     let home = folder.join("authority");
     let authority = match (Authority::exists(&home), asked) {
         (true, _) => Authority::open(&home)?,
@@ -21,7 +21,8 @@ pub fn issue(folder: &Path, layout: &Layout, asked: bool) -> Result<Flags> {
             Authority::create(&home)?
         }
     };
-    for place in layout.places().filter(|place| !place.invitation.exists()) {
+    shared_name.into_iter().try_for_each(|name| authority.set_shared_name(name))?;
+    for place in layout.places().filter(|place| shared_name.is_some() || !place.invitation.exists()) {
         authority.invite(&place.name.parse()?, LIFETIME, &[], Some(place.site), &place.invitation)?;
     }
     authority.certify(&"admin".parse()?, Role::Admin, None, LIFETIME, folder)

@@ -46,6 +46,9 @@ pub struct Args {
     /// For a new ring: use TLS, with an authority and an admin's certificate in the folder
     #[arg(long)]
     tls: bool,
+    /// With --tls: a host name that every node answers to
+    #[arg(long, value_name = "HOST", requires = "tls")]
+    shared_name: Option<torc_tls::Name>,
     /// Further options for each `torc node`
     #[arg(last = true, value_name = "NODE OPTIONS")]
     node_options: Vec<String>,
@@ -75,7 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Returns only when there is no ring left to look after.
 async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -> Result<()> {
     let mut child_ended = signal(SignalKind::child())?;
-    let admin = certificates::issue(&args.data, layout, args.tls)?;
+    let admin = certificates::issue(&args.data, layout, args.tls, args.shared_name.as_ref())?;
     eprintln!("Starting {} nodes in {}", layout.nodes, args.data.display());
     for (index, place) in layout.places().enumerate() {
         nodes.push(NodeProcess::spawn(place, &node_flags(args, layout, index))?);

@@ -40,7 +40,7 @@ enum Command {
     Node(node::Args),
     /// Run a node that stores nothing, beside an application that uses it as its only endpoint
     Gateway(node::GatewayArgs),
-    /// Set this machine up as a node of a ring, from an invitation
+    /// Set this machine up as a node of a ring or as a gateway, from an invitation
     Join(join::Args),
     /// Run a whole ring on this machine
     Up(up::Args),

@@ -18,19 +18,23 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The places that `deploy/torc.service` expects.
-    pub fn of_the_system() -> Self {
-        Self::new("/etc/torc".into(), "/var/lib/torc".into())
+    /// The places that the units in `deploy/` expect. A machine may have both a node and a gateway.
+    pub fn of_the_system(is_gateway: bool) -> Self {
+        let data = if is_gateway { "/var/lib/torc-gateway" } else { "/var/lib/torc" };
+        Self::new("/etc/torc".into(), data.into(), is_gateway)
     }
 
-    pub fn within(folder: &Path) -> Result<Self> {
+    pub fn within(folder: &Path, is_gateway: bool) -> Result<Self> {
         let folder = path::absolute(folder)?;
-        let data = folder.join("data");
-        Ok(Self::new(folder, data))
+        let data = folder.join(if is_gateway { "gateway-data" } else { "data" });
+        Ok(Self::new(folder, data, is_gateway))
     }
 
-    fn new(folder: PathBuf, data: PathBuf) -> Self {
-        Self { settings: folder.join("torc.toml"), invitation: folder.join("invitation"), folder, data }
+    fn new(folder: PathBuf, data: PathBuf, is_gateway: bool) -> Self {
+        let names =
+            if is_gateway { ["gateway.toml", "gateway.invitation"] } else { ["torc.toml", "invitation"] };
+        let [settings, invitation] = names.map(|name| folder.join(name));
+        Self { settings, invitation, folder, data }
     }
 
     /// Refuses to spoil what an earlier join has set up.

@@ -1,4 +1,4 @@
-//! `torc join`: sets this machine up as a node from an invitation. Everything is checked before anything is written.
+//! `torc join`: sets this machine up as a node or a gateway from an invitation. Everything is checked before anything is written.
 
 mod layout;
 mod network;
@@ -31,6 +31,9 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 pub struct Args {
     /// The file that the ring's operator has sent
     invitation: PathBuf,
+    /// Set up a gateway for this machine's applications, with the service torc-gateway, in place of a node
+    #[arg(long, conflicts_with_all = ["max_data_gib", "copy_mib_per_second"])]
+    gateway: bool,
     /// Where other nodes dial this one, such as your router's name and a forwarded port [default: this machine's address]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
@@ -40,8 +43,9 @@ pub struct Args {
     /// Where this node listens for other nodes
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2380")]
     listen: SocketAddr,
-    /// Where this node listens for clients
+    /// Where this node listens for clients. A gateway's default is 127.0.0.1:2379
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2379")]
+    #[arg(default_value_if("gateway", "true", "127.0.0.1:2379"))]
     client: SocketAddr,
     /// The site that this machine is at [default: the invitation's]
     #[arg(long, value_name = "NAME", value_parser = flags::name)]
@@ -67,7 +71,7 @@ pub struct Args {
     wait_secs: u32,
 }
 
-/// The file for `torc node --config`.
+/// The file for `--config`.
 #[derive(Serialize)]
 #[serde(rename_all = "kebab-case")]
 struct Settings<'a> {
@@ -92,11 +96,12 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let site = args.site.as_ref().or(invitation.site.as_ref()).context(flags::NO_SITE)?;
 
+    let (kind, unit) = if args.gateway { ("gateway", "torc-gateway") } else { ("node", "torc") };
     let layout = match &args.dir {
-        Some(dir) => Layout::within(dir)?,
+        Some(dir) => Layout::within(dir, args.gateway)?,
         None => {
-            service::check()?;
-            Layout::of_the_system()
+            service::check(unit)?;
+            Layout::of_the_system(args.gateway)
         }
     };
     layout.check(&invitation, args.replace)?;
@@ -132,7 +137,7 @@ pub async fn run(args: Args) -> Result<()> {
     let kept = settings_to_keep(&layout.settings, &table)?;
     table.extend(kept.clone());
     let text = format!(
-        "# Written by `torc join`. Any flag of `torc node --help` may be added, and takes effect at the next start.\n\n{table}"
+        "# Written by `torc join`. Any flag of `torc {kind} --help` may be added, and takes effect at the next start.\n\n{table}"
     );
     let invitation_text = torc_tls::files::read(&args.invitation, |text| Ok(text.to_owned()))?;
     let owner = match args.dir {
@@ -151,19 +156,19 @@ pub async fn run(args: Args) -> Result<()> {
     warn_of_another_site(site, &invitation);
     warn_of_too_little_room(args.max_data_gib, &layout.data);
 
-    let command = format!("torc node --config {}", layout.settings.display());
+    let command = format!("torc {kind} --config {}", layout.settings.display());
     if args.dir.is_some() {
-        println!("Start the node with:\n  {command}");
+        println!("Start the {kind} with:\n  {command}");
     } else if !service::has_systemd() {
         println!("There is no systemd here. Have this run as root at every boot, and stop it with SIGINT:");
         println!("  {}", service::as_its_user(&command));
     } else {
-        service::start()?;
-        println!("The torc service is started, and will start again at every boot.");
+        service::start(unit)?;
+        println!("The {unit} service is started, and will start again at every boot.");
         if args.wait_secs > 0 {
             let timeout = Duration::from_secs(args.wait_secs.into());
-            await_health(&invitation, network::from_this_machine(addresses.client), timeout).await?;
-            println!("The node has joined the ring, and serves.");
+            await_health(&invitation, network::from_this_machine(addresses.client), timeout, unit).await?;
+            println!("The {kind} has joined the ring, and serves.");
         }
     }
     Ok(())
@@ -202,7 +207,12 @@ fn warn_of_too_little_room(max_data_gib: Option<u64>, data: &Path) {
     }
 }
 
-async fn await_health(invitation: &Invitation, node: SocketAddr, timeout: Duration) -> Result<()> {
+async fn await_health(
+    invitation: &Invitation,
+    node: SocketAddr,
+    timeout: Duration,
+    unit: &str,
+) -> Result<()> {
     let caller = Caller(Connector::with(&invitation.credentials(&[])?)?);
     let started = Instant::now();
     println!("Waiting for the node to serve.");
@@ -211,7 +221,7 @@ async fn await_health(invitation: &Invitation, node: SocketAddr, timeout: Durati
         ensure!(
             started.elapsed() < timeout,
             "the node does not serve yet: {}\n\
-             The service keeps trying, and `journalctl -u torc` shows its log. To correct a setting, run this command \
+             The service keeps trying, and `journalctl -u {unit}` shows its log. To correct a setting, run this command \
              again with --replace.",
             reason_in(&error)
         );

@@ -7,21 +7,20 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::{User, geteuid};
 
 const ACCOUNT: &str = "torc";
-const UNIT: &str = "torc.service";
 
 pub fn has_systemd() -> bool {
     Path::new("/run/systemd/system").is_dir()
 }
 
 /// Says whether the service could be set up, and changes nothing.
-pub fn check() -> Result<()> {
+pub fn check(unit: &str) -> Result<()> {
     ensure!(
         geteuid().is_root(),
         "setting up the service needs root; use sudo, or give --dir to do without a service"
     );
     if has_systemd() {
-        run("systemctl", &["cat", UNIT]).context(
-            "the torc service is not installed; install the package or the tarball, or give --dir to do without it",
+        run("systemctl", &["cat", unit]).with_context(|| format!(
+            "the {unit} service is not installed; install the package or the tarball, or give --dir to do without it")
         )?;
     }
     Ok(())
@@ -40,10 +39,10 @@ pub fn account() -> Result<User> {
 }
 
 /// Starts the service, now and at every boot. One that runs already is restarted, to read its new settings.
-pub fn start() -> Result<()> {
+pub fn start(unit: &str) -> Result<()> {
     run("systemctl", &["daemon-reload"])?;
-    run("systemctl", &["enable", UNIT])?;
-    run("systemctl", &["restart", UNIT])
+    run("systemctl", &["enable", unit])?;
+    run("systemctl", &["restart", unit])
 }
 
 /// Unlike `su`, `setpriv` turns into the command, so that signals reach the node itself.

@@ -51,6 +51,7 @@ async fn a_node_from_the_package_takes_over_data() {
     assert!(!succeed(Command::new("readelf").arg("--sections").arg(&installed)).contains(".symtab"));
     for (file, text) in [
         ("lib/systemd/system/torc.service", "RestartPreventExitStatus=3"),
+        ("lib/systemd/system/torc-gateway.service", "torc gateway --config /etc/torc/gateway.toml"),
         ("usr/share/torc/torc.toml", "max-data-gib"),
         ("usr/share/torc/grafana.json", "panels"),
         ("usr/share/bash-completion/completions/torc", "--advertise"),

@@ -24,6 +24,9 @@ pub struct Args {
     /// A file of client addresses, one a line, which is read again every second
     #[arg(long, value_name = "FILE", conflicts_with = "endpoints")]
     pub endpoints_file: Option<PathBuf>,
+    /// A file of further client addresses, whose CPU time is counted, as of the nodes behind a gateway
+    #[arg(long, value_name = "FILE")]
+    pub cpu_of: Option<PathBuf>,
     /// Operations offered a second, of all kinds and by all shares together (peak is 85000)
     #[arg(long, default_value_t = 2_000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,

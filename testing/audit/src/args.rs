@@ -23,6 +23,9 @@ pub struct Args {
     /// How many nodes the ring has between faults, at three sites
     #[arg(long, default_value_t = 9)]
     pub nodes: usize,
+    /// How many gateways the clients use besides the nodes. Give 0 for a release that has none
+    #[arg(long, default_value_t = 3)]
+    pub gateways: u8,
     /// Copies of each key: 3, 5 or 7. Some faults need 5, and 7 nodes
     #[arg(long, default_value_t = 5)]
     pub replicas: usize,

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use torc_cluster::{Firewall, Ring, SITES, Sandbox, Settings};
+use torc_cluster::{Firewall, POLL, Ring, SITES, Sandbox, Settings, retry};
 
 use crate::args::Args;
 use crate::calm;
@@ -34,6 +34,12 @@ pub async fn run(args: &Args, seed: u64, folder: &Path, sandbox: Sandbox) -> Res
     let mut ring = Ring::new(settings, seed, folder);
     (0..args.nodes).try_for_each(|number| ring.add(number % SITES))?;
     ring.await_whole().await.context("the new ring does not serve")?;
+    for number in 0..usize::from(args.gateways) {
+        let gateway = ring.add_gateway(number % SITES)?;
+        ring.start_gateway(gateway)?;
+        retry(args.patience, POLL, async || ring.browser.ensure_healthy(ring.gateways[gateway].client).await)
+            .await?;
+    }
 
     let recorder = Arc::new(Recorder::new(ring.endpoints.clone(), seed, args.history_secs()));
     recorder.record().drift_percent = args.drift_percent;

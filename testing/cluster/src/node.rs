@@ -15,6 +15,8 @@ use tokio::process::Command;
 use crate::{Process, child_command};
 
 const LAST_WORDS_BYTES: u64 = 4096;
+/// Gateways' numbers, and so their addresses, lie above those of all nodes.
+const FIRST_GATEWAY: u16 = 0xfe01;
 
 /// What a node's `--drill-file` says. It changes those flags while the node runs.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -26,6 +28,7 @@ pub struct Overrides {
 pub struct Node {
     pub number: u16,
     pub site: usize,
+    pub is_gateway: bool,
     pub peer: SocketAddr,
     pub client: SocketAddr,
     /// How often it has been started.
@@ -50,12 +53,18 @@ impl Node {
             site,
             peer: (ip, port).into(),
             client: (ip, port + 1).into(),
+            is_gateway: false,
             runs: 0,
             disk,
             launcher: Vec::new(),
             program: None,
             process: None,
         }
+    }
+
+    pub fn gateway(number: u8, site: usize, folder: &Path) -> Self {
+        let disk = folder.join(format!("gateway{number}"));
+        Self { is_gateway: true, disk, ..Self::new(FIRST_GATEWAY + u16::from(number), site, folder) }
     }
 
     pub fn site_name(&self) -> String {
@@ -77,7 +86,8 @@ impl Node {
     pub fn launch(&mut self, torc: &Path, options: &[String]) -> Result<()> {
         ensure!(!self.is_running(), "{self} is running already");
         let mut command = child_command(&self.launcher, self.program.as_deref().unwrap_or(torc));
-        command.arg("node").arg("--data").arg(&self.disk).args(options).arg(format!("--host={self}"));
+        command.arg(if self.is_gateway { "gateway" } else { "node" });
+        command.arg("--data").arg(&self.disk).args(options).arg(format!("--host={self}"));
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         self.process = Some(Process::spawn(&mut command, &self.log())?);
         self.runs += 1;
@@ -213,6 +223,9 @@ async fn succeed(command: &mut Command) -> Result<()> {
 
 impl Display for Node {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "node{}", self.number)
+        match self.number.checked_sub(FIRST_GATEWAY) {
+            Some(number) => write!(f, "gateway{number}"),
+            None => write!(f, "node{}", self.number),
+        }
     }
 }

@@ -24,7 +24,7 @@ pub const POLL: Duration = Duration::from_millis(250);
 /// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
 const STEADY: Duration = Duration::from_secs(1);
 
-/// The client addresses of the nodes that have a process, however unwell.
+/// The client addresses of the nodes and gateways that have a process, however unwell.
 pub type Endpoints = Arc<Mutex<Vec<SocketAddr>>>;
 
 /// A node's place in [`Ring::nodes`]. Nodes that are gone keep theirs.
@@ -50,6 +50,7 @@ pub struct Ring {
     rng: SmallRng,
     pub browser: Browser,
     pub nodes: Vec<Node>,
+    pub gateways: Vec<Node>,
     pub endpoints: Endpoints,
     /// As of when the ring was last seen whole.
     status: Status,
@@ -70,6 +71,7 @@ impl Ring {
             rng,
             browser,
             nodes: Vec::new(),
+            gateways: Vec::new(),
             endpoints: Endpoints::default(),
             status: Status::default(),
             events: BTreeMap::new(),
@@ -111,7 +113,7 @@ impl Ring {
     }
 
     pub fn client_addresses(&self) -> BTreeSet<SocketAddr> {
-        self.endpoints.lock().iter().copied().collect()
+        self.running().into_iter().map(|id| self.nodes[id].client).collect()
     }
 
     /// Starts a new node with an empty disk. The first one founds the ring.
@@ -125,6 +127,31 @@ impl Ring {
         let number = u16::try_from(self.nodes.len() + 1).context("the ring has run out of addresses")?;
         self.nodes.push(Node::new(number, site, &self.folder));
         Ok(self.nodes.len() - 1)
+    }
+
+    /// Returns its place in [`Ring::gateways`]. It does not run yet.
+    pub fn add_gateway(&mut self, site: usize) -> Result<usize> {
+        let number = u8::try_from(self.gateways.len()).context("the ring has run out of addresses")?;
+        self.gateways.push(Node::gateway(number, site, &self.folder));
+        Ok(number.into())
+    }
+
+    /// Only its first run is told of any node. Later ones have to remember some.
+    pub fn start_gateway(&mut self, index: usize) -> Result<()> {
+        let gateway = &self.gateways[index];
+        let seeds = self.running().into_iter().take(if gateway.runs == 0 { 3 } else { 0 });
+        let mut options = Vec::from_iter(seeds.map(|id| format!("--join={}", self.nodes[id].peer)));
+        options.push(format!("--suspect-rate={}", self.settings.suspect_rate));
+        let is_shared =
+            |option: &&String| ["--insecure", "--history-secs"].iter().any(|it| option.starts_with(it));
+        options.extend(self.settings.options.iter().filter(is_shared).cloned());
+        if let Some(authority) = &self.authority {
+            options.push(format!("--invitation={}", authority.invite(gateway)?.display()));
+        }
+        gateway.set_overrides(Overrides::default())?;
+        self.gateways[index].start(&self.settings.torc, &options)?;
+        self.publish_endpoints();
+        Ok(())
     }
 
     /// Copies a node's disk as of one instant to a new machine, which it returns. The node is left paused.
@@ -269,7 +296,7 @@ impl Ring {
     }
 
     pub fn ensure_none_crashed(&mut self) -> Result<()> {
-        for node in &mut self.nodes {
+        for node in self.nodes.iter_mut().chain(&mut self.gateways) {
             if let Some(status) = node.reap()? {
                 bail!("{node} ended by itself, with {status}");
             }
@@ -289,7 +316,7 @@ impl Ring {
     /// Ends every process, and returns the sums of their counters.
     pub async fn shut_down(mut self) -> Result<BTreeMap<String, u64>> {
         self.count_events(&self.running()).await;
-        try_join_all(self.nodes.iter_mut().map(Node::kill)).await?;
+        try_join_all(self.nodes.iter_mut().chain(&mut self.gateways).map(Node::kill)).await?;
         let mut sums = BTreeMap::new();
         for (event, count) in self.events.into_values().flatten() {
             *sums.entry(event).or_default() += count;
@@ -319,6 +346,7 @@ impl Ring {
     }
 
     fn publish_endpoints(&self) {
-        *self.endpoints.lock() = self.running().into_iter().map(|id| self.nodes[id].client).collect();
+        let running = self.nodes.iter().chain(&self.gateways).filter(|it| it.is_running());
+        *self.endpoints.lock() = running.map(|it| it.client).collect();
     }
 }

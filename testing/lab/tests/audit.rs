@@ -50,6 +50,11 @@ fn a_recovery_without_nodes_that_are_only_cut_off_gives_no_wrong_answer() {
 }
 
 #[test]
+fn a_gateway_that_is_killed_paused_or_cut_off_holds_nobody_up() {
+    assert_each_passes("--faults=gateway-crash,gateway-pause,gateway-cut-off");
+}
+
+#[test]
 fn a_crash_loop_does_not_stop_repair() {
     assert_each_passes("--faults=crash-loop");
 }

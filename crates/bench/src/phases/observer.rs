@@ -8,7 +8,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Progress;
 use crate::Args;
-use crate::client::{CpuMeter, own_cpu_time};
+use crate::client::{CpuMeter, Endpoints, own_cpu_time};
 use crate::report::{Cpu, Tally};
 
 const SAMPLE_CPU_EVERY: Duration = Duration::from_secs(2);
@@ -20,7 +20,8 @@ const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 pub async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>) -> Result<Cpu> {
     let progress = Progress::new("traffic", (args.warm_up + args.duration).as_millis() as u64);
     let show = || progress.show((tally.start - args.warm_up).elapsed().as_millis() as u64, tally.status());
-    let mut servers = CpuMeter::new(args.endpoints(), args.certificates.connector()?);
+    let metered = [args.endpoints()].into_iter().chain(args.cpu_of.clone().map(Endpoints::File));
+    let mut servers = CpuMeter::new(metered.collect(), args.certificates.connector()?);
     let mut client_at_start = own_cpu_time();
     tokio::select! {
         _ = finished => {}
@@ -42,5 +43,7 @@ pub async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>
     show();
     let client_seconds = (own_cpu_time() - client_at_start).as_secs_f64();
     servers.sample().await;
-    Ok(Cpu { seconds_by_node: servers.seconds(), client_seconds, ..Cpu::default() })
+    let (seconds_by_gateway, seconds_by_node) =
+        servers.seconds().into_iter().partition(|(address, _)| servers.is_gateway(address));
+    Ok(Cpu { seconds_by_node, seconds_by_gateway, client_seconds, ..Cpu::default() })
 }

@@ -116,6 +116,10 @@ impl Traffic {
         let [server, client] =
             [cpu.server_us_per_operation, cpu.client_us_per_operation].map(|us| figure(us, 0, " µs"));
         writeln!(f, "server CPU     {server} an operation, over {} nodes", cpu.seconds_by_node.len())?;
+        if let gateways @ 1.. = cpu.seconds_by_gateway.len() {
+            let each = figure(cpu.gateway_us_per_operation, 0, " µs");
+            writeln!(f, "gateway CPU    {each} an operation, over {gateways} gateways")?;
+        }
         writeln!(f, "generator      {client} an operation, 99% sent within {:.1} ms", self.send_lag_p99_ms)?;
         writeln!(f, "wrong answers  {}", self.wrong_answers.count)?;
         write_examples(f, &self.wrong_answers)

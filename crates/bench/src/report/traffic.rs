@@ -87,10 +87,13 @@ pub struct Errors {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Cpu {
     pub server_us_per_operation: Option<f64>,
+    pub gateway_us_per_operation: Option<f64>,
     pub client_us_per_operation: Option<f64>,
     pub client_seconds: f64,
     /// Of the nodes whose metrics could be read.
     pub seconds_by_node: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub seconds_by_gateway: BTreeMap<String, f64>,
 }
 
 impl Traffic {
@@ -107,8 +110,9 @@ impl Traffic {
         let Counts { on_time, late, conflicts, .. } = self.total;
         let per_operation = |seconds: f64| ratio(seconds * 1e6, on_time + late + conflicts);
         let cpu = &mut self.cpu;
-        cpu.server_us_per_operation =
-            cpu.seconds_by_node.values().copied().reduce(|a, b| a + b).and_then(per_operation);
+        [cpu.server_us_per_operation, cpu.gateway_us_per_operation] =
+            [&cpu.seconds_by_node, &cpu.seconds_by_gateway]
+                .map(|seconds| seconds.values().copied().reduce(|a, b| a + b).and_then(per_operation));
         cpu.client_us_per_operation = per_operation(cpu.client_seconds);
         self
     }
@@ -150,10 +154,15 @@ impl Absorb for Traffic {
         self.wrong_answers.absorb(other.wrong_answers);
         self.send_lag_p99_ms = self.send_lag_p99_ms.max(other.send_lag_p99_ms);
         self.cpu.client_seconds += other.cpu.client_seconds;
-        for (node, seconds) in other.cpu.seconds_by_node {
-            // Processes that watched the same node saw the same work.
-            let known = self.cpu.seconds_by_node.entry(node).or_default();
-            *known = known.max(seconds);
+        for (ours, theirs) in [
+            (&mut self.cpu.seconds_by_node, other.cpu.seconds_by_node),
+            (&mut self.cpu.seconds_by_gateway, other.cpu.seconds_by_gateway),
+        ] {
+            for (node, seconds) in theirs {
+                // Processes that watched the same node saw the same work.
+                let known = ours.entry(node).or_default();
+                *known = known.max(seconds);
+            }
         }
         for (second, other) in self.timeline.iter_mut().zip(other.timeline) {
             second.operations.absorb(other.operations);

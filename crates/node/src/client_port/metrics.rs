@@ -214,6 +214,7 @@ fn describe_place(registry: &mut Registry, report: &Report) {
             "1 if this node takes itself to be the sequencer",
             (report.sequencer == Some(report.peer)).into(),
         ),
+        ("gateway", "1 if this is a gateway", report.is_gateway.into()),
         ("keeps_restarting", "1 if this node's last runs were all short", report.keeps_restarting.into()),
         ("slow", "1 if this node is much slower than its peers", report.slow.is_some().into()),
         ("sick", "1 if it has long been so, and gives up its replicas", report.sick.is_some().into()),

@@ -29,7 +29,7 @@ pub fn wrap(torc: &Path, folder: &Path, args: &Args) -> Result<PathBuf> {
     let text = format!(
         r#"#!/bin/sh
 here=${{0%/*}}
-[ "$1" = node ] || exec "$here/binary" "$@"
+[ "$1" = node ] || [ "$1" = gateway ] || exec "$here/binary" "$@"
 export TORC_HINDRANCE="$3.hindrance" TORC_UNSYNCED="$3.unsynced"
 export TORC_DRIFT_PERCENT={drift_percent} TORC_DRIFT_ORIGIN={origin}
 LD_PRELOAD=$here/hindrance.so exec "$here/binary" "$@" --history-secs={history_secs}

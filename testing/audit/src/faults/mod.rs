@@ -38,6 +38,12 @@ pub enum Fault {
     Interrupt,
     /// A node is killed with commits in flight on the contended keys, which must be free within 10 s
     Coordinator,
+    /// The same for a gateway, which then has to find the ring without its seeds
+    GatewayCrash,
+    /// A gateway is paused with such commits in flight, and wakes after they have been resolved
+    GatewayPause,
+    /// A gateway with such commits in flight is cut off from all nodes
+    GatewayCutOff,
     /// Two nodes are killed, and the others must serve
     Kill,
     /// Two nodes stay down while the others are killed again and again
@@ -194,6 +200,9 @@ impl Fault {
             || matches!(
                 self,
                 Self::CrashLoop
+                    | Self::GatewayCrash
+                    | Self::GatewayPause
+                    | Self::GatewayCutOff
                     | Self::Garble
                     | Self::GarbleAll
                     | Self::ClockJump
@@ -214,6 +223,9 @@ impl Fault {
             Self::Crash => stage.crash().await,
             Self::Interrupt => stage.interrupt().await,
             Self::Coordinator => stage.coordinator().await,
+            Self::GatewayCrash => stage.gateway_crash().await,
+            Self::GatewayPause => stage.gateway_pause().await,
+            Self::GatewayCutOff => stage.gateway_cut_off().await,
             Self::Kill => stage.kill().await,
             Self::KillRest => stage.kill_rest().await,
             Self::LostMajority => stage.lost_majority().await,

@@ -140,7 +140,7 @@ impl Stage<'_> {
 
     fn ensure_none_failed(&mut self) -> Result<()> {
         self.ring.ensure_none_crashed()?;
-        for node in self.ring.nodes.iter().filter(|node| node.is_running()) {
+        for node in self.ring.nodes.iter().chain(&self.ring.gateways).filter(|node| node.is_running()) {
             let status = fs::read_to_string(format!("/proc/{}/status", node.pid()?))?;
             let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
             let kib: u64 = peak.unwrap_or("0").parse()?;
@@ -151,12 +151,7 @@ impl Stage<'_> {
 
     /// Through each of these nodes, all cells can be read, and cells all over their range can be written.
     pub async fn ensure_serving(&self, ids: &[Id], patience: Duration) -> Result<()> {
-        let serve = async |id: &Id| {
-            let mut client = self.client_at(&[*id]);
-            let keys = || (id % 8..CELL_COUNT).step_by(8).map(cell);
-            client.insist(patience, |it| Txn::of(keys().map(|key| Op::put(key, it.value(1200))))).await?;
-            client.insist(patience, |_| Op::read(Span::prefix(CELLS))).await
-        };
+        let serve = |&id: &Id| ensure_served(self.client_at(&[id]), id, patience);
         for some in ids.chunks(8) {
             try_join_all(some.iter().map(serve)).await?;
         }
@@ -211,6 +206,10 @@ impl Stage<'_> {
             "a whole ring serves at every node",
             self.ensure_serving(&ids, patience).await,
         );
+        for (number, gateway) in self.ring.gateways.iter().enumerate() {
+            let served = ensure_served(recorder.client().only_at([gateway.client]), number, patience).await;
+            recorder.demand(&[13], "a whole ring serves at every gateway", served);
+        }
         let status = retry(SERVICE_GAP, POLL, async || self.status_at(&ids).await).await;
         recorder.demand(&[75], "a whole ring needs no person", status.map(drop));
         self.ring.count_events(&ids).await;
@@ -242,4 +241,11 @@ impl Stage<'_> {
         })
         .await
     }
+}
+
+/// Clients with different numbers mostly write different cells.
+async fn ensure_served(mut client: Client, number: usize, patience: Duration) -> Result<()> {
+    let keys = || (number % 8..CELL_COUNT).step_by(8).map(cell);
+    client.insist(patience, |it| Txn::of(keys().map(|key| Op::put(key, it.value(1200))))).await?;
+    client.insist(patience, |_| Op::read(Span::prefix(CELLS))).await.map(drop)
 }

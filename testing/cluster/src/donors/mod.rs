@@ -81,6 +81,12 @@ impl Donors {
         self.cgroups.create_favoured().into_iter().flatten().chain(self.network.clients_at(site)).collect()
     }
 
+    /// It runs on the machine of its site's clients.
+    pub fn equip_gateway(&self, gateway: &mut Node) {
+        self.network.place_beside_clients(gateway);
+        gateway.launcher = self.clients_at(gateway.site);
+    }
+
     /// Gives a node that has not yet run its machine, as yet without limits. Its disk is the one in [`image`], or a new one.
     pub fn equip(&mut self, node: &mut Node) -> Result<()> {
         let namespace = self.network.connect(node)?;

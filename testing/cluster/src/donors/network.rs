@@ -81,6 +81,11 @@ impl Network {
         Ok(launcher(&name))
     }
 
+    pub(super) fn place_beside_clients(&self, gateway: &mut Node) {
+        let (ip, offset) = (address(gateway.site, CLIENTS), 2 * (gateway.number % 256));
+        (gateway.peer, gateway.client) = ((ip, PEER_PORT + offset).into(), (ip, CLIENT_PORT + offset).into());
+    }
+
     pub(super) fn clients_at(&self, site: usize) -> Vec<String> {
         launcher(&clients(site))
     }

@@ -37,6 +37,9 @@ pub struct Args {
     /// A flood or a rush offers this many times the rate, in the second quarter of the day
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=100))]
     pub overload: u32,
+    /// Send each site's traffic through this many gateways on its clients' machine, which has no caps
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u8).range(..=80))]
+    pub gateways: u8,
     /// A further flag for every node, as in --node-flag=--copy-mib-per-second=1
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     pub node_flag: Vec<String>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use torc_cluster::donors::{Donors, Limits, drop_from_cache};
-use torc_cluster::{Id, Ring, SITES, Sandbox, Settings};
+use torc_cluster::{Id, Node, POLL, Ring, SITES, Sandbox, Settings, retry};
 use torc_workload::Day;
 
 use super::meter::Metrics;
@@ -66,14 +66,32 @@ impl Fleet {
     pub fn add_machine(&mut self, site: usize) -> Result<Id> {
         let id = self.ring.add_machine(site)?;
         let node = &mut self.ring.nodes[id];
-        std::os::unix::fs::symlink(
-            self.out.join(format!("logs/{node}.log")),
-            node.disk.with_extension("log"),
-        )?;
+        link_log(node, &self.out)?;
         self.donors.equip(node)?;
         self.listed.insert(id);
         self.publish()?;
         Ok(id)
+    }
+
+    async fn add_gateway(&mut self, site: usize) -> Result<()> {
+        let index = self.ring.add_gateway(site)?;
+        let gateway = &mut self.ring.gateways[index];
+        link_log(gateway, &self.out)?;
+        self.donors.equip_gateway(gateway);
+        let client = gateway.client;
+        self.ring.start_gateway(index)?;
+        retry(PATIENCE, POLL, async || self.ring.browser.ensure_healthy(client).await).await?;
+        self.publish()
+    }
+
+    /// What all gateways have used so far.
+    pub async fn cpu_seconds_of_gateways(&self) -> Result<f64> {
+        let mut seconds = 0.0;
+        for gateway in &self.ring.gateways {
+            let metrics = Metrics::parse(&self.ring.browser.get(gateway.client, "metrics").await?);
+            seconds += metrics.get("process_cpu_seconds_total").context("a gateway tells no CPU time")?;
+        }
+        Ok(seconds)
     }
 
     /// Loads the ring unless it is a copy, and starts it anew either way, so that every day begins alike. Returns whether it
@@ -96,6 +114,9 @@ impl Fleet {
         self.ring.await_whole().await?;
         if args.day.has_flood() {
             clients::load(self, &clients::flooded_data()).await?;
+        }
+        for number in 0..SITES * usize::from(args.gateways) {
+            self.add_gateway(number % SITES).await?;
         }
         self.await_rest().await
     }
@@ -172,7 +193,7 @@ impl Fleet {
         self.ring.nodes[id].client
     }
 
-    /// The file that lists a site's nodes for its clients, or all nodes.
+    /// The file that lists a site's gateways, or else its nodes, for its clients, or all nodes.
     pub fn endpoints_file(&self, site: Option<usize>) -> PathBuf {
         self.donors
             .folder()
@@ -181,12 +202,19 @@ impl Fleet {
 
     pub fn publish(&self) -> Result<()> {
         for site in (0..SITES).map(Some).chain([None]) {
-            let ids =
-                self.listed.iter().filter(|&&id| site.is_none_or(|site| self.ring.nodes[id].site == site));
+            let mut listed = Vec::from_iter(self.ring.gateways.iter().filter(|it| site == Some(it.site)));
+            if listed.is_empty() {
+                let nodes = self.listed.iter().map(|&id| &self.ring.nodes[id]);
+                listed.extend(nodes.filter(|node| site.is_none_or(|site| node.site == site)));
+            }
             let (file, draft) = (self.endpoints_file(site), self.donors.folder().join("draft"));
-            fs::write(&draft, String::from_iter(ids.map(|&id| format!("{}\n", self.client(id)))))?;
+            fs::write(&draft, String::from_iter(listed.iter().map(|it| format!("{}\n", it.client))))?;
             fs::rename(draft, file).context("cannot list the endpoints")?;
         }
         Ok(())
     }
+}
+
+fn link_log(node: &Node, out: &Path) -> Result<()> {
+    Ok(std::os::unix::fs::symlink(out.join(format!("logs/{node}.log")), node.disk.with_extension("log"))?)
 }

@@ -93,6 +93,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
 
     fleet.donors.network.check_delays()?;
     let (ticks_before, mut chilled) = (core_ticks()?, 0);
+    let gateways_before = fleet.cpu_seconds_of_gateways().await?;
     trouble.strike(fleet).await?;
     while let elapsed = day_begins.elapsed()
         && elapsed < args.length()
@@ -113,6 +114,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         sleep(TICK).await;
     }
     meter.sample(fleet, args.length()).await;
+    let gateway_seconds = fleet.cpu_seconds_of_gateways().await? - gateways_before;
     let (delays, ticks) = (fleet.donors.network.check_delays()?, core_ticks()?);
 
     // The last operations must meet the same limits as the others.
@@ -170,6 +172,8 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
             .get("cpu_percent")
             .filter(|_| answered > 0)
             .map(|cpu| 1e4 * cpu.integral / answered as f64),
+        gateway_us_per_operation: (args.gateways > 0 && answered > 0)
+            .then(|| 1e6 * gateway_seconds / answered as f64),
         incidents: trouble.incidents.list,
         nodes,
         counters: meter.counters(),

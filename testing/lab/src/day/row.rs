@@ -35,6 +35,7 @@ pub struct Row {
     #[serde(flatten)]
     pub answers: Answers,
     pub server_us_per_operation: Option<f64>,
+    pub gateway_us_per_operation: Option<f64>,
     pub incidents: Vec<Incident>,
     pub nodes: BTreeMap<&'static str, Figure>,
     pub nodes_timeline: Vec<Sample>,

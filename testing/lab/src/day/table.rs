@@ -155,6 +155,9 @@ impl Row {
             write_line(f, measure.label, 21, [mean, busiest, figure.busiest_node.clone(), peak])?;
         }
         writeln!(f, "Server CPU: {} µs an operation.", cell(self.server_us_per_operation, 0))?;
+        if let Some(us) = self.gateway_us_per_operation {
+            writeln!(f, "Gateway CPU: {us:.0} µs an operation.")?;
+        }
         let events =
             EVENTS_SHOWN.map(|name| format!("{name} {}", self.counters.get(&event(name)).unwrap_or(&0)));
         writeln!(f, "Events: {}.\n", events.join(", "))

@@ -39,6 +39,7 @@ pub fn explain(cause: Cause) -> (&'static str, Retry) {
     use RefusalReason as Reason;
     match cause {
         Refused(Reason::Stopping) => ("this node is stopping", Retry::Elsewhere),
+        Refused(Reason::CutOff) => ("this node reaches no majority of any segment", Retry::Elsewhere),
         Refused(Reason::MaxRequests) => ("this node has too many requests in progress", Retry::Elsewhere),
         Refused(Reason::BulkMemory | Reason::ReadMemory | Reason::ClientMemory) => {
             ("this node holds too many bytes of requests and answers", Retry::Later)

@@ -47,6 +47,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
 
     /// Asked for only by `Status` and `MemberList`.
     fn overview(&self) -> impl Future<Output = Overview> + Send;
+
+    /// The few nodes that this one's clients should use.
+    fn recommended_members(&self) -> impl Future<Output = Vec<Member>> + Send {
+        async { self.overview().await.members }
+    }
 }
 
 #[derive(Debug)]

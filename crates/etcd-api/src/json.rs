@@ -82,7 +82,9 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         )
         .route(
             "/cluster/member/list",
-            endpoint(async |node: B, call, _| Service(&node).member_list(call).await),
+            endpoint_with_headers(async |node: B, call, headers| {
+                without_headers(Service(&node).member_list(call, &headers)).await
+            }),
         )
         .route(
             "/lease/grant",

@@ -43,5 +43,6 @@ pub use host::expire_leases;
 pub use memory::{Account, Budget};
 pub use named::REQUEST_ID;
 pub use rights::Rights;
+pub use service::ALL_MEMBERS;
 pub use timing::ServerTiming;
 pub use torc_protocol::keys::prefix_range;

@@ -25,6 +25,9 @@ use crate::timing::ServerTiming;
 use crate::translate::Call;
 use crate::unserved::unimplemented;
 
+/// With this header, `MemberList` names every node that the answering one knows of, even dead ones.
+pub const ALL_MEMBERS: &str = "torc-all-members";
+
 /// The release of etcd whose API this is. Clients choose their features and URLs by it.
 pub const ETCD_VERSION: &str = "3.4.23";
 
@@ -165,8 +168,17 @@ impl<B: Backend> Service<'_, B> {
         })
     }
 
-    pub async fn member_list(self, _: pb::MemberListRequest) -> Reply<pb::MemberListResponse> {
-        let members = self.0.overview().await.members.into_iter().map(|member| pb::Member {
+    pub async fn member_list(
+        self,
+        _: pb::MemberListRequest,
+        headers: &HeaderMap,
+    ) -> Reply<pb::MemberListResponse> {
+        let members = match headers.contains_key(ALL_MEMBERS) {
+            true => self.0.overview().await.members,
+            // Every call's future is as large as the largest.
+            false => Box::pin(self.0.recommended_members()).await,
+        };
+        let members = members.into_iter().map(|member| pb::Member {
             id: member.id,
             name: member.name,
             peer_ur_ls: vec![format!("torc://{}", member.peer)],

@@ -18,8 +18,8 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(reason) = node.transport.call_backs.verdict() {
         return Err(reason);
     }
-    if let Some(ailment) = node.sickness() {
-        return Err(format!("this node has long been slower than its peers: {ailment}"));
+    if let Some(unfitness) = node.unfitness() {
+        return Err(unfitness.to_string());
     }
     try_read(node, ANY_KEY, HEALTH_TIMEOUT).await.map_err(|refusal| refusal.to_string())
 }

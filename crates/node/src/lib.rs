@@ -15,6 +15,7 @@ mod gateway_store;
 mod health;
 mod health_log;
 mod listener;
+mod members;
 mod meters;
 mod pace;
 mod reachability;

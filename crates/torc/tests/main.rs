@@ -6,6 +6,7 @@ mod command_line;
 mod copy;
 mod etcd_parity;
 mod faults;
+mod gateway;
 mod install;
 mod leases;
 mod metrics;

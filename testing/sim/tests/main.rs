@@ -12,6 +12,7 @@ mod crowds;
 mod damaged_timelines;
 mod days;
 mod full_links;
+mod gateways;
 mod holds;
 mod hot_values;
 mod large_commits;

@@ -2,7 +2,7 @@
 //!
 //! A node that is about to go closes the port and asks its clients to move on, while it still answers what they have sent.
 //!
-//! A sick node asks the same of them, but keeps the port open for operators. It hangs up on each new HTTP/2 connection,
+//! A node that is sick or alone asks the same of them, but keeps the port open for operators. It hangs up on each new HTTP/2 connection,
 //! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
@@ -36,9 +36,10 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
+use torc_protocol::report::Unfitness;
 use torc_tls::{Certificate, Stream};
 
 use crate::driver::Handle;
@@ -52,6 +53,8 @@ pub use recover::ORDER_TIMEOUT;
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node that is alone takes to hang up.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// Longer than any call may take, with time to spare for the largest answer on a slow link.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
@@ -82,13 +85,18 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = node.parting();
         let account = node.meters.budget.open_account();
-        let falling_sick = if keeps_clients_when_sick {
+        let becoming_unfit = if keeps_clients_when_sick {
             pending().left_future()
         } else {
-            node.falling_sick().right_future()
+            node.becoming_unfit().right_future()
         };
         let usage = node.meters.usage.client(name_of(&stream, certificate.as_ref()));
-        usage.clone().own(Client { node, routes, slot, account }.attend(stream, usage, parting, falling_sick))
+        usage.clone().own(Client { node, routes, slot, account }.attend(
+            stream,
+            usage,
+            parting,
+            becoming_unfit,
+        ))
     };
     tokio::select! {
         () = gate.serve(host) => {}
@@ -115,7 +123,7 @@ impl<B: Backend> Client<B> {
         stream: Stream,
         usage: Arc<usage::Client>,
         parting: impl Future<Output = ()>,
-        falling_sick: impl Future<Output = ()>,
+        becoming_unfit: impl Future<Output = Option<Unfitness>>,
     ) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
@@ -123,7 +131,7 @@ impl<B: Backend> Client<B> {
         setsockopt(stream.socket(), sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
         tokio::select! {
             biased;
-            outcome = self.converse(stream, &usage, parting, falling_sick) => outcome.map_err(io::Error::other),
+            outcome = self.converse(stream, &usage, parting, becoming_unfit) => outcome.map_err(io::Error::other),
             () = self.account.evicted() => Err(io::ErrorKind::OutOfMemory.into()),
             () = self.account.stalls_for(LONGEST_STALL) => Err(io::ErrorKind::TimedOut.into()),
         }
@@ -134,7 +142,7 @@ impl<B: Backend> Client<B> {
         mut stream: Stream,
         usage: &usage::Client,
         parting: impl Future<Output = ()>,
-        falling_sick: impl Future<Output = ()>,
+        becoming_unfit: impl Future<Output = Option<Unfitness>>,
     ) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
@@ -142,14 +150,23 @@ impl<B: Backend> Client<B> {
         let reader = Counted(Cursor::new(opening).chain(reader), usage.received_bytes.clone());
         let writer = Counted(writer, usage.sent_bytes.clone());
         if opening == HTTP2_OPENING {
-            let mut falling_sick = pin!(falling_sick);
+            let becoming_unfit = becoming_unfit.shared();
             // A gRPC client would take a finished handshake for a sign that it may send its calls here.
-            if falling_sick.as_mut().now_or_never().is_some() {
+            if becoming_unfit.clone().now_or_never().is_some() {
                 return Ok(());
             }
             let parting = pin!(parting);
             let stream = tokio::io::join(AnyAuthority::new(reader), writer);
-            return http2::serve(stream, self, select(parting, falling_sick).map(drop)).await;
+            // Watches and renewals would otherwise stay where nothing will ever come of them.
+            let giving_up = becoming_unfit.clone().then(async |why| match why {
+                Some(Unfitness::Alone) => sleep(LAST_ANSWERS).await,
+                _ => pending().await,
+            });
+            return tokio::select! {
+                biased;
+                outcome = http2::serve(stream, self, select(parting, becoming_unfit).map(drop)) => outcome,
+                () = giving_up => Ok(()),
+            };
         }
         let service = service_fn(|request: Request<_>| {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))

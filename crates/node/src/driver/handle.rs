@@ -14,13 +14,14 @@ use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
 use torc_protocol::identity::Peer;
 use torc_protocol::keys::{Key, KeyRange};
-use torc_protocol::report::{Ailment, Report};
+use torc_protocol::report::{ContactReport, Report, Unfitness};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
 use super::loads::FinishedLoad;
 use crate::health::check_health;
+use crate::members::MemberChecks;
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
 use crate::usage::Client;
@@ -70,11 +71,12 @@ pub struct Handle {
     /// With the terms of its eras. Unset until the node has reached its ring.
     identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
     is_parting: watch::Receiver<bool>,
-    sickness: watch::Receiver<Option<Ailment>>,
+    unfitness: watch::Receiver<Option<Unfitness>>,
     /// The rights of the client on whose behalf this handle is used.
     rights: Arc<Rights>,
     /// Whether its requests count as those of clients.
     is_metered: bool,
+    member_checks: Arc<MemberChecks>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,
 }
@@ -84,7 +86,7 @@ impl Handle {
         commands: mpsc::Sender<Command>,
         identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
         is_parting: watch::Receiver<bool>,
-        sickness: watch::Receiver<Option<Ailment>>,
+        unfitness: watch::Receiver<Option<Unfitness>>,
         meters: Arc<Meters>,
         transport: Arc<Transport<Packet>>,
     ) -> Self {
@@ -92,8 +94,9 @@ impl Handle {
             commands,
             identity,
             is_parting,
-            sickness,
+            unfitness,
             is_metered: true,
+            member_checks: Arc::default(),
             rights: Arc::new(Rights::everything()),
             meters,
             transport,
@@ -150,14 +153,14 @@ impl Handle {
     }
 
     /// Why clients should use other nodes for the time being, if they should.
-    pub fn sickness(&self) -> Option<Ailment> {
-        *self.sickness.borrow()
+    pub fn unfitness(&self) -> Option<Unfitness> {
+        *self.unfitness.borrow()
     }
 
-    /// Ready once [`sickness`](Self::sickness) has a reason.
-    pub fn falling_sick(&self) -> impl Future<Output = ()> + use<> {
-        let mut sickness = self.sickness.clone();
-        async move { drop(sickness.wait_for(Option::is_some).await) }
+    /// Ready once [`unfitness`](Self::unfitness) has a reason.
+    pub fn becoming_unfit(&self) -> impl Future<Output = Option<Unfitness>> + use<> {
+        let mut unfitness = self.unfitness.clone();
+        async move { *unfitness.wait_for(Option::is_some).await.ok()? }
     }
 
     /// This and those that follow give `None` once the node has stopped.
@@ -206,6 +209,17 @@ impl Handle {
             return Executed::untraced(Err(Refusal::Unavailable));
         }
         answer.await.unwrap_or(Executed::untraced(Err(Refusal::OutcomeUnknown)))
+    }
+
+    fn as_members(&self, nodes: impl IntoIterator<Item = ContactReport>) -> Vec<Member> {
+        let scheme = if self.meters.trust.is_some() { "https" } else { "http" };
+        let member = |ContactReport { peer, client_address, .. }| Member {
+            id: peer.id.0,
+            name: format!("{:?}", peer.id),
+            peer: peer.address,
+            client_url: format!("{scheme}://{client_address}"),
+        };
+        nodes.into_iter().map(member).collect()
     }
 
     async fn command(&self, command: Command) -> Option<()> {
@@ -263,17 +277,14 @@ impl Backend for Handle {
 
     async fn overview(&self) -> Overview {
         let Some(Snapshot { report, .. }) = self.inspect().await else { return Overview::default() };
-        let others = report.contacts.iter().filter(|contact| contact.peer.id != report.peer.id);
-        let scheme = if self.meters.trust.is_some() { "https" } else { "http" };
-        let members = iter::once((report.peer, report.client_address))
-            .chain(others.map(|contact| (contact.peer, contact.client_address)))
-            .map(|(peer, client)| Member {
-                id: peer.id.0,
-                name: format!("{:?}", peer.id),
-                peer: peer.address,
-                client_url: format!("{scheme}://{client}"),
-            })
-            .collect();
+        let members = self.as_members(iter::once(report.as_contact()).chain(report.contacts));
         Overview { stored_bytes: report.bytes, members }
+    }
+
+    async fn recommended_members(&self) -> Vec<Member> {
+        let Some(Snapshot { report, .. }) = self.inspect().await else { return Vec::new() };
+        let connector = self.meters.trust.as_ref().map(|trust| trust.tls().to_client_ports.clone());
+        let is_fit = self.unfitness().is_none();
+        self.as_members(self.member_checks.recommend(&report, is_fit, &connector.unwrap_or_default()).await)
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use torc_tls::{
-    Acceptor, Certificate, Credentials, Dialler, Invitation, Protocol, Revocations, Role, Stream,
+    Acceptor, Certificate, Connector, Credentials, Dialler, Invitation, Protocol, Revocations, Role, Stream,
 };
 
 use super::Port;
@@ -46,6 +46,7 @@ pub struct TlsState {
     from_clients: Acceptor,
     from_clients_by_http1: Acceptor,
     to_peers: Dialler,
+    pub to_client_ports: Connector,
 }
 
 impl TlsState {
@@ -58,6 +59,7 @@ impl TlsState {
             from_peers: credentials.acceptor(&[Protocol::Peer], &revocations)?,
             from_clients: credentials.acceptor(&[Protocol::Http2, Protocol::Http1], &revocations)?,
             from_clients_by_http1: credentials.acceptor(&[Protocol::Http1, Protocol::Http2], &revocations)?,
+            to_client_ports: Connector::with(&credentials)?,
             to_peers: credentials.dialler(Protocol::Peer, Some(&revocations))?,
             certificate,
             credentials,

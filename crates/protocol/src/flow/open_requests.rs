@@ -4,8 +4,8 @@
 //! there would be thousands, which would all fall on the segment together when it is back. So once a few are stuck,
 //! such a segment gets no more. Those few find out when it serves again.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -94,6 +94,16 @@ impl OpenRequests {
 
     pub fn len(&self) -> usize {
         self.requests.len()
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "a set has its own order")]
+    pub fn ids(&self) -> BTreeSet<RequestId> {
+        self.requests.keys().copied().collect()
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "each segment is dealt with by itself")]
+    pub fn by_segment(&self) -> impl Iterator<Item = (&Key, usize)> {
+        self.in_segment.iter().map(|(segment, &count)| (segment, count))
     }
 
     pub fn in_segment(&self, segment: &Key) -> usize {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::state_machine::Node;
 use crate::io::Output;
+use crate::types::report::Unfitness;
 use crate::types::transitions::Transition;
 use crate::types::{Ailment, Change, Event, Instant, RefusalReason, Table};
 use crate::wire::{Lane, Message, Packet, Pressure, Request};
@@ -26,8 +27,23 @@ impl Node {
 
     /// Why clients should turn to other nodes, if they should. A sick node is still better than none, so it keeps
     /// them unless most of its peers are well. A gateway's clients know of no other.
-    pub fn reason_to_send_clients_away(&self) -> Option<Ailment> {
-        self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well && !self.cx.io.is_gateway)
+    pub fn reason_to_send_clients_away(&self) -> Option<Unfitness> {
+        let sickness = self.cx.flow.sickness.cause().filter(|_| self.are_most_peers_well);
+        let reason = if self.reach.is_alone { Some(Unfitness::Alone) } else { sickness.map(Unfitness::Sick) };
+        reason.filter(|_| !self.cx.io.is_gateway)
+    }
+
+    /// If a driver calls this at the end of every turn, before it takes the outputs, a node that is cut off refuses its
+    /// clients at once. Otherwise their requests wait until their deadlines.
+    pub fn check_reach(&mut self, now: Instant) {
+        self.cx.io.now = now;
+        let was_cut_off = self.cx.flow.is_cut_off;
+        if !self.is_sealed() && self.cx.io.disk.is_synced(self.started) {
+            self.reach.check(&mut self.cx, &self.ring);
+        }
+        if self.cx.flow.is_cut_off && !was_cut_off {
+            self.tasks.abandon(now, &self.cx.flow.open_requests.ids());
+        }
     }
 
     /// Also drops the reads that have come too late. A packet that is bulky or has been relayed is slow by nature.

@@ -319,6 +319,12 @@ impl Detector {
         self.peers.get(&node).is_some_and(|peer| peer.unanswered > 0 && peer.suspected_since.is_none())
     }
 
+    /// Whether the peer has been heard lately, and seems to hear this node too. Wrong suspicions do not count.
+    pub fn answers(&self, now: Instant, node: NodeId, span: Duration) -> bool {
+        let responds = |peer: &Observations| peer.doubt.is_none() && peer.unanswered <= MISSED_PROBES;
+        self.heard_within(now, node, span) && self.peers.get(&node).is_some_and(responds)
+    }
+
     pub fn heard_within(&self, now: Instant, node: NodeId, span: Duration) -> bool {
         self.peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|heard_at| now - heard_at < span)
     }

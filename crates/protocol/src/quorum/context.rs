@@ -12,7 +12,7 @@ use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
 use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Transaction};
-use crate::wire::{Health, Member, Residue, View};
+use crate::wire::{Health, Member, Pressure, Residue, View};
 use crate::witness::WitnessState;
 
 pub(crate) struct Context {
@@ -139,16 +139,26 @@ impl Context {
     /// How many requests this node may have in progress in the segment, which is only as overloaded as its least loaded
     /// majority.
     pub fn window_of(&self, view: &View, is_write: bool) -> f32 {
+        let coordinators = self.flow.usual_load.coordinators_in(&view.range.start);
         let own = self.flow.windows.for_own_clients();
+        let widened = |window: f32| (window * coordinators).min(Pressure::OPEN_WINDOW);
         if !self.peers.detector.knows_of_overload(self.io.now) {
-            return own;
+            return widened(own);
         }
         let pressure = |health: Health| {
             if is_write { health.pressure.max(health.write_pressure) } else { health.pressure }
         };
         let mut members: SmallVec<[_; 5]> =
             view.peers().map(|peer| pressure(self.health_of(peer.id))).collect();
-        members.select_nth_unstable(view.majority() - 1).1.window().min(own)
+        widened(members.select_nth_unstable(view.majority() - 1).1.window().min(own))
+    }
+
+    pub fn note_usual_load(&mut self) {
+        let mut usual_load = std::mem::take(&mut self.flow.usual_load);
+        let is_calm =
+            |segment: &Key| self.peers.views.view_at(segment).is_none_or(|view| !self.is_overloaded(view));
+        usual_load.tick(self.flow.open_requests.by_segment(), is_calm);
+        self.flow.usual_load = usual_load;
     }
 
     /// The cached view at the front of each range in the transaction.

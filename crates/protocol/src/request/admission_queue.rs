@@ -106,6 +106,9 @@ impl AdmissionQueue {
     pub fn admit(&mut self, cx: &mut Context, is_stopping: bool, answers: &mut Answers) -> Admitted {
         let mut admitted = Admitted::default();
         let now = cx.io.now;
+        if cx.flow.is_cut_off {
+            self.arrivals.drain(..).for_each(|arrival| arrival.refuse(cx, RefusalReason::CutOff, answers));
+        }
         // With a clock that is behind, a read would get an old revision, and the managers would refuse a commit as
         // too late.
         if cx.io.clock.may_be_behind(now) {

@@ -5,9 +5,11 @@ mod chord;
 mod contacts;
 mod follow_up;
 mod inquiries;
+mod reach;
 mod relays;
 mod routing;
 mod sites;
 
 pub(crate) use chord::{Partner, QUIESCENT_TICKS, Ring};
+pub(crate) use reach::Reach;
 pub(crate) use relays::Relays;

@@ -109,6 +109,15 @@ pub enum Ailment {
     SlowDisk,
 }
 
+/// Why a node sends its clients away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+pub enum Unfitness {
+    #[strum(to_string = "this node has long been slower than its peers: {0}")]
+    Sick(Ailment),
+    #[strum(to_string = "this node cannot reach the ring")]
+    Alone,
+}
+
 impl Report {
     /// What the node can still take, by its quota and its disk.
     pub fn room_left(&self) -> u64 {

@@ -94,6 +94,8 @@ pub enum Transition {
     SiteBack {
         site: Arc<str>,
     },
+    CutOff,
+    NoLongerCutOff,
     /// This node does much worse than its peers, which will ask it last.
     BecameSlow {
         ailment: Ailment,
@@ -279,6 +281,8 @@ impl Transition {
             | Self::CommitRetained { .. }
             | Self::SiteAway { .. }
             | Self::SiteBack { .. }
+            | Self::CutOff
+            | Self::NoLongerCutOff
             | Self::BecameSlow { .. }
             | Self::NoLongerSlow
             | Self::FellSick { .. }
@@ -354,6 +358,10 @@ impl fmt::Display for Transition {
             ),
             Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
             Self::SiteBack { site } => write!(f, "site {site} answers again"),
+            Self::CutOff => {
+                f.write_str("this node reaches no majority of any segment, and refuses its clients")
+            }
+            Self::NoLongerCutOff => f.write_str("this node reaches the ring again"),
             Self::BecameSlow { ailment } => write!(f, "this node is slower than its peers: {ailment}"),
             Self::NoLongerSlow => f.write_str("this node keeps up with its peers again"),
             Self::FellSick { ailment } => {

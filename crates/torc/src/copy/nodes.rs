@@ -68,7 +68,9 @@ impl Node {
     /// Its ring and era, and the client addresses that it knows of.
     async fn members(&self) -> Option<(ResponseHeader, Vec<String>)> {
         let mut cluster = ClusterClient::new(self.channel.clone());
-        let answer = timeout(LIST_TIMEOUT, cluster.member_list(MemberListRequest::default())).await;
+        let mut request = tonic::Request::new(MemberListRequest::default());
+        request.metadata_mut().insert(torc_etcd_api::ALL_MEMBERS, "true".parse().ok()?);
+        let answer = timeout(LIST_TIMEOUT, cluster.member_list(request)).await;
         let MemberListResponse { header, members } = answer.ok()?.ok()?.into_inner();
         let urls = members.iter().flat_map(|member| &member.client_ur_ls);
         Some((header?, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))

@@ -147,6 +147,8 @@ pub struct World {
     /// No turn may scan its store more often. Reads take no time here, so a turn that is too long shows only in this.
     pub max_scans_a_turn: usize,
     pub processor: Option<Processor>,
+    /// Real nodes always do. Here most go on trying, which leaves them more chances to give a wrong answer.
+    pub refuses_when_cut_off: bool,
     /// For the nodes that start from now on.
     pub lease_settings: torc_leases::Settings,
     now: Duration,
@@ -190,6 +192,7 @@ impl World {
             max_packet_bytes: MAX_PACKET_BYTES,
             max_scans_a_turn: MAX_SCANS_A_TURN,
             processor: None,
+            refuses_when_cut_off: false,
             lease_settings: Default::default(),
             now: Duration::ZERO,
             dice,

@@ -1,0 +1,115 @@
+//! Finds out whether this node is cut off from the ring, so that it need not keep its clients waiting in vain.
+//!
+//! It is not, as long as it hears a majority of any one segment. A node with clients nearly always does. Otherwise it asks
+//! some, in rounds. The verdict comes after a number of rounds and not after a time, so a pause of its own does not count.
+
+use std::time::Duration;
+
+use super::chord::Ring;
+use crate::quorum::Context;
+use crate::types::transitions::Transition;
+use crate::types::{Instant, Key, KeyRange, Peer};
+use crate::wire::View;
+
+const ROUND: Duration = Duration::from_millis(200);
+const ROUNDS: u32 = 5;
+/// Its clients have nowhere else to go, so for them a late answer is better than none.
+const ROUNDS_OF_GATEWAY: u32 = 25;
+/// The rest of the ring may be starting too.
+const ROUNDS_AT_START: u32 = 50;
+/// How lately a peer must have been heard, while clients are waiting and while none is.
+const HEARD_WITHIN: Duration = Duration::from_millis(500);
+const HEARD_WHILE_IDLE_WITHIN: Duration = Duration::from_secs(3);
+const VIEWS_PER_ROUND: usize = 3;
+const NEIGHBOURS: usize = 6;
+static ALL_KEYS: KeyRange = KeyRange::ALL;
+
+#[derive(Debug, Default)]
+pub(crate) struct Reach {
+    next_round: Instant,
+    failed_rounds: u32,
+    /// In the segment whose majority was last heard.
+    last_reached: Option<Key>,
+    /// Some nodes of this site that were alive when the doubt began.
+    neighbours: Vec<Peer>,
+    /// Whether it is cut off from most of its own site too. If not, the site's clients would fare no better elsewhere.
+    pub is_alone: bool,
+}
+
+impl Reach {
+    /// An idle node is not woken for this until it has a doubt.
+    pub fn next_due(&self, cx: &Context) -> Instant {
+        let is_pressing =
+            self.failed_rounds > 0 || self.last_reached.is_some() && cx.flow.open_requests.len() > 0;
+        if is_pressing { self.next_round } else { Instant::NEVER }
+    }
+
+    /// Sets `cx.flow.is_cut_off`.
+    pub fn check(&mut self, cx: &mut Context, ring: &Ring) {
+        if cx.io.now < self.next_round {
+            return;
+        }
+        self.next_round = cx.io.now + ROUND;
+        let reached = self.find_majority(cx);
+        self.failed_rounds = if reached.is_some() { 0 } else { self.failed_rounds.saturating_add(1) };
+        self.last_reached = reached.or(self.last_reached.take());
+        if self.failed_rounds > 0 {
+            self.ask_around(cx, ring);
+        }
+
+        let patience = match self.last_reached {
+            None => ROUNDS_AT_START,
+            Some(_) if cx.io.is_gateway => ROUNDS_OF_GATEWAY,
+            Some(_) => ROUNDS,
+        };
+        let is_cut_off = self.failed_rounds > patience;
+        let near =
+            self.neighbours.iter().filter(|it| cx.peers.detector.answers(cx.io.now, it.id, ROUND * ROUNDS));
+        self.is_alone = is_cut_off && 2 * near.count() <= self.neighbours.len();
+        if std::mem::replace(&mut cx.flow.is_cut_off, is_cut_off) != is_cut_off {
+            cx.io.log(if is_cut_off { Transition::CutOff } else { Transition::NoLongerCutOff });
+        }
+    }
+
+    fn find_majority(&self, cx: &Context) -> Option<Key> {
+        let span = if cx.flow.open_requests.len() > 0 || self.failed_rounds > 0 {
+            HEARD_WITHIN
+        } else {
+            HEARD_WHILE_IDLE_WITHIN
+        };
+        let is_heard =
+            |peer: &Peer| peer.id == cx.io.me.peer.id || cx.peers.detector.answers(cx.io.now, peer.id, span);
+        let mut views = self.last_view(cx).into_iter().chain(cx.peers.views.views_in(&ALL_KEYS));
+        let found = views.find(|view| view.peers().filter(is_heard).count() >= view.majority());
+        found.map(|view| view.range.start.clone())
+    }
+
+    fn last_view<'a>(&self, cx: &'a Context) -> Option<&'a View> {
+        cx.peers.views.view_at(self.last_reached.as_ref()?).map(|view| &**view)
+    }
+
+    fn ask_around(&mut self, cx: &mut Context, ring: &Ring) {
+        let mut peers = Vec::from_iter(self.last_view(cx).into_iter().flat_map(View::peers));
+        if self.failed_rounds == 1 {
+            let live = ring.contacts.live(cx).into_iter();
+            let mut near =
+                Vec::from_iter(live.filter(|it| it.location.site == cx.io.location.site && !it.leaving));
+            near.sort_by_key(|it| std::cmp::Reverse(it.issued));
+            self.neighbours = near.iter().take(NEIGHBOURS).map(|it| it.peer).collect();
+        }
+        if self.failed_rounds > 1 || peers.is_empty() {
+            peers.extend(&self.neighbours);
+            // The cached views may be stale, or lack the only segments that still serve.
+            let views = &mut cx.peers.views;
+            let some = cx.io.rng.choose_multiple(views.views_in(&ALL_KEYS), VIEWS_PER_ROUND);
+            peers.extend(some.iter().flat_map(|view| view.peers()));
+            let mut keys = Vec::from_iter(some.iter().map(|view| view.range.start.clone()));
+            keys.extend(cx.io.rng.choice(views.gaps(&ALL_KEYS)).map(|gap| gap.start));
+            keys.iter().for_each(|key| views.look_up(cx.io.now, key));
+        }
+        peers.sort();
+        peers.dedup();
+        peers.retain(|peer| peer.id != cx.io.me.peer.id);
+        peers.into_iter().for_each(|peer| ring.ping(cx, peer));
+    }
+}

@@ -1,0 +1,146 @@
+//! How stock clients find the ring: through a gateway, by `MemberList`, or under one shared name.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use torc_cluster::Process;
+
+use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
+use crate::support::{etcdctl, free_ports, torc};
+
+fn said_by(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+/// A client address, and the flags for both ports.
+fn addresses() -> (SocketAddr, [String; 2]) {
+    let (ip, port) = (fresh_loopback_ip(), free_ports(2));
+    ((ip, port).into(), [format!("--client={ip}:{port}"), format!("--listen={ip}:{}", port + 1)])
+}
+
+fn start_gateway(fleet: &Fleet, flags: &[String]) -> Process {
+    Process::spawn(torc().arg("gateway").args(flags), &fleet.folder().join("gateway.log")).unwrap()
+}
+
+async fn await_members(at: SocketAddr, expected: impl IntoIterator<Item = SocketAddr>) {
+    let expected = BTreeSet::from_iter(expected.into_iter().map(|it| format!("http://{it}")));
+    eventually(async || {
+        let list = said_by(etcdctl(at).args(["member", "list"]))?;
+        let urls = list.split(", ").filter(|field| field.starts_with("http://")).map(String::from);
+        if BTreeSet::from_iter(urls) == expected { Ok(()) } else { Err(list) }
+    })
+    .await
+}
+
+fn curl(folder: &Path, name: &str, node: SocketAddr, path: &str) -> Command {
+    let mut curl = Command::new("curl");
+    curl.current_dir(folder).args("-sS --fail-with-body --noproxy * --cacert ca.crt".split(' '));
+    curl.args(["--cert", "app.crt", "--key", "app.key", "--connect-to", &format!("::{node}")]);
+    curl.arg(format!("https://{name}{path}"));
+    curl
+}
+
+#[tokio::test]
+async fn a_gateway_outlives_every_node_and_remembers_their_successors() {
+    let mut fleet = Fleet::found(5).await;
+    let (client, ports) = addresses();
+    let own = [format!("--join={}", fleet[0].peer), format!("--data={}/gateway", fleet.folder().display())];
+    let flags = [ports, own].concat();
+    let mut gateway = start_gateway(&fleet, &flags);
+    eventually(async || said_by(etcdctl(client).args(["put", "key", "value"]))).await;
+    await_members(client, [client]).await;
+    let status = fleet.status();
+    assert_eq!(status["nodes"].as_array().unwrap().len(), 5);
+    assert_eq!(status["gateways"][0]["client"], client.to_string());
+
+    (0..5).for_each(|_| fleet.add());
+    fleet.await_meeting().await;
+    for number in 0..5 {
+        assert!(fleet.nodes[number].stop(Signal::SIGTERM).await.success());
+    }
+    let get = async || said_by(etcdctl(client).args(["get", "key"]));
+    assert_eq!(eventually(get).await, "key\nvalue\n");
+    assert!(gateway.end(Signal::SIGTERM).unwrap().success());
+    let _gateway = start_gateway(&fleet, &flags);
+    assert_eq!(eventually(get).await, "key\nvalue\n");
+}
+
+#[tokio::test]
+async fn a_gateway_refuses_to_start_without_seeds_or_in_the_folder_of_a_node() {
+    let mut fleet = Fleet::without_nodes(&[]);
+    fleet.add();
+    fleet[0].await_log("listening").await;
+    let refusal = |data: &Path| {
+        said_by(
+            torc()
+                .arg("gateway")
+                .args(addresses().1)
+                .arg("--data")
+                .arg(data)
+                .args(data.exists().then_some("--join=127.0.0.1:1")),
+        )
+        .unwrap_err()
+    };
+    assert!(refusal(&fleet[0].data).contains("holds a node's data"));
+    assert!(refusal(&fleet.folder().join("new")).contains("give --join"));
+    assert!(!fleet.folder().join("new").exists());
+}
+
+#[tokio::test]
+async fn a_joined_gateway_answers_to_the_shared_name_and_heeds_its_clients_rights() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("share-name ring.example.org");
+    fleet.authority(&format!("invite web --site default --join {}", fleet[0].peer));
+    fleet.authority("certify app --role read-write --prefix a");
+    let (folder, (client, ports)) = (fleet.folder(), addresses());
+    let advice = said_by(
+        torc().current_dir(folder).args("join web.invitation --gateway --dir web".split(' ')).args(ports),
+    );
+    let settings = folder.join("web/gateway.toml").display().to_string();
+    assert!(advice.unwrap().contains(&format!("torc gateway --config {settings}")));
+    let _gateway = start_gateway(&fleet, &[format!("--config={settings}")]);
+
+    let put = |name, key: &str| {
+        said_by(curl(folder, name, client, "/v3/kv/put").args(["-d", &format!(r#"{{"key": "{key}"}}"#)]))
+    };
+    eventually(async || put("ring.example.org", "YQ==")).await;
+    assert!(put("localhost", "Yg==").unwrap_err().contains("permission denied"));
+    assert!(put("other.ring.example.org", "YQ==").unwrap_err().contains("certificate"));
+
+    let at_a_node = async || said_by(&mut curl(folder, "ring.example.org", fleet[1].client, "/version"));
+    assert!(at_a_node().await.unwrap_err().contains("certificate"));
+    fleet.authority("invite node1 --site default");
+    eventually(at_a_node).await;
+}
+
+#[tokio::test]
+async fn member_list_names_only_nodes_that_serve_and_a_lone_node_refuses_at_once() {
+    let mut fleet = Fleet::found(6).await;
+    let hidden = fleet.prepare();
+    fleet.nodes[hidden].advertised_client = Some(addresses().0);
+    fleet.start(hidden);
+    fleet.await_meeting().await;
+    let clients = Vec::from_iter(fleet.nodes.iter().map(|node| node.client));
+    await_members(clients[0], clients[..6].to_vec()).await;
+    fleet.nodes[5].stop(Signal::SIGTERM).await;
+    fleet[4].signal(Signal::SIGSTOP);
+    await_members(clients[0], clients[..4].to_vec()).await;
+
+    fleet.kill([1, 2, 3, 4, hidden]).await;
+    let (http, node) = (reqwest::Client::new(), clients[0]);
+    eventually(async || {
+        let health = reqwest::get(format!("http://{node}/health")).await.unwrap().text().await.unwrap();
+        if health.contains("cannot reach the ring") { Ok(()) } else { Err(health) }
+    })
+    .await;
+    let range = http.post(format!("http://{node}/v3/kv/range")).header("Grpc-Metadata-hasleader", "true");
+    let answer = range.body(r#"{"key": "YQ=="}"#).send().await.unwrap().text().await.unwrap();
+    assert!(answer.contains("no leader"), "{answer}");
+    assert!(fleet[0].refusals("cut_off").await > 0);
+    said_by(etcdctl(node).args(["--command-timeout=1s", "member", "list"])).unwrap_err();
+}

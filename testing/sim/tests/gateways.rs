@@ -1,0 +1,135 @@
+//! A gateway follows the ring wherever it goes, and the ring never waits for it.
+
+use torc_checker::{Outcome, Request, Span};
+use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
+use torc_protocol::refusals::RefusalReason;
+use torc_protocol::report::Unfitness;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+fn ring_with_gateway(nodes: usize, tuning: Tuning) -> (Scenario, MachineId) {
+    let mut ring = Scenario::calm(1, Layout::even(nodes, 5), tuning);
+    ring.refuses_when_cut_off = true;
+    let gateway = ring.add_gateway_at(0);
+    ring.settle();
+    write(&mut ring, gateway, |attempt| Request::of([put("k", format!("first {attempt}"))]));
+    (ring, gateway)
+}
+
+fn replace(ring: &mut Scenario, machines: &[MachineId]) {
+    for &old in machines {
+        let site = ring.site(old);
+        ring.add_machine_at(site);
+        ring.run_for(SECOND);
+        ring.leave(old);
+        assert!(ring.step_until(6 * PROMISE, |ring| !ring.machines().contains(&old)));
+    }
+}
+
+fn cut_off(ring: &mut Scenario, side: Vec<MachineId>) {
+    lose(ring, move |envelope| side.contains(&envelope.from) != side.contains(&envelope.to));
+}
+
+#[test]
+fn an_idle_gateway_outlives_every_node() {
+    let (mut ring, gateway) = ring_with_gateway(6, Tuning::default());
+    let first = ring.machines();
+    replace(&mut ring, &first);
+    let outcome = ring.call(gateway, Request::of([get("k")]), SECOND);
+    assert!(matches!(outcome, Outcome::Answered(_)), "{outcome:?}");
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_comes_back_through_the_last_node_that_it_knows() {
+    let (mut ring, gateway) = ring_with_gateway(30, Tuning::default());
+    ring.run_for(PROMISE);
+    cut_off(&mut ring, vec![gateway]);
+    let first = ring.machines();
+    replace(&mut ring, &first[1..]);
+    heal(&mut ring);
+    assert_eq!(read(&mut ring, gateway, Span::key("k")), ["k"]);
+}
+
+#[test]
+fn gateways_do_not_count_towards_the_founding() {
+    let mut ring = Scenario::deserted(1, Layout::even(5, 5), Tuning::default());
+    (0..4).for_each(|_| _ = ring.add_machine());
+    let gateways = [0, 1, 2].map(|site| ring.add_gateway_at(site));
+    ring.run_for(PROMISE);
+    assert_eq!(ring.report(MachineId(0)).unwrap().ring_config.unwrap().ring, None);
+    ring.add_machine();
+    write(&mut ring, gateways[0], |attempt| Request::of([put("k", attempt.to_string())]));
+}
+
+#[test]
+fn the_locks_of_a_gateway_that_is_gone_for_good_are_free_in_time() {
+    let (mut ring, gateway) = ring_with_gateway(6, always_relaying());
+    lose(&mut ring, move |envelope| envelope.from == gateway && envelope.carries(RequestKind::AcceptVotes));
+    ring.submit(gateway, 1, Request::of([put("k", "orphan")]), PROMISE);
+    ring.run_for(SECOND / 10);
+    assert!(ring.machines().into_iter().filter(|&id| ring.report(id).unwrap().intents > 0).count() >= 3);
+    ring.destroy(gateway);
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("second {attempt}"))]));
+    ring.judge().unwrap();
+}
+
+#[test]
+fn gateways_follow_a_recovery_without_signing_it_even_if_it_is_run_at_one() {
+    let (mut ring, entrance) = ring_with_gateway(6, Tuning::default());
+    let absent = ring.add_gateway_at(1);
+    ring.run_for(2 * SECOND);
+    ring.crash(absent);
+    let operator = Operator { even_if_healthy: true, patience: 10 * PROMISE, ..LOSING_NOTHING };
+    let command = ring.begin_recovery(entrance, operator);
+    assert!(ring.step_until(SECOND, |ring| !ring.transcript(command).forecasts.is_empty()), "it waits");
+    assert_eq!(ring.transcript(command).forecasts[0].signers.len(), 6);
+    assert!(ring.step_until(3 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    ring.start(absent);
+    for gateway in [entrance, absent] {
+        assert_eq!(read(&mut ring, gateway, Span::key("k")), ["k"]);
+        assert_eq!(ring.era_of(gateway).unwrap().number, 1);
+    }
+}
+
+#[test]
+fn whoever_is_cut_off_refuses_at_once_but_only_a_lone_node_sends_its_clients_away() {
+    let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());
+    let site = [0, 3, 6].map(MachineId);
+    for (side, seconds, unfitness) in
+        [(&site[..1], 5, Some(Unfitness::Alone)), (&site[..], 5, None), (&[gateway], 9, None)]
+    {
+        cut_off(&mut ring, side.to_vec());
+        ring.run_for(seconds * SECOND);
+        let asked = ring.now();
+        assert!(matches!(ring.call(side[0], Request::of([get("k")]), PROMISE), Outcome::Refused));
+        assert!(ring.now() - asked < SECOND / 100);
+        assert_eq!(ring.node(side[0]).unwrap().reason_to_send_clients_away(), unfitness);
+
+        heal(&mut ring);
+        ring.run_for(SECOND / 2);
+        assert!(matches!(ring.call(side[0], Request::of([get("k")]), PROMISE), Outcome::Answered(_)));
+        assert_eq!(ring.node(side[0]).unwrap().reason_to_send_clients_away(), None);
+        ring.settle();
+    }
+}
+
+#[test]
+fn a_narrowed_window_costs_a_gateway_far_less_of_its_usual_load_than_it_would_a_node() {
+    let refused_via = |is_gateway: bool| {
+        let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());
+        let via = if is_gateway { gateway } else { ring.add_machine_at(0) };
+        let offer = |ring: &mut Scenario, seconds: usize| {
+            for client in 0..1500 * seconds {
+                ring.submit(via, client, Request::of([get(&format!("k{client}"))]), SECOND);
+                ring.run_for(SECOND / 1500);
+            }
+        };
+        offer(&mut ring, 8);
+        ring.machines().into_iter().filter(|&id| id != via).for_each(|id| ring.keep_busy(id, SECOND / 50));
+        offer(&mut ring, 3);
+        ring.events().refused_for(RefusalReason::WindowFull)
+    };
+    let [at_gateway, at_node] = [true, false].map(refused_via);
+    assert!(at_node > 1000 && at_gateway < at_node / 4, "{at_gateway} were refused, and {at_node} at a node");
+}

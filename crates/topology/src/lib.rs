@@ -109,7 +109,10 @@ impl Topology {
                 (asked, Some(report))
                     if is_of_the_ring(&report) && report.peer.address == asked.peer.address =>
                 {
-                    waiting.extend(newcomers(&report));
+                    // A gateway may reach nodes that the ring does not.
+                    if !report.is_gateway {
+                        waiting.extend(newcomers(&report));
+                    }
                     nodes.push(report);
                 }
                 (asked, _) if asked.client_address == UNKNOWN_CLIENT_ADDRESS => {}

@@ -398,7 +398,9 @@ impl Ring {
     }
 
     fn probe(&self, cx: &mut Context, rank: Option<u8>) -> Message {
-        let gossip = if rank.is_some() { self.contacts.gossip(cx, GOSSIP) } else { Vec::new() };
+        // A gateway may reach nodes that its hearer cannot, which would then seem alive.
+        let gossip =
+            if rank.is_some() && !cx.io.is_gateway { self.contacts.gossip(cx, GOSSIP) } else { Vec::new() };
         Message::Probe(Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip })
     }
 

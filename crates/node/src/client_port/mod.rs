@@ -36,10 +36,9 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
-use torc_protocol::report::Unfitness;
 use torc_tls::{Certificate, Stream};
 
 use crate::driver::Handle;
@@ -53,8 +52,6 @@ pub use recover::ORDER_TIMEOUT;
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a node that is alone takes to hang up.
-const LAST_ANSWERS: Duration = Duration::from_secs(1);
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// Longer than any call may take, with time to spare for the largest answer on a slow link.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
@@ -123,7 +120,7 @@ impl<B: Backend> Client<B> {
         stream: Stream,
         usage: Arc<usage::Client>,
         parting: impl Future<Output = ()>,
-        becoming_unfit: impl Future<Output = Option<Unfitness>>,
+        becoming_unfit: impl Future<Output = ()>,
     ) -> io::Result<()> {
         setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
@@ -142,7 +139,7 @@ impl<B: Backend> Client<B> {
         mut stream: Stream,
         usage: &usage::Client,
         parting: impl Future<Output = ()>,
-        becoming_unfit: impl Future<Output = Option<Unfitness>>,
+        becoming_unfit: impl Future<Output = ()>,
     ) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
@@ -150,23 +147,14 @@ impl<B: Backend> Client<B> {
         let reader = Counted(Cursor::new(opening).chain(reader), usage.received_bytes.clone());
         let writer = Counted(writer, usage.sent_bytes.clone());
         if opening == HTTP2_OPENING {
-            let becoming_unfit = becoming_unfit.shared();
+            let mut becoming_unfit = pin!(becoming_unfit);
             // A gRPC client would take a finished handshake for a sign that it may send its calls here.
-            if becoming_unfit.clone().now_or_never().is_some() {
+            if becoming_unfit.as_mut().now_or_never().is_some() {
                 return Ok(());
             }
             let parting = pin!(parting);
             let stream = tokio::io::join(AnyAuthority::new(reader), writer);
-            // Watches and renewals would otherwise stay where nothing will ever come of them.
-            let giving_up = becoming_unfit.clone().then(async |why| match why {
-                Some(Unfitness::Alone) => sleep(LAST_ANSWERS).await,
-                _ => pending().await,
-            });
-            return tokio::select! {
-                biased;
-                outcome = http2::serve(stream, self, select(parting, becoming_unfit).map(drop)) => outcome,
-                () = giving_up => Ok(()),
-            };
+            return http2::serve(stream, self, select(parting, becoming_unfit).map(drop)).await;
         }
         let service = service_fn(|request: Request<_>| {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))

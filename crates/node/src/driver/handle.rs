@@ -158,9 +158,9 @@ impl Handle {
     }
 
     /// Ready once [`unfitness`](Self::unfitness) has a reason.
-    pub fn becoming_unfit(&self) -> impl Future<Output = Option<Unfitness>> + use<> {
+    pub fn becoming_unfit(&self) -> impl Future<Output = ()> + use<> {
         let mut unfitness = self.unfitness.clone();
-        async move { *unfitness.wait_for(Option::is_some).await.ok()? }
+        async move { drop(unfitness.wait_for(Option::is_some).await) }
     }
 
     /// This and those that follow give `None` once the node has stopped.

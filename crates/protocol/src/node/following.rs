@@ -15,6 +15,8 @@ const MAX_TOPICS: usize = 1 << 16;
 /// Each new follower looks at all the feeds of its topic. Followers that find no room come back when some have caught up.
 const MAX_FEEDS_OF_TOPIC: usize = 64;
 const MAX_BEGINNING: usize = 256;
+/// A watch that can go elsewhere is told soon. One that cannot asks again at once.
+const WAIT_WHILE_CUT_OFF: Duration = Duration::from_millis(250);
 /// A follower that is further ahead than this will have asked again before there is anything for it.
 const FAR_AHEAD: Duration = Duration::from_secs(10);
 /// Such followers all wait in a feed that begins here, and so never reads.
@@ -31,6 +33,8 @@ impl Node {
                 self.shared_by_feeds.answer(request, Err(FollowError::Overloaded))
             }
             FollowFrom::Now => {
+                let deadline =
+                    if self.cx.flow.is_cut_off { deadline.min(now + WAIT_WHILE_CUT_OFF) } else { deadline };
                 self.shared_by_feeds.beginning += 1;
                 self.tasks.spawn(Task::Present(Box::new(Present::new(
                     request,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
+use super::front_coding::FrontCoding;
 use super::inbox::{Inbox, Room, SMALL_FRAME_BYTES};
 use super::outbox::Outbox;
 use super::slack::unless_wasteful;
@@ -52,6 +53,7 @@ pub async fn run<P: Payload>(
         outbox.speak(version);
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
         let mut room = None;
+        let mut fronts = FrontCoding::default();
         while let count @ 1.. = match &mut room {
             Some(room) => read_more_of_large_frame(&mut reader, &mut buffer, inbox, room).await?,
             None => read_more(&mut reader, &mut buffer).await?,
@@ -59,7 +61,7 @@ pub async fn run<P: Payload>(
             used.store(true, Relaxed);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
-            while let Some(frame) = wire::take_frame(&mut unread, version)? {
+            while let Some(frame) = wire::take_frame(&mut unread, version, &mut fronts)? {
                 let room = room.take();
                 match frame {
                     Frame::Packet(packet) => {
@@ -91,8 +93,10 @@ pub async fn run<P: Payload>(
 
     let writing = async {
         let mut buffer = Vec::new();
+        let mut fronts = FrontCoding::default();
         while outbox.take_into(&mut buffer).await {
             used.store(true, Relaxed);
+            wire::shorten_frames(&mut buffer, &mut fronts);
             writer.write_all(&buffer).await?;
             writer.flush().await?;
             traffic.bytes_sent.inc_by(buffer.len() as u64);
@@ -111,6 +115,7 @@ pub async fn run<P: Payload>(
     };
 
     tokio::select! {
+        biased;
         outcome = async { tokio::try_join!(writing, reading) } => outcome.map(drop),
         () = idling => Err(io::ErrorKind::TimedOut.into()),
     }

@@ -25,7 +25,7 @@ fn noise(rng: &mut fastrand::Rng) -> Vec<u8> {
 
 fn framed(packet: &Packet) -> Vec<u8> {
     let mut frame = Vec::new();
-    assert!(wire::append_frame(&mut frame, VERSION, packet));
+    assert!(wire::append_frame(&mut frame, VERSION, packet, packet.codec()));
     frame
 }
 
@@ -38,12 +38,12 @@ proptest! {
         for _ in 0..TRIES_PER_CASE {
             let found = (0..100_000).find_map(|_| postcard::from_bytes::<Packet>(&noise(rng)).ok());
             let mut frame = framed(&found.expect("noise is often a packet"));
-            let Ok(Some(Frame::Packet(again))) = wire::take_frame(&mut &frame[..], VERSION) else { panic!("lost") };
+            let Ok(Some(Frame::Packet(again))) = wire::take_frame(&mut &frame[..], VERSION, &mut Default::default()) else { panic!("lost") };
             prop_assert_eq!(&framed(&again), &frame);
 
             let at = rng.usize(..frame.len());
             frame[at..].iter_mut().take(rng.usize(1..10)).for_each(|byte| *byte = rng.u8(..));
-            drop(wire::take_frame::<Packet>(&mut &frame[..], VERSION));
+            drop(wire::take_frame::<Packet>(&mut &frame[..], VERSION, &mut Default::default()));
         }
     }
 
@@ -51,6 +51,6 @@ proptest! {
     fn no_hello_or_notice_panics(seed: u64, length in 0..400u16) {
         let noise = &noise(&mut fastrand::Rng::with_seed(seed))[..length.into()];
         drop(Hello::read(&mut &[b"torc", noise].concat()[..]).now_or_never());
-        drop(wire::take_frame::<Packet>(&mut &[&[0x80, 0], &length.to_be_bytes(), noise].concat()[..], VERSION));
+        drop(wire::take_frame::<Packet>(&mut &[&[0x80, 0], &length.to_be_bytes(), noise].concat()[..], VERSION, &mut Default::default()));
     }
 }

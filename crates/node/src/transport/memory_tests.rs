@@ -68,7 +68,7 @@ fn connect(inbox: &Arc<Inbox<Plain>>, traffic: &Traffic) -> DuplexStream {
 
 fn frame_of(packet: &Plain) -> Vec<u8> {
     let mut frame = Vec::new();
-    wire::append_frame(&mut frame, 1, packet);
+    wire::append_frame(&mut frame, 1, packet, None);
     frame
 }
 

@@ -55,6 +55,7 @@ pub struct Outbox {
     state: Mutex<State>,
     changed: Notify,
     lane: Lane,
+    pub packs: bool,
     /// Counts the packets that were queued and never left.
     dropped: Counter,
 }
@@ -133,10 +134,11 @@ impl State {
         }
     }
 
-    fn append<P: Versioned>(&mut self, packet: &P) -> bool {
+    fn append<P: Versioned>(&mut self, packet: &P, packs: bool) -> bool {
         let versions = self.version.map_or(P::VERSIONS.oldest..=P::VERSIONS.newest, |one| one..=one);
+        let codec = if packs { packet.codec() } else { None };
         let append_to = |frames: &mut Vec<u8>| {
-            versions.filter(|&version| wire::append_frame(frames, version, packet)).count() > 0
+            versions.filter(|&version| wire::append_frame(frames, version, packet, codec)).count() > 0
         };
         if self.counted_bytes < self.unsent.share() {
             return append_to(&mut self.frames);
@@ -167,7 +169,7 @@ impl Outbox {
     pub fn new(lane: Lane, unsent: Arc<Unsent>, dropped: Counter) -> Self {
         let mut state = State::default();
         state.unsent = unsent;
-        Self { state: state.into(), changed: Notify::new(), lane, dropped }
+        Self { state: state.into(), changed: Notify::new(), lane, packs: true, dropped }
     }
 
     /// Says whether the packet was queued.
@@ -178,7 +180,7 @@ impl Outbox {
             self.dropped.inc_by(state.expire(self.lane, now));
             state.recount();
         }
-        let queued = state.waiting_bytes() < FULL_AT_BYTES && state.append(packet);
+        let queued = state.waiting_bytes() < FULL_AT_BYTES && state.append(packet, self.packs);
         if queued {
             state.waiting_since = state.waiting_since.or(found_busy_at);
             state.packets += 1;

@@ -3,6 +3,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use torc_protocol::formats::Versions;
+use torc_protocol::packing::Codec;
 
 use super::*;
 use crate::gate::Port;
@@ -187,10 +188,12 @@ async fn packets_expire_behind_a_slow_write_but_chunks_and_notices_do_not() {
         }
         let mut unread = &written[..];
         let frames =
-            std::iter::from_fn(|| wire::take_frame(&mut unread, 1).unwrap()).map(|frame| match frame {
-                wire::Frame::Packet(Plain(bytes)) => bytes,
-                _ => "notice".into(),
-            });
+            std::iter::from_fn(|| wire::take_frame(&mut unread, 1, &mut Default::default()).unwrap()).map(
+                |frame| match frame {
+                    wire::Frame::Packet(Plain(bytes)) => bytes,
+                    _ => "notice".into(),
+                },
+            );
         assert_eq!(Vec::from_iter(frames), expected);
         assert_eq!(dropped.get(), u64::from(lane == Lane::Main));
     }
@@ -314,4 +317,33 @@ async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_clos
     };
     tokio::join!(running, peer).0.unwrap();
     assert_eq!(arrivals.try_recv().unwrap().0, "!");
+}
+
+#[test]
+fn frames_that_begin_alike_or_repeat_themselves_are_short_and_arrive_whole() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let (mut sender, mut receiver) = Default::default();
+    let mut pass = |packets: &[Plain], codec| {
+        let mut frames = Vec::new();
+        assert!(packets.iter().all(|packet| wire::append_frame(&mut frames, 1, packet, codec)));
+        wire::shorten_frames(&mut frames, &mut sender);
+        let mut unread = &frames[..];
+        for Plain(sent) in packets {
+            let frame = wire::take_frame(&mut unread, 1, &mut receiver).unwrap();
+            assert!(matches!(frame, Some(wire::Frame::Packet(Plain(arrived))) if arrived == sent));
+        }
+        assert!(unread.is_empty());
+        frames.len()
+    };
+    let codecs = [None, Some(Codec::Lz4), Some(Codec::Zstd)];
+    for round in 0..1000 {
+        let packet = |_| {
+            let length = rng.choice([0, 1, 50, 110, 111, 200, 1000, 5000]).unwrap();
+            Plain((0..length).map(|_| u8::from(rng.u8(..100) == 0)).collect())
+        };
+        pass(&Vec::from_iter((0..round % 5).map(packet)), codecs[round % 3]);
+    }
+    let sevens = |length| [Plain(vec![7; length].into())];
+    assert_eq!([pass(&sevens(100), None) > 100, pass(&sevens(100), None) < 10], [true; 2]);
+    assert_eq!(codecs.map(|codec| pass(&sevens(5000), codec) < 200), [false, true, true]);
 }

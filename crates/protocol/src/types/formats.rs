@@ -62,9 +62,9 @@ pub trait Versioned: Serialize + DeserializeOwned {
         postcard::to_io(self, out).expect("packets are plain data");
     }
 
-    /// What its encoding is best packed with.
-    fn codec(&self) -> Codec {
-        Codec::Lz4
+    /// What its encoding is best packed with, if it is worth a try.
+    fn codec(&self) -> Option<Codec> {
+        Some(Codec::Lz4)
     }
 
     fn decode(_version: u8, bytes: &[u8]) -> Option<Self> {

@@ -15,7 +15,9 @@ use super::keys::Value;
 pub(crate) const HEADER_BYTES: usize = 4;
 /// A longer packet is sent as it is. So a receiver needs no budget for what it unpacks.
 pub const MAX_UNPACKED_PACKET_BYTES: usize = 64 << 10;
-const MIN_UNPACKED_PACKET_BYTES: usize = 256;
+/// A packet begins with this many plain bytes, which are mostly those of the one before it, and then need not be sent.
+pub const PACKET_HEAD_BYTES: usize = 112;
+const MIN_UNPACKED_PACKET_BYTES: usize = PACKET_HEAD_BYTES + 256;
 const ZSTD_LEVEL: i32 = 1;
 
 const _: () = assert!(MAX_VALUE_BYTES < 1 << 24);
@@ -54,25 +56,27 @@ impl Packing {
             Self::Always => (1, usize::MAX),
             Self::Never => return None,
         };
-        let packed = (least..=MAX_VALUE_BYTES).contains(&value.len()).then(|| pack(Codec::Zstd, value))?;
+        let packed = (least..=MAX_VALUE_BYTES).contains(&value.len()).then(|| pack(Codec::Zstd, value, 0))?;
         (packed.len() <= room).then(|| packed.into_boxed_slice().into())
     }
 }
 
 /// Returns nothing if the bytes are malformed.
 pub(crate) fn unpack_value(packed: &[u8]) -> Option<Value> {
-    unpack(packed, MAX_VALUE_BYTES).map(Value::from)
+    unpack(packed, 0, MAX_VALUE_BYTES).map(Value::from)
 }
 
 /// Returns nothing if the encoded packet is to be sent as it is.
 pub fn pack_packet(codec: Codec, encoded: &[u8]) -> Option<Vec<u8>> {
     let may_pay = (MIN_UNPACKED_PACKET_BYTES..=MAX_UNPACKED_PACKET_BYTES).contains(&encoded.len());
-    may_pay.then(|| pack(codec, encoded)).filter(|packed| packed.len() <= encoded.len() - encoded.len() / 16)
+    may_pay
+        .then(|| pack(codec, encoded, PACKET_HEAD_BYTES))
+        .filter(|packed| packed.len() <= encoded.len() - encoded.len() / 16)
 }
 
 /// Returns nothing if the bytes are malformed.
 pub fn unpack_packet(packed: &[u8]) -> Option<Vec<u8>> {
-    unpack(packed, MAX_UNPACKED_PACKET_BYTES)
+    unpack(packed, PACKET_HEAD_BYTES, MAX_UNPACKED_PACKET_BYTES)
 }
 
 /// Needs only the first [`HEADER_BYTES`].
@@ -81,32 +85,34 @@ pub(crate) fn unpacked_length(packed: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
 }
 
-fn pack(codec: Codec, plain: &[u8]) -> Vec<u8> {
+/// The first `kept` bytes stay as they are.
+fn pack(codec: Codec, bytes: &[u8], kept: usize) -> Vec<u8> {
+    let (head, plain) = bytes.split_at(kept);
     // This is more than either codec can need.
-    let mut packed = vec![0; plain.len() + plain.len() / 128 + 128];
-    let (header, body) = packed.split_at_mut(HEADER_BYTES);
+    let mut packed = vec![0; bytes.len() + bytes.len() / 128 + 128];
+    let (front, body) = packed.split_at_mut(kept + HEADER_BYTES);
     let [low, middle, high, _] = (plain.len() as u32).to_le_bytes();
-    header.copy_from_slice(&[low, middle, high, codec as u8]);
+    front[..kept].copy_from_slice(head);
+    front[kept..].copy_from_slice(&[low, middle, high, codec as u8]);
     let length = match codec {
         Codec::Lz4 => lz4::block::compress_to_buffer(plain, None, false, body),
         Codec::Zstd => COMPRESSOR.with_borrow_mut(|zstd| zstd.compress_to_buffer(plain, body)),
     };
-    packed.truncate(HEADER_BYTES + length.expect("there is room for any output"));
+    packed.truncate(kept + HEADER_BYTES + length.expect("there is room for any output"));
     packed
 }
 
-fn unpack(packed: &[u8], max_length: usize) -> Option<Vec<u8>> {
-    let length = unpacked_length(packed).filter(|&length| length <= max_length)?;
-    let body = &packed[HEADER_BYTES..];
-    let plain = match Codec::from_repr(packed[HEADER_BYTES - 1])? {
-        Codec::Lz4 => lz4::block::decompress(body, Some(length as i32)).ok()?,
-        Codec::Zstd => {
-            let mut plain = Vec::with_capacity(length);
-            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, &mut plain)).ok()?;
-            plain
-        }
+fn unpack(bytes: &[u8], kept: usize, max_length: usize) -> Option<Vec<u8>> {
+    let (head, packed) = bytes.split_at_checked(kept)?;
+    let length = unpacked_length(packed).filter(|&length| kept + length <= max_length)?;
+    let mut plain = vec![0; kept + length];
+    plain[..kept].copy_from_slice(head);
+    let (body, rest) = (&packed[HEADER_BYTES..], &mut plain[kept..]);
+    let unpacked = match Codec::from_repr(packed[HEADER_BYTES - 1])? {
+        Codec::Lz4 => lz4::block::decompress_to_buffer(body, Some(length as i32), rest),
+        Codec::Zstd => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, rest)),
     };
-    (plain.len() == length).then_some(plain)
+    (unpacked.ok()? == length).then_some(plain)
 }
 
 #[cfg(test)]
@@ -136,12 +142,15 @@ mod tests {
     fn nothing_unpacks_beyond_its_bound_or_to_another_length_than_it_states() {
         for codec in [Codec::Lz4, Codec::Zstd] {
             assert_eq!(pack_packet(codec, &random(MAX_UNPACKED_PACKET_BYTES, 255)), None);
-            assert_eq!(unpack_packet(&pack(codec, &[0; MAX_UNPACKED_PACKET_BYTES + 1])), None);
+            assert_eq!(
+                unpack_packet(&pack(codec, &[0; MAX_UNPACKED_PACKET_BYTES + 1], PACKET_HEAD_BYTES)),
+                None
+            );
             let mut packed = pack_packet(codec, &[7; 1000]).unwrap();
             assert_eq!(unpack_packet(&packed).unwrap(), [7; 1000]);
             assert!((0..packed.len()).all(|length| unpack_packet(&packed[..length]).is_none()));
             for stated in [0u16, 999, 1001] {
-                packed[..2].copy_from_slice(&stated.to_le_bytes());
+                packed[PACKET_HEAD_BYTES..][..2].copy_from_slice(&stated.to_le_bytes());
                 assert_eq!(unpack_packet(&packed), None);
             }
         }

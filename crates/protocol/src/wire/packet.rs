@@ -18,6 +18,8 @@ use crate::types::packing::Codec;
 use crate::types::{Era, Instant, NodeId, RingConfig, Sender, Timestamp, Versioned, Versions, WIRE};
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
+///
+/// The fields that seldom change come first, since a connection leaves out the bytes with which its last packet began too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     /// Unknown to a node that has never reached its ring.
@@ -28,18 +30,18 @@ pub struct Packet {
     /// Unknown when the sender has only an address, such as a seed's. Otherwise a new node at an old address must
     /// ignore the packet.
     pub(crate) to: Option<NodeId>,
-    /// A reading of the sender's hybrid logical clock.
-    pub(crate) clock: Timestamp,
-    pub(crate) health: Health,
-    pub(crate) pulse: Pulse,
-    /// The sender gets so many packets that it uses relays. Answers should go back the way that this packet came.
-    pub(crate) is_crowded: bool,
-    /// The timestamps that the sender knows are to be kept readable.
-    pub(crate) holds: Holds,
     /// The highest timestamp at which the sender knows that a client has compacted the ring.
     pub(crate) compacted_ts: Timestamp,
     /// Whom the sender takes to be the sequencer.
     pub(crate) appointment: Option<Appointment>,
+    /// The sender gets so many packets that it uses relays. Answers should go back the way that this packet came.
+    pub(crate) is_crowded: bool,
+    /// The timestamps that the sender knows are to be kept readable.
+    pub(crate) holds: Holds,
+    pub(crate) health: Health,
+    /// A reading of the sender's hybrid logical clock.
+    pub(crate) clock: Timestamp,
+    pub(crate) pulse: Pulse,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -47,9 +49,13 @@ impl Versioned for Packet {
     const VERSIONS: Versions = WIRE;
 
     /// Shared pages and feeds carry unpacked values, and one node sends them to many.
-    fn codec(&self) -> Codec {
+    fn codec(&self) -> Option<Codec> {
+        // Its value has been packed already, if that pays.
+        if self.kinds().all(|kind| kind == Kind::Reply(ReplyKind::Newest)) {
+            return None;
+        }
         let has_text = |kind| matches!(kind, Kind::Reply(ReplyKind::SharedPage | ReplyKind::FeedBatch));
-        if self.kinds().any(has_text) { Codec::Zstd } else { Codec::Lz4 }
+        Some(if self.kinds().any(has_text) { Codec::Zstd } else { Codec::Lz4 })
     }
 }
 
@@ -79,6 +85,13 @@ impl Packet {
     #[cfg(feature = "planted-bugs")]
     pub fn backdate(&mut self, by: Duration) {
         self.clock = self.clock - by;
+    }
+
+    /// How many bytes it usually has in common with the last packet between the same nodes.
+    #[cfg(feature = "invariants")]
+    pub fn steady_bytes(&self) -> usize {
+        let Self { ring_config, era, from, is_from_gateway, to, compacted_ts, appointment, .. } = self;
+        crate::types::encoded_size(&(ring_config, era, from, is_from_gateway, to, compacted_ts, appointment))
     }
 
     /// Roughly the bytes of the messages inside.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use postcard::experimental::serialized_size;
 use torc_protocol::config::Tuning;
 use torc_protocol::formats::Versioned;
-use torc_protocol::packing::{Packing, pack_packet};
+use torc_protocol::packing::{PACKET_HEAD_BYTES, Packing, pack_packet};
 use torc_protocol::{Lane, ReplyKind};
 
 use super::{Envelope, MachineId, World};
@@ -121,7 +121,8 @@ impl Envelope {
             return serialized_size(&self.packet).expect("a packet can be encoded");
         }
         let encoded = postcard::to_stdvec(&self.packet).expect("a packet can be encoded");
-        pack_packet(self.packet.codec(), &encoded).unwrap_or(encoded).len()
+        let packed = self.packet.codec().and_then(|codec| pack_packet(codec, &encoded));
+        packed.unwrap_or(encoded).len() + 1 - self.packet.steady_bytes().min(PACKET_HEAD_BYTES - 1)
     }
 }
 

@@ -125,10 +125,14 @@ impl Nemesis {
 
     /// Some node of the ring must be left, for the operator to begin with.
     fn destroy_beyond_budget(&mut self, world: &mut World, victims: &[MachineId]) -> bool {
-        let is_left = |id: MachineId| !victims.contains(&id) && world.era_of(id) == world.latest_era();
-        if victims.is_empty() || world.latest_era().is_none() || !world.machines().into_iter().any(is_left) {
+        let is_left = |&id: &MachineId| {
+            !victims.contains(&id) && world.is_in_ring(id) && world.era_of(id) == world.latest_era()
+        };
+        let Some(left) = world.running().into_iter().find(is_left).filter(|_| !victims.is_empty()) else {
             return false;
-        }
+        };
+        // Just after the founding, a crash could otherwise take the last record of the ring.
+        world.write_back(left);
         world.exceed_budget();
         for &victim in victims {
             world.destroy(victim);

@@ -147,6 +147,8 @@ fn describe_node(registry: &mut Registry, snapshot: Snapshot) {
         ("peer_packets_dropped", "Packets for unreachable or slow peers", traffic.packets_dropped.get()),
         ("peer_bytes_sent", "Bytes written to peers", traffic.bytes_sent.get()),
         ("peer_bytes_received", "Bytes read from peers", traffic.bytes_received.get()),
+        ("copy_bytes_sent", "Bytes written to peers for copies", traffic.copy_bytes_sent.get()),
+        ("copy_bytes_received", "Bytes read from peers for copies", traffic.copy_bytes_received.get()),
         ("peer_connections_opened", "Connections dialled or accepted", traffic.connections_opened.get()),
         ("blocking_reads", "Reads from the disk that held the whole node up", blocking_reads),
         ("wal_written_bytes", "Bytes written to the write-ahead log", store.wal_bytes),

@@ -20,6 +20,9 @@ const MAX_STUCK: usize = 16;
 /// Longer than a call waits between its repeats.
 const STALLED_FOR: Duration = Duration::from_secs(2);
 const MAX_BULK_BYTES: usize = 256 << 20;
+/// A node with fewer requests in each tick for this long has no clients to speak of.
+const REQUESTS_WHEN_BUSY: usize = 12;
+const QUIET_AFTER: Duration = Duration::from_secs(4);
 
 /// Segments, by their first keys.
 pub(crate) type Segments = SmallVec<[Key; 1]>;
@@ -40,6 +43,8 @@ pub(crate) struct OpenRequests {
     stuck: usize,
     /// How many wait for shared pages. They cost the replicas next to nothing, so they take no place in a segment's window.
     pub shared_pages: usize,
+    begun_this_tick: usize,
+    busy_until: Instant,
     /// Bulk writes wait where others are refused, so their memory needs a bound of its own.
     bulk_bytes: usize,
     /// The segments in which a call has lately failed to reach a majority, and when.
@@ -49,6 +54,11 @@ pub(crate) struct OpenRequests {
 impl OpenRequests {
     pub fn begin(&mut self, now: Instant, request: RequestId) {
         self.requests.insert(request, OpenRequest { came: now, ..OpenRequest::default() });
+        self.begun_this_tick += 1;
+    }
+
+    pub fn has_clients(&self, now: Instant) -> bool {
+        now < self.busy_until
     }
 
     /// The request takes a place in the window of each of these segments.
@@ -124,6 +134,9 @@ impl OpenRequests {
         {
             open.is_stuck = true;
             self.stuck += 1;
+        }
+        if std::mem::take(&mut self.begun_this_tick) >= REQUESTS_WHEN_BUSY {
+            self.busy_until = now + QUIET_AFTER;
         }
         self.stalled.retain(|_, noted| now - *noted < STALLED_FOR);
     }

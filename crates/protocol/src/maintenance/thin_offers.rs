@@ -30,7 +30,7 @@ impl Maintenance {
         };
         let (mut waiting, due): (Vec<_>, Vec<_>) = offers.into_iter().partition(can_wait);
         let allowed = self.offer_pace.tick(waiting.len());
-        if cx.io.copy_pace.has_clients() {
+        if cx.flow.open_requests.has_clients(cx.io.now) {
             cx.io.rng.shuffle(&mut waiting);
             waiting
                 .sort_by_cached_key(|(replica, _)| self.reconcilers[&replica.range.start].healthy(cx).len());

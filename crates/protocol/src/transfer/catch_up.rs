@@ -321,8 +321,7 @@ fn plan(
     let senders = others.iter().map(|&&(sender, _)| sender);
     steps.push(Step::TxnStates(senders.clone().map(TxnStateTransfer::of).collect()));
     for sender in senders {
-        let mut pull = Pull::recent(sender, Timestamp::MAX);
-        pull.is_urgent = is_thin;
+        let pull = if is_thin { Pull::urgent(sender) } else { Pull::recent(sender, Timestamp::MAX) };
         steps.push(Step::Versions(pull));
     }
     steps.reverse();

@@ -2,7 +2,7 @@
 //!
 //! No timer can tell such an answer from one that was lost, and each needless repeat would put another copy of it on the line.
 //! So a request that is overdue is followed by a ping. The source answers that at once, which shows that it is alive. It also
-//! sends a marker on the connection for bulk packets, where that queues behind the answer. The request is repeated only if the
+//! sends a marker on the answer's connection, where that queues behind it. The request is repeated only if the
 //! marker arrives first.
 
 use std::sync::Arc;
@@ -114,7 +114,9 @@ impl Download {
                 if cx.io.sleep_until(self.ping_at).is_pending() {
                     return Ok(());
                 }
-                let request = Request::Ping { awaited: self.call.id(), marker: Some(self.marker) };
+                let is_background = matches!(&self.request, Request::Pull(cursor) if cursor.is_background);
+                let request =
+                    Request::Ping { awaited: self.call.id(), marker: Some(self.marker), is_background };
                 self.ping = Some(Call::each(cx, &self.view, &self.key, [(self.source.peer, request)]));
                 self.ping_at = cx.io.now;
                 continue;

@@ -42,9 +42,7 @@ pub(crate) enum HandoffEnd {
 
 impl Handoff {
     pub fn new(now: Instant, invitation: Invitation) -> Self {
-        let mut pull = Pull::everything(invitation.source);
-        pull.is_leisurely = invitation.reason == Reason::Balance;
-        Self { pull, invitation, renewed: now, change: None }
+        Self { pull: Pull::everything(invitation.source), invitation, renewed: now, change: None }
     }
 
     pub fn has_advanced_since_renewal(&self) -> bool {
@@ -72,7 +70,6 @@ impl Handoff {
     pub fn renew(&mut self, now: Instant, reason: Reason) {
         self.renewed = now;
         self.invitation.reason = reason;
-        self.pull.is_leisurely = reason == Reason::Balance;
     }
 
     /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered, and

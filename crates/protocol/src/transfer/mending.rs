@@ -155,8 +155,7 @@ impl Copying {
                     }
                 }
                 Reply::Chunk(chunk) => {
-                    let now = cx.io.now;
-                    throttle.spend(&mut cx.io, now, Row::weigh(&chunk.rows) as u64, chunk.rows.len());
+                    throttle.spend(&cx.io, cx.io.now, Row::weigh(&chunk.rows) as u64);
                     *has_advanced |= !chunk.rows.is_empty();
                     self.filling.absorb(
                         &mut cx.io,
@@ -195,7 +194,7 @@ impl Copying {
                 have: Vec::new(),
                 listed_to: None,
                 scale: CHUNK_SCALE,
-                is_leisurely: false,
+                is_background: matches!(from, PullPosition::Keys(key, _) if !key.is_empty()),
             }),
         }
     }

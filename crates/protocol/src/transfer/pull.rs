@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::destination::Destination;
 use super::download::Download;
-use crate::io::Prefetch;
+use crate::io::{Io, Prefetch};
 use crate::quorum::Context;
 use crate::replica::{Failed, Ingest};
 use crate::types::{Event, Instant, Sender, Store, Timestamp};
@@ -14,21 +14,19 @@ use crate::wire::{Chunk, MAX_SCALE, Reply, Request, Row, View};
 
 /// However long a pause the source asks for, it gets no longer one than this.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
-/// Chunks shrink if they take longer than this, since other copies and anti-entropy have to queue behind them.
+/// Chunks shrink if they take longer than this, since other copies have to queue behind them.
 const SLOW_CHUNK: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_WALKS: Duration = Duration::from_millis(4);
-/// A leisurely copy is charged its bytes twice, and this many more for each row, since it is rows that take CPU.
-const LEISURE_PER_ROW: u64 = 1500;
+/// No chunk is larger than the ceiling allows in a second divided by this.
+const CHUNKS_A_SECOND: u64 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Pull {
     pub source: Sender,
     ingest: Ingest,
     prefetch: Prefetch,
-    /// Set for a move for balance. No data is at risk then, so the copy leaves more time for clients.
-    pub is_leisurely: bool,
     /// Set for a thin member's catch-up, which is short and must not queue behind bulk copies.
-    pub is_urgent: bool,
+    is_urgent: bool,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
     busy_until: Instant,
     not_before: Instant,
@@ -57,6 +55,11 @@ impl Pull {
         Self::new(source, ingest)
     }
 
+    /// Adds all the versions that a thin member lacks.
+    pub fn urgent(source: Sender) -> Self {
+        Self { is_urgent: true, most_scale: MAX_SCALE, ..Self::recent(source, Timestamp::MAX) }
+    }
+
     /// May replace what is on this disk, if that is too old to build on. Fills a thin copy.
     pub fn everything(source: Sender) -> Self {
         Self::new(source, Ingest::everything())
@@ -67,13 +70,12 @@ impl Pull {
             source,
             ingest,
             prefetch: Prefetch::default(),
-            is_leisurely: false,
             is_urgent: false,
             busy_until: Instant(0),
             not_before: Instant(0),
             has_backlog: false,
             has_spent_nothing: false,
-            most_scale: MAX_SCALE,
+            most_scale: 1,
             download: None,
             arrived: None,
         }
@@ -112,7 +114,7 @@ impl Pull {
                     cx.io.wake_at(cx.io.now + PAUSE_BETWEEN_WALKS);
                     return Poll::Pending;
                 }
-                let scale = self.scale(cx, cx.io.now - throttle.next_at).min(self.most_scale);
+                let scale = self.scale(&cx.io);
                 let rows = cx.io.tuning.chunk_rows * usize::from(scale) + 1;
                 if self
                     .prefetch
@@ -121,7 +123,9 @@ impl Pull {
                 {
                     return Poll::Pending;
                 }
-                let request = Request::Pull(self.ingest.cursor(&cx.io, replica, scale, self.is_leisurely)?);
+                // A vote or a lock may be waiting for the few writes that a replica has missed.
+                let is_background = (self.ingest.may_replace_disk || self.has_backlog) && !self.is_urgent;
+                let request = Request::Pull(self.ingest.cursor(&cx.io, replica, scale, is_background)?);
                 self.download = Some(Download::begin(cx, replica, key, self.source, request));
                 continue;
             };
@@ -135,17 +139,10 @@ impl Pull {
                     *has_advanced |= !chunk.rows.is_empty() || chunk.next.is_some();
                     let is_slow = cx.io.now - asked_at > SLOW_CHUNK;
                     self.most_scale =
-                        if is_slow { self.most_scale / 2 } else { self.most_scale + 1 }.clamp(1, MAX_SCALE);
+                        if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
-                    self.has_spent_nothing = chunk.rows.is_empty() && !self.is_leisurely;
-                    // Catch-ups share the throttle, so one chunk's leisure must not close it for long.
-                    let leisure =
-                        (bytes + LEISURE_PER_ROW * chunk.rows.len() as u64).min(cx.io.tuning.copy_bandwidth);
-                    if self.is_leisurely {
-                        throttle.spend_on_balance(&mut cx.io, asked_at, bytes, leisure);
-                    } else {
-                        throttle.spend(&mut cx.io, asked_at, bytes, chunk.rows.len());
-                    }
+                    self.has_spent_nothing = chunk.rows.is_empty();
+                    throttle.spend(&cx.io, asked_at, bytes);
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.arrived = Some(chunk);
@@ -161,23 +158,10 @@ impl Pull {
         self.busy_until >= since || self.download.as_ref().is_some_and(|it| it.confirmed_at >= since)
     }
 
-    /// How many chunks to ask for in one. `unused` is for how long the node's bandwidth has lain idle.
-    fn scale(&self, cx: &Context, unused: Duration) -> u8 {
-        if self.is_urgent {
-            return MAX_SCALE;
-        }
-        // Several copies usually share the bandwidth. One that leaves it idle has it to itself, or has small rows.
-        let round_trip = cx.peers.detector.timeout(cx.io.now, self.source.peer.id);
-        let sharers = if self.is_leisurely {
-            16
-        } else if self.ingest.until == Timestamp::MAX && unused > round_trip / 4 {
-            1
-        } else {
-            4
-        };
-        let rate = if self.is_leisurely { cx.io.tuning.copy_bandwidth } else { cx.io.copy_rate() };
-        let in_flight = round_trip.as_secs_f64() * (rate / sharers) as f64;
-        ((in_flight / cx.io.tuning.chunk_bytes as f64) as u8).clamp(1, MAX_SCALE)
+    /// How many chunks to ask for in one.
+    fn scale(&self, io: &Io) -> u8 {
+        let allowed = io.copy_rate() / CHUNKS_A_SECOND / io.tuning.chunk_bytes as u64;
+        if self.is_urgent { self.most_scale } else { allowed.clamp(1, self.most_scale.into()) as u8 }
     }
 
     /// Goes on under the segment's next view, which must have the same range and the same source.

@@ -32,6 +32,8 @@ pub(crate) struct NodeDescriptor {
     pub load: Load,
     /// What others need to know before they offer it a seat.
     pub terms: BalanceHints,
+    /// How much of a full share of seats it can carry, in percent.
+    pub capacity: u8,
     /// Whether it is handing its seats over.
     pub leaving: bool,
     /// Whether its disk holds its id and its ring. Until then a crash would make it another node, so

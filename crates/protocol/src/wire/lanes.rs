@@ -13,6 +13,8 @@ pub enum Lane {
     Main,
     /// Large packets that are in no hurry. Their senders wait for answers before they send more, so they never expire.
     Bulk,
+    /// Copies of segments. They never expire either, and get only what the other lanes leave of the link.
+    Copy,
 }
 
 impl Lane {
@@ -21,9 +23,13 @@ impl Lane {
     /// By then the caller has asked another member, or will ask again.
     const MAX_WAIT: Duration = Duration::from_millis(500);
 
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Bulk | Self::Copy)
+    }
+
     /// Whether a packet that has waited this long behind others is dropped.
     pub fn has_expired(self, waited: Duration) -> bool {
-        self != Self::Bulk && waited > Self::MAX_WAIT
+        !self.is_bulk() && waited > Self::MAX_WAIT
     }
 }
 

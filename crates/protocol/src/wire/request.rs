@@ -116,7 +116,12 @@ pub(crate) enum Request {
     Sync,
     /// Follows an overdue request that is large, or whose answer may be. It is answered with `Pong`, and any `Marker` is sent behind
     /// whatever bulk packets are on their way.
-    Ping { awaited: CallId, marker: Option<CallId> },
+    Ping {
+        awaited: CallId,
+        marker: Option<CallId>,
+        /// The answer, and so the marker, takes the lane for copies.
+        is_background: bool,
+    },
 }
 
 impl Request {

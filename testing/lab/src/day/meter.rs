@@ -39,7 +39,7 @@ const fn level(name: &'static str, label: &'static str, read: Reader) -> Measure
 const MB: f64 = 1e6;
 const MBIT: f64 = MB / 8.0;
 
-pub const MEASURES: [Measure; 19] = [
+pub const MEASURES: [Measure; 20] = [
     rate("cpu_percent", "CPU, % of a core", |it, _| Some(100.0 * it.cpu_seconds)),
     rate("waiting_percent", "waiting for a core, %", |it, _| Some(100.0 * it.waited_seconds)),
     rate("sent_mbit", "sent, Mbit/s", |it, _| Some(it.bytes_sent as f64 / MBIT)),
@@ -55,6 +55,9 @@ pub const MEASURES: [Measure; 19] = [
     rate("wal_mb", "to the WAL, MB/s", |_, it| Some(it.get("torc_wal_written_bytes_total")? / MB)),
     rate("committed_mb", "committed, MB/s", |_, it| Some(it.event("bytes_committed")? / MB)),
     rate("copied_mbit", "copied, Mbit/s", |_, it| Some(it.event("bytes_copied")? / MBIT)),
+    rate("copies_sent_mbit", "copies sent, Mbit/s", |_, it| {
+        Some(it.get("torc_copy_bytes_sent_total")? / MBIT)
+    }),
     level("memory_mb", "memory, MB", |it, _| Some(it.resident_bytes as f64 / MB)),
     level("data_mb", "data, MB", |_, it| Some(it.get("torc_stored_bytes")? / MB)),
     level("folder_mb", "folder, MB", |_, it| Some(it.get("torc_disk_used_bytes")? / MB)),

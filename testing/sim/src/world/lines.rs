@@ -55,7 +55,7 @@ impl Queue {
     /// When a packet has passed that needs the line for `span`.
     fn pass(&mut self, now: Duration, span: Duration, lane: Lane, depth: Duration) -> Duration {
         let is_shared = self.bulk_until > now;
-        if lane == Lane::Bulk {
+        if lane.is_bulk() {
             self.bulk_until = self.bulk_until.max(self.busy_until).max(now) + span;
             return self.bulk_until;
         }
@@ -94,10 +94,8 @@ impl Lines {
         if connection.sent < now && lane.has_expired(connection.written.saturating_sub(now)) {
             return None;
         }
-        let scale = self
-            .chunk_scale
-            .filter(|_| lane == Lane::Bulk && envelope.carries(ReplyKind::Chunk))
-            .unwrap_or(1);
+        let scale =
+            self.chunk_scale.filter(|_| lane.is_bulk() && envelope.carries(ReplyKind::Chunk)).unwrap_or(1);
         let bytes = scale * envelope.bytes_on_link(packing) as u64;
         let mut passed = now;
         for id in [from, to] {

@@ -210,7 +210,7 @@ impl World {
     fn delay(&mut self, &Envelope { from, to, lane, ref packet }: &Envelope) -> Duration {
         let base = self.least_delay(from, to);
         let mut delay = Duration::from_micros((base.as_micros() as f64 * self.dice.between(1.0, 1.5)) as u64);
-        if lane == Lane::Bulk || self.dice.chance(self.weather.reordering) {
+        if lane.is_bulk() || self.dice.chance(self.weather.reordering) {
             delay += self.dice.millis(0.1, 30.0);
         }
         if (Links { share: self.weather.slow_links, salt: self.network.slow_link_salt }).include(from, to) {

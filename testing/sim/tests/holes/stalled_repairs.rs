@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use torc_checker::Request;
+use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
-use torc_protocol::{Lane, ReplyKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
@@ -156,9 +156,7 @@ fn replacements_become_rare_if_no_newcomer_can_catch_up_either() {
 fn a_member_whose_catch_ups_hang_makes_way_for_a_sound_spare() {
     let mut ring = Scenario::calm(1, Layout::even(20, 5), Tuning::default());
     let member = ring.settle().group_of("k").machines()[0];
-    lose(&mut ring, move |it| {
-        it.to == member && (it.lane == Lane::Bulk || it.carries(ReplyKind::TxnStatePage))
-    });
+    lose(&mut ring, move |it| it.to == member && (it.lane.is_bulk() || it.carries(ReplyKind::TxnStatePage)));
     ring.kill(member);
     ring.start(member);
     ring.run_for(PROMISE);

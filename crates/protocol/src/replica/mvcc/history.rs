@@ -61,13 +61,11 @@ pub(crate) struct FirstVersions<'a> {
     range: &'a KeyRange,
     /// By the end of each bucket: how often it has been asked about, and whether it is known to be empty.
     buckets: BTreeMap<Timestamp, (usize, bool)>,
-    /// How many versions it could not vouch for.
-    pub unknown: usize,
 }
 
 impl<'a> FirstVersions<'a> {
     pub fn new(store: &'a dyn Store, range: &'a KeyRange) -> Self {
-        Self { store, range, buckets: BTreeMap::new(), unknown: 0 }
+        Self { store, range, buckets: BTreeMap::new() }
     }
 
     /// Whether the version at `at` is known to have superseded none that is stored.
@@ -80,7 +78,6 @@ impl<'a> FirstVersions<'a> {
             let bucket = Timeline { table: Table::History, range: self.range, after, until };
             *is_empty = bucket.scan(&Heads(self.store), &[], |_| ControlFlow::Break(())).is_none();
         }
-        self.unknown += usize::from(!*is_empty);
         *is_empty
     }
 }

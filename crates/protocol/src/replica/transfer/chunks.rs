@@ -14,20 +14,11 @@ use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning};
 use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row};
 
-/// A leisurely copy counts so many more bytes for each row that is sent.
-const LEISURE_PER_ROW_SENT: u64 = 200;
-/// And so many for each search for an older version, which keeps those to about a fifth of the source's time.
-const LEISURE_PER_LOOKUP: u64 = 5000;
-/// Such a search is as much work as sending so many rows.
-const ROWS_PER_LOOKUP: usize = 4;
-
 /// What a chunk is made of.
 struct Found {
     rows: Vec<Row>,
     /// Where to go on.
     next: Option<PullPosition>,
-    /// How often the history was searched.
-    lookups: usize,
 }
 
 impl PullCursor {
@@ -59,20 +50,11 @@ pub(crate) fn next_chunk(
     {
         return Reply::NotServing;
     }
-    let Some(Found { rows, next, lookups }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor)
-    else {
+    let Some(Found { rows, next }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
         return Reply::ChangeIndexTruncated;
     };
-    let bytes = Row::weigh(&rows) as u64;
-    let next_at = if cursor.is_leisurely {
-        let leisure = LEISURE_PER_ROW_SENT * rows.len() as u64 + LEISURE_PER_LOOKUP * lookups as u64;
-        uplink.spend_on_balance(io, io.now, bytes, 0);
-        uplink.next_at.max(uplink.spend_leisure(io, bytes + leisure.min(io.tuning.copy_bandwidth)))
-    } else {
-        uplink.spend(io, io.now, bytes, rows.len() + ROWS_PER_LOOKUP * lookups);
-        uplink.next_at
-    };
-    let pause = next_at - io.now;
+    uplink.spend(io, io.now, Row::weigh(&rows) as u64);
+    let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
 }
 
@@ -176,7 +158,7 @@ fn missing_from_change_index(
         }
         ControlFlow::Continue(())
     });
-    Found { rows, next: stopped_at.map(PullPosition::ChangeIndex), lookups: 0 }
+    Found { rows, next: stopped_at.map(PullPosition::ChangeIndex) }
 }
 
 /// One chunk of a full copy. It leaves out what garbage collection would delete, since the copy gets no change index
@@ -228,5 +210,5 @@ fn all_versions(
         }
         if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    Found { rows, next, lookups: first_versions.unknown }
+    Found { rows, next }
 }

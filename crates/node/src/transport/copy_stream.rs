@@ -1,0 +1,110 @@
+//! The byte stream of a connection for copies. It is compressed, and takes only what other traffic leaves of the link.
+//!
+//! ```text
+//! block   length: u32  a zstd frame with a checksum
+//! ```
+
+use std::io;
+use std::os::fd::AsFd;
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, split};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use torc_tls::Stream;
+use zstd::bulk::{Compressor, decompress};
+use zstd::zstd_safe::compress_bound;
+
+use super::Traffic;
+use super::pacing::keep_pacing;
+
+/// Before compression.
+pub const BLOCK_BYTES: usize = 512 << 10;
+const LEVEL: i32 = 1;
+
+/// Carries the bytes of `plain` over `stream`, in both directions, until both have ended.
+pub async fn carry(plain: DuplexStream, stream: Stream, traffic: &Traffic) -> io::Result<()> {
+    // The kernel must not run dry while the next block is being compressed.
+    SockRef::from(stream.socket()).set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
+    let socket = stream.socket().as_fd().try_clone_to_owned()?;
+    let ((outgoing, incoming), (reader, writer)) = (split(plain), split(stream));
+    let written = Notify::new();
+    let both_ways = async {
+        tokio::try_join!(send(outgoing, writer, &written, traffic), receive(reader, incoming, traffic))
+    };
+    tokio::select! {
+        biased;
+        failure = keep_pacing(socket, &written) => failure,
+        outcome = both_ways => outcome.map(drop),
+    }
+}
+
+async fn send(
+    mut plain: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    written: &Notify,
+    traffic: &Traffic,
+) -> io::Result<()> {
+    loop {
+        let mut bytes = Vec::with_capacity(BLOCK_BYTES);
+        if plain.read_buf(&mut bytes).await? == 0 {
+            return writer.shutdown().await;
+        }
+        let block = spawn_blocking(move || pack(&bytes)).await??;
+        written.notify_one();
+        writer.write_all(&block).await?;
+        writer.flush().await?;
+        written.notify_one();
+        traffic.bytes_sent.inc_by(block.len() as u64);
+        traffic.copy_bytes_sent.inc_by(block.len() as u64);
+    }
+}
+
+fn pack(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let mut compressor = Compressor::new(LEVEL)?;
+    compressor.include_checksum(true)?;
+    let frame = compressor.compress(bytes)?;
+    Ok([&(frame.len() as u32).to_be_bytes()[..], &frame].concat())
+}
+
+async fn receive(
+    mut reader: impl AsyncRead + Unpin,
+    mut plain: impl AsyncWrite + Unpin,
+    traffic: &Traffic,
+) -> io::Result<()> {
+    loop {
+        let length = match reader.read_u32().await {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return plain.shutdown().await,
+            length => length? as usize,
+        };
+        if length > compress_bound(BLOCK_BYTES) {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("it announced a block of {length} bytes"),
+            ));
+        }
+        let mut frame = vec![0; length];
+        reader.read_exact(&mut frame).await?;
+        traffic.bytes_received.inc_by(length as u64);
+        traffic.copy_bytes_received.inc_by(length as u64);
+        plain.write_all(&spawn_blocking(move || decompress(&frame, BLOCK_BYTES)).await??).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_flipped_bit_changes_what_is_received() {
+        let text = b"The prairie is a grassland. ".repeat(100);
+        let block = pack(&text).unwrap();
+        assert!(block.len() < text.len() / 10);
+        for bit in 0..=8 * block.len() {
+            let (mut damaged, mut received) = (block.clone(), Vec::new());
+            let is_flipped = damaged.get_mut(bit / 8).map(|byte| *byte ^= 1 << (bit % 8)).is_some();
+            let outcome = receive(&damaged[..], &mut received, &Traffic::default()).await;
+            assert!(received == text || is_flipped && outcome.is_err() && received.is_empty(), "bit {bit}");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Has the kernel send a socket's bytes at a [`Scavenger`]'s rate.
+//!
+//! The kernel spaces the packets and times their round trips, so neither depends on how busy this process is. The rate is
+//! only a ceiling for TCP's own congestion control, whichever that is.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::scavenger::{Sample, Scavenger};
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+/// After a longer pause, others have taken the connection's share.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+
+/// The beginning of Linux's `tcp_info`, which `libc` has only in part.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct TcpState {
+    _state_to_rcv_mss: [u32; 6],
+    unacked: u32,
+    _sacked_to_rcv_ssthresh: [u32; 10],
+    rtt: u32,
+    _rttvar_to_rcv_space: [u32; 7],
+    total_retrans: u32,
+    _pacing_rates: [u64; 2],
+    bytes_acked: u64,
+    _bytes_received_to_segs_in: [u32; 4],
+    notsent_bytes: u32,
+    min_rtt: u32,
+}
+
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpState);
+sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
+
+/// Ends only with an error. `written` must be notified whenever bytes are given to the socket.
+pub async fn keep_pacing(socket: OwnedFd, written: &Notify) -> io::Result<()> {
+    loop {
+        let mut scavenger = Scavenger::default();
+        setsockopt(&socket, MaxPacingRate, &(scavenger.rate() as u32))?;
+        written.notified().await;
+        pace_until_delivered(&socket, &mut scavenger).await?;
+        while timeout(FORGET_AFTER, written.notified()).await.is_ok() {
+            pace_until_delivered(&socket, &mut scavenger).await?;
+        }
+    }
+}
+
+async fn pace_until_delivered(socket: &OwnedFd, scavenger: &mut Scavenger) -> io::Result<()> {
+    let (mut before, mut sampled_at) = (getsockopt(socket, TcpInfo)?, Instant::now());
+    loop {
+        sleep(SAMPLE_EVERY).await;
+        let (state, now) = (getsockopt(socket, TcpInfo)?, Instant::now());
+        // Without an acknowledgement, the round trip is an old one.
+        if state.bytes_acked > before.bytes_acked {
+            scavenger.note(Sample {
+                elapsed: now - sampled_at,
+                round_trip: Duration::from_micros(state.rtt.into()),
+                shortest_round_trip: Duration::from_micros(state.min_rtt.into()),
+                delivered_bytes: state.bytes_acked - before.bytes_acked,
+                has_lost: state.total_retrans != before.total_retrans,
+                has_backlog: state.notsent_bytes > 0,
+            });
+            setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
+            tracing::trace!(state.rtt, state.min_rtt, state.notsent_bytes, ?socket, ?scavenger);
+            (before, sampled_at) = (state, now);
+        }
+        if state.notsent_bytes == 0 && state.unacked == 0 {
+            return Ok(());
+        }
+    }
+}

@@ -54,7 +54,7 @@ impl Maintenance {
                             .for_each(|peer| io.send(peer, Message::SeatCopyingForLeave(key.clone())));
                     }
                 }
-                handoff.renew(io.now, invitation.reason)
+                handoff.renew(io.now, &invitation)
             }
             Some(Job::Handoff(handoff)) if is_wanted && handoff.gives_way_to(&invitation) => {
                 handoff.redirect(io.now, invitation.clone())

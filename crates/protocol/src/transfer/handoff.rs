@@ -4,7 +4,8 @@
 //! A thin member does the same in two parts. It takes the seat without any copy, and is later invited to that seat
 //! again, to fill its copy and propose the view that calls it full.
 //!
-//! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat.
+//! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat. Each renewal names a
+//! source, from which the copy goes on if it has lost its own.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -63,18 +64,21 @@ impl Handoff {
 
     /// Goes on copying for another seat of the segment, since every seat needs the same data.
     pub fn redirect(&mut self, now: Instant, invitation: Invitation) {
-        self.invitation = Invitation { source: self.invitation.source, ..invitation };
-        self.renew(now, invitation.reason);
+        self.invitation = Invitation { source: self.invitation.source, ..invitation.clone() };
+        self.renew(now, &invitation);
     }
 
-    pub fn renew(&mut self, now: Instant, reason: Reason) {
+    pub fn renew(&mut self, now: Instant, invitation: &Invitation) {
         self.renewed = now;
-        self.invitation.reason = reason;
+        self.invitation.reason = invitation.reason;
+        if self.pull.is_interrupted() {
+            self.pull.resume_from(invitation.source);
+            self.invitation = invitation.clone();
+        }
     }
 
-    /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered, and
-    /// the source must have the same replica id and run, so that its data is what the copy began with. The catch-up
-    /// fetches whatever the copy misses.
+    /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered. A source
+    /// with another replica id or run is given up. The catch-up fetches whatever the copy misses.
     pub fn carry_over(&mut self, replica: &Replica, descriptor: &NodeDescriptor) -> bool {
         let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
         let new = &replica.view;
@@ -87,7 +91,7 @@ impl Handoff {
             && replica.is_intact()
             && new.range == old.range
             && is_still_on_offer(new, arc, old.members[arc].replica_id, descriptor.peer.id)
-            && source_in(new) == source_in(old)
+            && (source_in(new) == source_in(old) || self.pull.interrupt())
             && (is_needed_wherever_it_lands || fits(replica, arc, descriptor))
     }
 
@@ -122,8 +126,14 @@ impl Handoff {
         rival: Ballot,
     ) -> Poll<HandoffEnd> {
         if self.change.is_none() {
-            if self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err() {
-                return Poll::Ready(HandoffEnd::CopyFailed);
+            if self.pull.is_interrupted()
+                || self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err()
+            {
+                return if self.pull.is_interrupted() {
+                    Poll::Pending
+                } else {
+                    Poll::Ready(HandoffEnd::CopyFailed)
+                };
             }
             destination.server.replicas.note_candidacy(
                 &mut cx.io,

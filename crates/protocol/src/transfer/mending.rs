@@ -190,6 +190,7 @@ impl Copying {
                 } else {
                     self.filling.resolved_ts
                 },
+                collected_to: Timestamp::ZERO,
                 until: Timestamp::MAX,
                 have: Vec::new(),
                 listed_to: None,

@@ -36,6 +36,8 @@ pub(crate) struct Pull {
     has_spent_nothing: bool,
     /// The largest scale that the line seems to bear.
     most_scale: u8,
+    /// Set when the source has failed in the middle of a full copy, which another could finish.
+    is_interrupted: bool,
     /// The request that is out.
     download: Option<Download>,
     /// A chunk that waits until the rows which it will replace are in memory.
@@ -76,6 +78,7 @@ impl Pull {
             has_backlog: false,
             has_spent_nothing: false,
             most_scale: 1,
+            is_interrupted: false,
             download: None,
             arrived: None,
         }
@@ -129,9 +132,11 @@ impl Pull {
                 self.download = Some(Download::begin(cx, replica, key, self.source, request));
                 continue;
             };
-            ready!(download.poll(cx))?;
+            let polled = ready!(download.poll(cx));
             let asked_at = download.asked_at;
-            match self.download.take().ok_or(Failed)?.into_answer()? {
+            let answer = polled.and(self.download.take().ok_or(Failed)?.into_answer());
+            self.is_interrupted = !matches!(answer, Ok(Reply::Chunk(_))) && self.ingest.is_half_way();
+            match answer? {
                 Reply::Chunk(chunk) => {
                     let bytes = Row::weigh(&chunk.rows) as u64;
                     cx.io.events.add(Event::BytesCopied, bytes);
@@ -151,6 +156,21 @@ impl Pull {
                 _ => return Poll::Ready(Err(Failed)),
             }
         }
+    }
+
+    /// Gives up the source. Returns whether there is anything to resume.
+    pub fn interrupt(&mut self) -> bool {
+        (self.download, self.arrived) = (None, None);
+        self.is_interrupted = self.ingest.is_half_way();
+        self.is_interrupted
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted
+    }
+
+    pub fn resume_from(&mut self, source: Sender) {
+        (self.source, self.is_interrupted, self.most_scale) = (source, false, 1);
     }
 
     /// Whether it has got a chunk since then, or has only been waiting for the line.

@@ -64,6 +64,10 @@ impl NodeDescriptor {
         self.leaving || self.keeps_restarting || self.is_sick
     }
 
+    pub fn is_weak(&self) -> bool {
+        self.capacity < 100
+    }
+
     pub fn is_spare(&self) -> bool {
         self.position.is_none()
     }

@@ -12,7 +12,7 @@ use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning};
-use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, Watermarks};
 
 /// What a chunk is made of.
 struct Found {
@@ -31,6 +31,12 @@ impl PullCursor {
         let rest = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
         let wanted = if self.only.is_empty() { std::slice::from_ref(&replica.range) } else { &self.only };
         wanted.iter().map(move |range| range.intersect(&rest)).filter(|range| !range.is_empty())
+    }
+
+    /// The replica's watermarks, as if it had collected as much as the puller's earlier sources.
+    fn watermarks_of(&self, replica: &Replica) -> Watermarks {
+        let own = replica.watermarks;
+        Watermarks { tombstone_gc_ts: own.tombstone_gc_ts.max(self.collected_to), ..own }
     }
 
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
@@ -55,7 +61,13 @@ pub(crate) fn next_chunk(
     };
     uplink.spend(io, io.now, Row::weigh(&rows) as u64);
     let pause = uplink.next_at - io.now;
-    Reply::Chunk(Box::new(Chunk { rows, next, watermarks: replica.watermarks, clock: io.timestamp(), pause }))
+    Reply::Chunk(Box::new(Chunk {
+        rows,
+        next,
+        watermarks: cursor.watermarks_of(replica),
+        clock: io.timestamp(),
+        pause,
+    }))
 }
 
 /// For a dry run: reads the stretch of a table that the chunk is made from, and the version before each key's newest.
@@ -182,7 +194,7 @@ fn all_versions(
         let key = Key::copy_from_slice(key);
         let mut offer = |record: &[u8]| {
             let (version, value) = parse(record);
-            let is_last_needed = version.at <= replica.watermarks.tombstone_gc_ts;
+            let is_last_needed = version.at <= cursor.watermarks_of(replica).tombstone_gc_ts;
             if version.at <= up_to {
                 if cursor.is_full(tuning, visited, bytes) {
                     next = Some(PullPosition::Keys(key.clone(), version.at));

@@ -326,6 +326,30 @@ fn copies_read_like_the_true_history_and_keep_nothing_else() {
 }
 
 #[test]
+fn a_full_copy_may_change_its_source_after_any_chunk() {
+    let mut changes = 0;
+    for seed in 0..48 {
+        println!("seed {seed}");
+        let mut group = Group::new(Rng::with_seed(seed));
+        for _ in 0..3000 {
+            group.step(SECOND << (seed % 8));
+            let (node, segment, source) =
+                (group.rng.usize(..NODES), group.rng.usize(..2), group.rng.usize(..NODES));
+            let theirs = group.nodes[source].copies[segment].given.clone();
+            if let Some((pull, from, given)) = &mut group.nodes[node].copies[segment].pull
+                && pull.is_half_way()
+                && source != node
+            {
+                (*from, *given) = (source, theirs);
+                changes += 1;
+            }
+        }
+        group.settle();
+    }
+    assert!(changes > 1000, "only {changes} changes");
+}
+
+#[test]
 fn a_source_that_is_replaced_between_two_chunks_gives_no_resolved_ts() {
     let mut group = Group::new(Rng::with_seed(0));
     [1, 2].into_iter().for_each(|behind| group.pull_everything(behind, 0, 0));

@@ -281,12 +281,21 @@ impl Engine {
         span: &Span,
         mut visit: impl FnMut(&[u8], Pointer),
     ) -> Result<(), Error> {
-        let mut uncached = ReadOptions::default();
-        uncached.fill_cache(false);
-        self.scan_stored(uncached, table, span, Direction::Ascending, |key, row| {
+        self.scan_uncached(table, span, |key, row| {
             row.pointer().inspect(|&pointer| visit(key, pointer));
             ControlFlow::Continue(())
         })
+    }
+
+    pub fn scan_uncached(
+        &self,
+        table: Table,
+        span: &Span,
+        visit: impl FnMut(&[u8], Stored) -> ControlFlow<()>,
+    ) -> Result<(), Error> {
+        let mut uncached = ReadOptions::default();
+        uncached.fill_cache(false);
+        self.scan_stored(uncached, table, span, Direction::Ascending, visit)
     }
 
     /// For each table that grows at its end, the keys beyond its last row.

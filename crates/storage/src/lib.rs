@@ -12,6 +12,7 @@ mod cache;
 mod checkpoint;
 mod disk;
 mod engine;
+mod export;
 mod folder;
 mod idle;
 mod loader;

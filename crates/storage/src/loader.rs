@@ -9,6 +9,7 @@ use torc_protocol::store::{Extent, Loaded, Miss, Table, Visitor};
 
 use crate::disk::Disk;
 use crate::engine::Engine;
+use crate::export;
 use crate::folder::OpenError;
 use crate::span::{Span, successor};
 
@@ -67,6 +68,11 @@ fn read(
         Miss::Row { table, key, extent } => {
             let row = disk.engine().get_extent(*table, key, *extent)?;
             rows.extend(row.map(|row| (key.clone(), row)));
+        }
+        Miss::Export { start, end } => {
+            let mut span = Span::new(start, end.as_deref());
+            rows = export::read(disk.engine(), &mut span)?;
+            *end = span.end.map(|end| end.to_vec());
         }
         Miss::Retired { key, from, checksum } => {
             rows.extend(disk.engine().get_retired(key, from, *checksum)?.map(|value| (key.clone(), value)));

@@ -2,7 +2,8 @@
 //! for the disk only if that has fallen far behind. A read goes to the engine, which is RocksDB, only for what the
 //! caches do not know.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::mem;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
@@ -20,14 +21,15 @@ use torc_wal::{Action, Entry, Lsn};
 use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
 use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
+use crate::export::{Piece, Pieces};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
 use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::scrub::Scrubber;
-use crate::span::Span;
 use crate::tables::frees_room;
+use crate::span::{Span, successor};
 use crate::value_ref::ValueRef;
 use crate::values::LARGE_BYTES;
 
@@ -44,6 +46,9 @@ pub struct DiskStore {
     ends_learned_at: Lsn,
     /// The end of the last batch whose checkpoint will give room back.
     freed_at: Lsn,
+    pieces: Pieces,
+    /// The rows that copies have written, each with the checkpoint after which they can leave the cache.
+    cold_spans: VecDeque<(Lsn, Span)>,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
 }
@@ -62,6 +67,8 @@ impl DiskStore {
             written,
             ends_learned_at: 0,
             freed_at: 0,
+            pieces: Pieces::default(),
+            cold_spans: VecDeque::new(),
             idleness: IdleDetector::new(written),
             blocking_reads: Arc::default(),
         };
@@ -138,6 +145,7 @@ impl DiskStore {
             Miss::Row { key, extent, .. } => {
                 cache.learn(&key, Row::loaded(rows.pop().map(|(_, row)| row), extent))
             }
+            Miss::Export { .. } => unreachable!("its rows are kept apart"),
             Miss::Retired { key, .. } => {
                 if let Some((_, value)) = rows.pop() {
                     cache.learn_retired(&key, value);
@@ -316,7 +324,55 @@ impl Store for DiskStore {
         self.scan_in_memory(table, Span::new(start, end), direction, Extent::Head, visit)
     }
 
-    fn learn(&mut self, loads: Vec<Loaded>) {
+    fn export(&self, start: &[u8], end: Option<&[u8]>, visit: Visitor) {
+        if let Err(Miss::Export { start, .. } | Miss::Scan { start, .. }) = self.try_export(start, end, visit)
+        {
+            self.scan(Table::Current, &start, end, Direction::Ascending, visit);
+        }
+    }
+
+    fn try_export(&self, start: &[u8], end: Option<&[u8]>, visit: Visitor) -> Result<(), Miss> {
+        let has_enough = Cell::new(false);
+        let visit = &mut |key: &[u8], value: &[u8]| {
+            has_enough.set(has_enough.get() || visit(key, value).is_break());
+            if has_enough.get() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let mut next = Some(Span::new(start, end));
+        while let Some(rest) = next.filter(|rest| !rest.is_empty() && !has_enough.get()) {
+            let miss = || Miss::Export { start: rest.start.to_vec(), end: end.map(<[u8]>::to_vec) };
+            let piece = self.pieces.find(&rest.start, self.disk.checkpointed()).ok_or_else(miss)?;
+            let border = piece.span.end.as_deref().filter(|border| rest.reaches(border));
+            let mut unread = Span::new(&rest.start, border.or(end));
+            let changed = self.caches[Table::Current as usize].borrow().changed_parts(&unread, piece.as_of);
+            for part in changed {
+                piece.scan(&Span::new(&unread.start, Some(&part.start)), visit);
+                let beyond = part.end.clone();
+                if !has_enough.get() {
+                    self.scan_in_memory(Table::Current, part, Direction::Ascending, Extent::Whole, visit)?;
+                }
+                let Some(beyond) = beyond.filter(|_| !has_enough.get()) else { return Ok(()) };
+                unread.start = beyond;
+            }
+            piece.scan(&unread, visit);
+            next = border.map(|border| Span::new(border, end));
+        }
+        Ok(())
+    }
+
+    fn mark_cold(&mut self, first: &[u8], last: &[u8]) {
+        self.cold_spans.push_back((self.written, Span::new(first, Some(&successor(last)))));
+    }
+
+    fn learn(&mut self, mut loads: Vec<Loaded>) {
+        loads.retain_mut(|Loaded { miss, rows, as_of }| {
+            let Miss::Export { start, end } = miss else { return true };
+            self.pieces.add(Piece {
+                span: Span::new(start, end.as_deref()),
+                rows: mem::take(rows),
+                as_of: *as_of,
+            });
+            false
+        });
         for loaded in &loads {
             self.trim(loaded.miss.table(), loaded.rows.len());
         }
@@ -335,6 +391,9 @@ impl Store for DiskStore {
         let checkpointed = self.disk.checkpointed();
         if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
             self.learn_empty_ends(checkpointed);
+        }
+        if let Some((_, span)) = self.cold_spans.pop_front_if(|(written, _)| *written <= checkpointed) {
+            self.caches[Table::Current as usize].get_mut().evict(&span, checkpointed);
         }
         // Intents are gone by the time of their checkpoint.
         let lasting = batch.iter().filter(|change| table_of(change) != Table::Intents);

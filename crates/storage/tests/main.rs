@@ -3,6 +3,7 @@
 mod assumptions;
 mod crash;
 mod damage;
+mod export;
 mod garbled_write;
 mod heads;
 mod large_values;

@@ -85,6 +85,13 @@ impl Store for DryRun<'_> {
         scanned.inspect_err(|miss| self.scans.borrow_mut().push(miss.clone()))
     }
 
+    fn export(&self, start: &[u8], end: Option<&[u8]>, visit: Visitor) {
+        if let Err(miss) = self.store.try_export(start, end, visit) {
+            // Nothing can go on without it, however many scans the visitor has missed.
+            self.scans.borrow_mut().insert(0, miss);
+        }
+    }
+
     fn write(&mut self, _: Vec<Change>) {
         unreachable!("a dry run is only ever lent for reading");
     }

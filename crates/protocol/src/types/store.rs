@@ -139,6 +139,18 @@ pub trait Store {
         })
     }
 
+    /// An ascending scan of `Current` for somebody who reads many rows once, as a copy does. They displace no others from memory.
+    fn export(&self, start: &[u8], end: Option<&[u8]>, visit: Visitor) {
+        self.scan(Table::Current, start, end, Direction::Ascending, visit);
+    }
+
+    fn try_export(&self, start: &[u8], end: Option<&[u8]>, visit: Visitor) -> Result<(), Miss> {
+        self.try_scan(Table::Current, start, end, Direction::Ascending, visit)
+    }
+
+    /// Says that these rows of `Current` have been written by a copy, and need not stay in memory. It changes no row.
+    fn mark_cold(&mut self, _first: &[u8], _last: &[u8]) {}
+
     /// Keeps loaded rows in memory, unless they may be out of date by now. It changes no row.
     fn learn(&mut self, _: Vec<Loaded>) {}
 
@@ -189,6 +201,11 @@ pub enum Miss {
         direction: Direction,
         extent: Extent,
     },
+    /// The rest of an export.
+    Export {
+        start: Vec<u8>,
+        end: Option<Vec<u8>>,
+    },
     /// The value of a row that [`Change::Retire`] has written, which the disk may still have under its former key.
     Retired {
         key: Vec<u8>,
@@ -201,6 +218,7 @@ impl Miss {
     pub fn table(&self) -> Table {
         match *self {
             Miss::Row { table, .. } | Miss::Scan { table, .. } => table,
+            Miss::Export { .. } => Table::Current,
             Miss::Retired { .. } => Table::History,
         }
     }

@@ -24,6 +24,8 @@ use crate::parity;
 use crate::side_by_side::side_by_side;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
+/// To read so many bytes in vain costs a disk less than another operation.
+const SKIPPED_AT_MOST: u32 = 16 << 10;
 const WRITTEN_AT_ONCE: usize = 256 << 10;
 /// A file trickles out, so that a sync of the WAL does not queue behind the whole of it.
 const SYNCED_AT_ONCE: u64 = 1 << 20;
@@ -50,11 +52,39 @@ impl ValueFiles {
     }
 
     pub fn read(&self, pointer: Pointer) -> Result<Bytes, OpenError> {
-        let mut record = vec![0; pointer.size as usize];
-        File::open(self.path(pointer.file))
-            .and_then(|file| file.read_exact_at(&mut record, pointer.offset.into()))
-            .map_err(|error| self.explain(pointer.file, error))?;
-        let value = take_record(&mut &record[..])
+        self.value_in(&self.read_at(pointer.file, pointer.offset, pointer.size)?, pointer)
+    }
+
+    /// Values that lie close together take one read between them.
+    pub fn read_many<T: Copy>(
+        &self,
+        mut pointers: Vec<(Pointer, T)>,
+        mut take: impl FnMut(T, Bytes),
+    ) -> Result<(), OpenError> {
+        pointers.sort_unstable_by_key(|(pointer, _)| (pointer.file, pointer.offset));
+        let are_close = |(one, _): &(Pointer, T), (next, _): &(Pointer, T)| {
+            one.file == next.file && next.offset - one.offset <= one.size + SKIPPED_AT_MOST
+        };
+        for run in pointers.chunk_by(are_close) {
+            let (first, last) = (run[0].0, run[run.len() - 1].0);
+            let records = self.read_at(first.file, first.offset, last.offset - first.offset + last.size)?;
+            for &(pointer, tag) in run {
+                take(tag, self.value_in(&records[(pointer.offset - first.offset) as usize..], pointer)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_at(&self, file: Lsn, offset: u32, size: u32) -> Result<Vec<u8>, OpenError> {
+        let mut bytes = vec![0; size as usize];
+        File::open(self.path(file))
+            .and_then(|opened| opened.read_exact_at(&mut bytes, offset.into()))
+            .map_err(|error| self.explain(file, error))?;
+        Ok(bytes)
+    }
+
+    fn value_in(&self, mut record: &[u8], pointer: Pointer) -> Result<Bytes, OpenError> {
+        let value = take_record(&mut record)
             .and_then(|(_, compressed)| decompress(compressed, Some(pointer.digest.length as i32)).ok())
             .filter(|value| pointer.digest.is_of(value));
         value.map(Bytes::from).ok_or_else(|| self.damage(pointer.file))

@@ -93,7 +93,7 @@ pub(in crate::replica) fn touch_chunk(
             let mut rows = 0;
             let mut bytes = 0;
             let mut first_versions = FirstVersions::new(store, &range);
-            scan_ranges(store, cursor.ranges_from(replica, first), |key, record| {
+            scan_ranges(store, cursor, replica, first, |key, record| {
                 let is_full = cursor.is_full(tuning, rows, bytes);
                 let (version, value) = parse(record);
                 let may_have_older =
@@ -109,17 +109,25 @@ pub(in crate::replica) fn touch_chunk(
 
 fn scan_ranges(
     store: &dyn Store,
-    mut ranges: impl Iterator<Item = KeyRange>,
+    cursor: &PullCursor,
+    replica: &Replica,
+    first: &Key,
     mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
 ) {
-    let mut flow = ControlFlow::Continue(());
-    while flow.is_continue()
-        && let Some(range) = ranges.next()
-    {
-        versions::scan_current(store, &range, Direction::Ascending, |key, record| {
+    for range in cursor.ranges_from(replica, first) {
+        let mut flow = ControlFlow::Continue(());
+        let mut visit = |key: &[u8], record: &[u8]| {
             flow = visit(key, record);
             flow
-        });
+        };
+        if cursor.only.is_empty() {
+            store.export(&range.start, range.end.key().map(|end| &end[..]), &mut visit);
+        } else {
+            versions::scan_current(store, &range, Direction::Ascending, visit);
+        }
+        if flow.is_break() {
+            break;
+        }
     }
 }
 
@@ -189,7 +197,7 @@ fn all_versions(
     let mut bytes = 0;
     let mut next = None;
     let mut first_versions = FirstVersions::new(store, &range);
-    scan_ranges(store, cursor.ranges_from(replica, first), |key, newest| {
+    scan_ranges(store, cursor, replica, first, |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
         let key = Key::copy_from_slice(key);
         let mut offer = |record: &[u8]| {

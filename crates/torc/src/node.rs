@@ -58,6 +58,11 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = Tuning::default().copy_bandwidth / MIB)]
     #[arg(value_parser = flags::allowance())]
     copy_mib_per_second: u64,
+    // Leaves the rest of a shared or metered link to its owner. It is off because a node finds out by itself what its
+    // link can bear. See journal/unequal-donors.md.
+    /// What this node may use of its link in each direction. It holds less data to keep to that [default: no limit]
+    #[arg(long, value_name = "N", value_parser = flags::allowance())]
+    link_mbit: Option<u64>,
     // Keeps the balancer from filling a small disk. It is off because only the donor knows how much room
     // there is. Set it if the disk is small or shared. The gain was not measured. A node that is beyond it
     // and cannot pass data on makes writes fail. See journal/one-full-node.md.
@@ -223,6 +228,7 @@ impl Args {
             tuning: Tuning {
                 site_grace: Duration::from_secs(self.site_grace_secs),
                 sick_after: Duration::from_secs(self.sick_after_secs),
+                link_bandwidth: self.link_mbit.map_or(u64::MAX, |mbit| mbit * 125_000),
                 copy_bandwidth: self.copy_mib_per_second * MIB,
                 max_bytes: self.max_data_gib.map_or(sizes.max_bytes, |gib| gib * GIB),
                 ..sizes

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::state_machine::Node;
+use crate::flow::Flow;
 use crate::io::Output;
 use crate::types::report::Unfitness;
 use crate::types::transitions::Transition;
@@ -18,6 +19,11 @@ impl Node {
     /// Says what share of a core the thread that runs this node has used in the last second or so.
     pub fn note_cpu_share(&mut self, share: f32) {
         self.cx.flow.checkup.cpu_share = share;
+    }
+
+    /// Says how many bytes a second all but copies have taken of the link in the last second or so, in its busier direction.
+    pub fn note_link_use(&mut self, bytes_per_second: u64) {
+        self.cx.flow.link_use = bytes_per_second;
     }
 
     /// Says how much processor time the last turn has used. Turns of a few milliseconds can be left out.
@@ -112,7 +118,14 @@ impl Node {
     fn follow_sickness(&mut self, ailment: Option<Ailment>) {
         let is_alone = ailment.is_some() && self.are_most_peers_well && !self.has_a_slow_group();
         let io = &mut self.cx.io;
-        let sickness = &mut self.cx.flow.sickness;
+        let Flow { sickness, capacity, link_use, .. } = &mut self.cx.flow;
+        let is_strained = is_alone || *link_use > io.tuning.link_bandwidth;
+        capacity.tick(io.tuning.probe_interval, io.tuning.sick_after, is_strained);
+        let percent = capacity.percent();
+        if percent != self.ring.descriptor.capacity {
+            self.ring.update_descriptor(io, |descriptor| descriptor.capacity = percent);
+            io.log(Transition::CapacityChanged { percent });
+        }
         sickness.tick(io.now, io.tuning.sick_after, ailment, is_alone);
         let cause = sickness.cause();
         if cause.is_some() == self.ring.descriptor.is_sick {

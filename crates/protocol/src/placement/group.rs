@@ -190,9 +190,6 @@ impl<'a, 'b> Group<'a, 'b> {
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
-            // Ties are broken by a hash, so that rival stewards agree and different segments do not.
-            let lot =
-                xxh3_64_with_seed(&view.range.start, descriptor.peer.id.0 ^ view.members[arc].peer.id.0);
             let lacks_room = stats.bytes >= descriptor.terms.room;
             (
                 self.drawbacks_of(arc, descriptor),
@@ -202,9 +199,14 @@ impl<'a, 'b> Group<'a, 'b> {
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
                 self.was_out_of_reach(descriptor.peer.id),
                 need,
-                lot,
+                self.lot(arc, descriptor.peer.id),
             )
         })
+    }
+
+    /// Ties are broken by a hash, so that rival stewards agree and different segments do not.
+    pub(super) fn lot(&self, arc: usize, node: NodeId) -> u64 {
+        xxh3_64_with_seed(&self.replica.view.range.start, node.0 ^ self.member(arc).peer.id.0)
     }
 
     /// Who should copy the segment for the seat on `arc`. A node that has begun to copy keeps the offer, even if a

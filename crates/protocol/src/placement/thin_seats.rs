@@ -125,7 +125,7 @@ impl<'a, 'b> Group<'a, 'b> {
         if !is_due && !is_overdue {
             return None;
         }
-        Some((self.offer(arc, self.filler(arc)?, self.urgency(), OfferCause::Fill), away_for))
+        Some((self.offer(arc, self.filler(arc, away_for)?, self.urgency(), OfferCause::Fill), away_for))
     }
 
     /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's
@@ -140,11 +140,38 @@ impl<'a, 'b> Group<'a, 'b> {
             .max(tuning.repair_after)
     }
 
+    /// A node so empty that balance would bring it other seats in place of this one, so that as many bytes moved twice. A
+    /// group that lacks only this copy waits for its turn there.
+    pub(super) fn newcomer_for(&self, arc: usize) -> Option<Peer> {
+        let Group { replica, candidates, .. } = self;
+        if self.copies() + 1 < replica.view.members.len() || !self.can_spare(arc) {
+            return None;
+        }
+        let newcomers = candidates.present.iter().filter(|it| {
+            candidates.scale.is_light(it)
+                && candidates.scale.has_room_for(it, replica.load())
+                && !(it.leaving || it.is_full || it.is_sick || it.keeps_restarting || it.is_weak())
+                && replica.stats.bytes < it.terms.room
+                && !replica.view.mentions(it.peer.id)
+                && self.drawbacks_of(arc, it) <= self.drawbacks_of_member(arc)
+        });
+        let best = newcomers.min_by_key(|it| (!candidates.is_willing(it.peer.id), self.lot(arc, it.peer.id)));
+        best.map(|it| it.peer)
+    }
+
     /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
-    fn filler(&self, arc: usize) -> Option<Peer> {
+    fn filler(&self, arc: usize, away_for: Duration) -> Option<Peer> {
         let member = self.member(arc).peer;
         if let Some(copier) = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc)) {
             return Some(copier.peer);
+        }
+        let is_light =
+            self.candidates.descriptor_of(member).is_some_and(|it| self.candidates.scale.is_light(it));
+        if !is_light
+            && away_for < self.cx.io.tuning.site_grace
+            && let Some(newcomer) = self.newcomer_for(arc)
+        {
+            return self.candidates.is_willing(newcomer.id).then_some(newcomer);
         }
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
         let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));

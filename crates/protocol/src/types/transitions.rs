@@ -106,6 +106,9 @@ pub enum Transition {
         ailment: Ailment,
     },
     NoLongerSick,
+    CapacityChanged {
+        percent: u8,
+    },
     /// This node has signed a recovery's seal, and waits for the plan.
     Sealed {
         era: Era,
@@ -287,6 +290,7 @@ impl Transition {
             | Self::NoLongerSlow
             | Self::FellSick { .. }
             | Self::NoLongerSick
+            | Self::CapacityChanged { .. }
             | Self::Sealed { .. }
             | Self::SealReleased { .. }
             | Self::EraBegun { .. }
@@ -369,6 +373,9 @@ impl fmt::Display for Transition {
                     f,
                     "this node has long been slow, and gives up its replicas and its clients: {ailment}"
                 )
+            }
+            Self::CapacityChanged { percent } => {
+                write!(f, "this node now takes {percent}% of a full share of the replicas")
             }
             Self::NoLongerSick => {
                 f.write_str("this node has recovered, and takes replicas and clients again")

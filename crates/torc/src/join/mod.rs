@@ -57,6 +57,9 @@ pub struct Args {
     /// The most that this node fetches for repairs and moves, and the most that it sends [default: as for torc node]
     #[arg(long, value_name = "N", value_parser = flags::allowance())]
     copy_mib_per_second: Option<u64>,
+    /// What this node may use of its link in each direction. It holds less data to keep to that [default: no limit]
+    #[arg(long, value_name = "N", value_parser = flags::allowance())]
+    link_mbit: Option<u64>,
     /// Keep the settings and the data in this folder, and set up no service. This needs no root
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -85,6 +88,7 @@ struct Settings<'a> {
     advertise_client: Option<String>,
     max_data_gib: Option<u64>,
     copy_mib_per_second: Option<u64>,
+    link_mbit: Option<u64>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -132,6 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
         advertise_client: addresses.advertise_client.as_ref().map(Address::to_string),
         max_data_gib: args.max_data_gib,
         copy_mib_per_second: args.copy_mib_per_second,
+        link_mbit: args.link_mbit,
     };
     let mut table = toml::Table::try_from(&settings)?;
     let kept = settings_to_keep(&layout.settings, &table)?;

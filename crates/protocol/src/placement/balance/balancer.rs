@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use super::choice::{Choice, Giver, Motive, OVERFULL};
+use super::choice::{Choice, Giver, LARGE, Motive, OVERFULL};
 use super::scale::Scale;
 use crate::io::Io;
 use crate::membership::fits;
@@ -92,7 +92,7 @@ impl Balancer {
         candidates: &Candidates,
     ) -> Vec<SeatOffer<'a>> {
         let scale = &candidates.scale;
-        let excess = self.prospect(&cx.io, replicas).work as f64 - scale.most_work();
+        let excess = self.prospect(&cx.io, replicas).work as f64 - scale.for_node(me).most_work();
         // Readers avoid an overloaded node, so the others are then busy with work that is not theirs.
         let is_standing_in = cx.peers.detector.knows_of_overload(cx.io.now)
             && cx.io.now >= self.strained_until
@@ -161,12 +161,15 @@ impl Balancer {
     ) -> Option<Choice<'a>> {
         let kept = || self.kept(&cx.io, replicas);
         let load = self.prospect(&cx.io, replicas);
-        let weight = scale.weigh(load);
+        let own_scale = scale.for_node(me);
+        let weight = own_scale.weigh(load);
+        // The copies that thin seats are waiting for will fill the light nodes anyway.
+        let awaits_repair = kept().any(|(seat, _)| seat.view.has_thin_seat());
         let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
         let motives = [
             (Motive::Room, is_disk_crowded || weight.bytes > OVERFULL),
-            (Motive::Work, load.work as f64 > scale.most_work()),
-            (Motive::Bytes, weight.bytes > 1.0),
+            (Motive::Work, load.work as f64 > own_scale.most_work()),
+            (Motive::Bytes, weight.bytes > if awaits_repair { LARGE } else { 1.0 }),
         ];
         // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
         // to get away from another tail.
@@ -180,8 +183,15 @@ impl Balancer {
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
-        let giver =
-            Giver { scale: *scale, position: me.position.as_ref(), load, seats, is_disk_crowded, sheds_all };
+        let giver = Giver {
+            scale: own_scale,
+            full_scale: *scale,
+            position: me.position.as_ref(),
+            load,
+            seats,
+            is_disk_crowded,
+            sheds_all,
+        };
         let heading_for = |descriptor: &NodeDescriptor| {
             let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);
             // Its descriptor shows the moves that it has taken up, but may be older than they are.

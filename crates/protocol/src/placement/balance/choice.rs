@@ -3,7 +3,7 @@
 //! There are three motives for a move, listed from the most urgent down. A move never gives its recipient a more
 //! urgent motive, and leaves it better off than the giver was. So under a steady load the moves come to an end.
 
-use super::scale::{Scale, Weight};
+use super::scale::{SMALL, Scale, Weight};
 use crate::membership::fits;
 use crate::replica::Replica;
 use crate::wire::{Load, NodeDescriptor, Position};
@@ -13,8 +13,7 @@ const FULL: f64 = 1.6;
 /// In shares of bytes: above this a node gives seats away before it considers its work.
 pub(super) const OVERFULL: f64 = 1.75;
 /// In shares of bytes: a move is worth its copy if the giver is above `LARGE` or the recipient below `SMALL`.
-const LARGE: f64 = 1.25;
-const SMALL: f64 = 0.7;
+pub(super) const LARGE: f64 = 1.25;
 /// In shares of bytes: how far below the giver's present load the recipient must stay.
 const BYTES_MARGIN: f64 = 0.08;
 /// In shares: a seat with less is not worth a change of view, which costs as much as copying that much.
@@ -40,7 +39,9 @@ pub(super) struct Choice<'a> {
 
 /// A node that has `load`, and whatever it could give: each seat with its arc.
 pub(super) struct Giver<'a> {
+    /// For itself, and for a node of full capacity.
     pub scale: Scale,
+    pub full_scale: Scale,
     pub position: Option<&'a Position>,
     pub load: Load,
     pub seats: Vec<(&'a Replica, usize)>,
@@ -63,13 +64,13 @@ impl<'a> Giver<'a> {
         });
         seats.into_iter().find_map(|(_, &(seat, arc))| {
             let offers = recipients.iter().filter_map(|&(recipient, load)| {
-                let after = self.scale.weigh(load + seat.load());
-                let ceiling = self.ceiling(motive, self.scale.weigh(load), after)?;
+                let scale = self.full_scale.for_node(recipient);
+                let after = scale.weigh(load + seat.load());
+                let ceiling = self.ceiling(motive, scale.weigh(load), after)?;
                 let is_possible = seat.stats.bytes < recipient.terms.room && fits(seat, arc, recipient);
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
-                is_possible.then(|| {
-                    (fullness, Choice { motive, seat, recipient, ceiling: self.scale.load_of(ceiling) })
-                })
+                is_possible
+                    .then(|| (fullness, Choice { motive, seat, recipient, ceiling: scale.load_of(ceiling) }))
             });
             offers.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, choice)| choice)
         })

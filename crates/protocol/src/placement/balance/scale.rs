@@ -15,6 +15,8 @@ const MIN_SHARE: u64 = 5;
 const WORK_SLACK: f64 = 0.1;
 /// Measured work varies by about its square root, and the slack grows by this multiple of that.
 const NOISE_SLACK: f64 = 2.0;
+/// In shares of bytes: a node with less is worth filling.
+pub(super) const SMALL: f64 = 0.7;
 
 /// A load in shares, so that the mean node has 1 in both.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,8 @@ impl Scale {
     pub fn new<'a>(tuning: &Tuning, descriptors: impl Iterator<Item = &'a NodeDescriptor> + Clone) -> Self {
         let total: Load = descriptors.clone().map(|descriptor| descriptor.load).sum();
         let count = descriptors.clone().count() as u64;
+        let mean_capacity = descriptors.clone().map(|it| u64::from(it.capacity.max(1))).sum::<u64>() / count;
+        let for_full_capacity = |mean: u64| mean.saturating_mul(100) / mean_capacity;
         let least_work = (MIN_SHARE * tuning.light_work).max(1);
         let mean_work = (total.work / count).max(least_work);
         // A hot spot that is too much for one node cannot be shared out, so it does not count towards the others'
@@ -51,8 +55,10 @@ impl Scale {
             saturated.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
         let saturated = saturated.count() as u64;
         let share = Load {
-            bytes: (total.bytes / (count - emptied).max(1)).max(tuning.min_segment_bytes).max(1),
-            work: ((total.work - unshared) / (count - saturated).max(1)).max(least_work),
+            bytes: for_full_capacity(total.bytes / (count - emptied).max(1))
+                .max(tuning.min_segment_bytes)
+                .max(1),
+            work: for_full_capacity((total.work - unshared) / (count - saturated).max(1)).max(least_work),
         };
         let segment = Load {
             bytes: (share.bytes / SEGMENTS_PER_SHARE)
@@ -62,6 +68,22 @@ impl Scale {
             work: share.work / SEGMENTS_PER_SHARE,
         };
         Self { share, segment, work_slack: WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt(), mean_work }
+    }
+
+    /// A weak node's share is smaller.
+    pub(super) fn for_node(&self, descriptor: &NodeDescriptor) -> Self {
+        let part = |share: u64| (share.saturating_mul(descriptor.capacity.into()) / 100).max(1);
+        Self { share: Load { bytes: part(self.share.bytes), work: part(self.share.work) }, ..*self }
+    }
+
+    /// Whether balance would bring the node more seats.
+    pub fn is_light(&self, descriptor: &NodeDescriptor) -> bool {
+        self.for_node(descriptor).weigh(descriptor.load).bytes < SMALL
+    }
+
+    /// Whether the node would stay within its share of the bytes.
+    pub fn has_room_for(&self, descriptor: &NodeDescriptor, seat: Load) -> bool {
+        self.for_node(descriptor).weigh(descriptor.terms.prospect + seat).bytes <= 1.0
     }
 
     pub(super) fn weigh(&self, load: Load) -> Weight {
@@ -91,7 +113,7 @@ impl Scale {
 
     /// Whether one more seat would probably have to be passed on.
     pub fn is_busy(&self, descriptor: &NodeDescriptor) -> bool {
-        let weight = self.weigh(descriptor.terms.prospect);
+        let weight = self.for_node(descriptor).weigh(descriptor.terms.prospect);
         weight.bytes.max(weight.work) > 1.0 + self.work_slack / 2.0
     }
 

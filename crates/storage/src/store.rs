@@ -428,6 +428,7 @@ impl Store for DiskStore {
 
     /// Room is reclaimed at syncs, and a node that is full makes few by itself.
     fn tidy(&mut self) -> Tidied {
+        self.pieces.drop_older_half();
         let tidied = self.give_up_memory();
         if self.room().space == Space::Enough {
             return tidied;

@@ -185,7 +185,7 @@ impl<'a, 'b> Group<'a, 'b> {
         arc: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
-        let Replica { view, stats, .. } = self.replica;
+        let Replica { stats, .. } = self.replica;
         let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {

@@ -28,8 +28,8 @@ use crate::loader::{Loader, scan_from_memory};
 use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::scrub::Scrubber;
-use crate::tables::frees_room;
 use crate::span::{Span, successor};
+use crate::tables::frees_room;
 use crate::value_ref::ValueRef;
 use crate::values::LARGE_BYTES;
 

@@ -37,6 +37,8 @@ struct Copy {
 pub(crate) struct Links {
     scenario: Scenario,
     copies: Vec<Copy>,
+    /// How many of those are bound for each machine.
+    pub queued: Vec<usize>,
     /// The rest is by machine, and worked out anew each second.
     most_urgent: Vec<u8>,
     sending: Vec<u16>,
@@ -49,6 +51,7 @@ impl Links {
         Self {
             scenario,
             copies: Vec::new(),
+            queued: vec![0; machines],
             most_urgent: vec![0; machines],
             sending: vec![0; machines],
             receiving: vec![0; machines],
@@ -58,6 +61,7 @@ impl Links {
     pub fn begin(&mut self, segment: SegmentId, Offer { source, candidate, reason, .. }: Offer) {
         let (bytes_left, fastest) =
             (self.scenario.segment_bytes(), self.scenario.fastest_copy(source, candidate));
+        self.queued[candidate] += 1;
         self.copies.push(Copy { segment, source, candidate, rank: reason.rank(), bytes_left, fastest });
     }
 
@@ -69,7 +73,9 @@ impl Links {
     }
 
     pub fn abandon(&mut self, segment: SegmentId) {
-        self.copies.retain(|copy| copy.segment != segment);
+        self.copies
+            .extract_if(.., |copy| copy.segment == segment)
+            .for_each(|copy| self.queued[copy.candidate] -= 1);
     }
 
     pub fn bound_for(&self, candidate: MachineId) -> Vec<SegmentId> {
@@ -102,7 +108,10 @@ impl Links {
             moved += bytes;
         }
         let complete = self.copies.extract_if(.., |copy| copy.bytes_left <= 0.0);
-        let complete = complete.inspect(|copy| self.receiving[copy.candidate] -= 1);
+        let complete = complete.inspect(|copy| {
+            self.receiving[copy.candidate] -= 1;
+            self.queued[copy.candidate] -= 1;
+        });
         (moved, complete.map(|copy| copy.segment).collect())
     }
 }

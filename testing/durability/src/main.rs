@@ -54,6 +54,9 @@ struct Args {
     /// The most seconds that a thin seat waits for its holder before it is filled.
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=86400))]
     reboot_grace: Vec<u32>,
+    /// The most seconds that a thin seat waits for its turn at a light machine
+    #[arg(long, value_delimiter = ',')]
+    newcomer_grace: Vec<u32>,
     /// How often a year some whole site loses power [default: 0]
     #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(..=1000))]
     site_outages: Vec<u32>,
@@ -133,6 +136,7 @@ fn main() {
             scenario.site_outages_a_year = value
         })
         .vary("outage, s", &args.site_outage_secs, |scenario, value| scenario.site_outage = value)
+        .vary("newcomer grace, s", &args.newcomer_grace, |scenario, value| scenario.newcomer_grace = value)
         .vary("reboot grace, s", &args.reboot_grace, |scenario, value| scenario.reboot_grace = value);
 
     let headings = [table.headings, MEASURES.map(String::from).to_vec()].concat();

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub seat_delay: Option<Seconds>,
     /// The longest that a thin seat waits for its holder before it is filled.
     pub reboot_grace: Seconds,
+    /// The longest that it waits for its turn at a light machine.
+    pub newcomer_grace: Seconds,
     /// How often some whole site loses power. Its machines come back with their disks.
     pub site_outages_a_year: u32,
     /// How long such an outage lasts. No copies are made for it, as long as that is within the protocol's grace for a site.
@@ -98,6 +100,7 @@ impl Default for Scenario {
             site_outage: 300,
             seat_delay: Some(SEAT_DELAY),
             reboot_grace: tuning.reboot_grace.as_secs() as Seconds,
+            newcomer_grace: tuning.site_grace.as_secs() as Seconds,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }

@@ -9,13 +9,16 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use crate::fleet::{Event, Fleet, Status};
 use crate::links::Reason;
 use crate::segment::{Offer, Presence, Seat, Segment};
-use crate::{MachineId, SegmentId};
+use crate::{MachineId, Seconds, SegmentId};
 
 /// In shares of the seats: a machine below the first is given more, and one above the second is seldom a candidate.
 const SMALL: f64 = 0.7;
 const BUSY: f64 = 1.05;
 /// How many others a machine knows of.
 const CONTACTS: usize = 72;
+/// A machine declines further segments while it is copying so many.
+const QUEUED_COPIES: usize = 5;
+const NEXT_OFFER: Seconds = 15;
 
 impl Fleet {
     pub fn review_all(&mut self, segments: &[SegmentId]) {
@@ -57,11 +60,31 @@ impl Fleet {
                 _ => self.withdraw_offer(id),
             }
         }
-        if let Some((arc, reason)) = vacancy
-            && let Some(candidate) = self.filler(id, arc).or_else(|| self.candidate(id, arc))
-        {
-            self.offer(id, arc, candidate, reason);
+        let Some((arc, reason)) = vacancy else { return };
+        match self.newcomer(id, arc) {
+            Some((queued, _)) if queued >= QUEUED_COPIES => {
+                self.schedule(NEXT_OFFER, Event::Review(vec![id]))
+            }
+            Some((_, newcomer)) => self.offer(id, arc, newcomer, reason),
+            None => {
+                if let Some(candidate) = self.filler(id, arc).or_else(|| self.candidate(id, arc)) {
+                    self.offer(id, arc, candidate, reason);
+                }
+            }
         }
+    }
+
+    /// A light machine for which a group that lacks only this copy waits, and how many copies it is making already.
+    fn newcomer(&self, id: SegmentId, arc: usize) -> Option<(usize, MachineId)> {
+        let segment = &self.segments[id];
+        let may_wait = self.fullness(self.filler(id, arc)?) >= SMALL
+            && segment.full_voters().count() + 1 == segment.seats.len()
+            && self.now - segment.seats[arc].absent_since()? < self.scenario.newcomer_grace;
+        let light = self
+            .light
+            .iter()
+            .filter(|&&it| may_wait && self.fullness(it) < SMALL && self.may_hold(id, arc, it));
+        light.map(|&machine| (self.links.queued[machine], machine)).min()
     }
 
     fn vacancy(&self, id: SegmentId) -> Option<(usize, Reason)> {

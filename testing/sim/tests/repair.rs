@@ -162,6 +162,45 @@ fn a_lone_successor_takes_more_segments_than_it_can_copy_at_once_and_copies_each
     assert!(ring.events().get(Event::BytesCopied) - before < KEYS * VALUE_BYTES * 11 / 10);
 }
 
+#[test]
+fn a_newcomer_takes_the_seats_of_a_dead_node_so_that_its_data_moves_once() {
+    let mut ring = filled_ring(10);
+    let lost = ring.report(VICTIM).unwrap().bytes;
+    let before = ring.events().get(Event::BytesCopied);
+    let newcomer = ring.add_machine();
+    ring.run_for(SECOND);
+    ring.destroy(VICTIM);
+    ring.run_for(600 * SECOND);
+    ring.settle();
+    let copied = ring.events().get(Event::BytesCopied) - before;
+    println!("{copied} bytes were copied for {lost}");
+    assert!(copied < lost * 5 / 4, "{copied} bytes were copied for {lost}");
+    assert!(ring.report(newcomer).unwrap().bytes > lost / 2);
+}
+
+#[test]
+fn a_node_that_is_slow_with_more_than_a_third_of_a_share_keeps_what_it_can_carry() {
+    let mut ring = filled_ring_of(8, 2 * BANDWIDTH);
+    ring.use_tcp();
+    let share = 5 * KEYS * VALUE_BYTES / 8;
+    let mut slow_seconds = 0;
+    for second in 0..900 {
+        let bytes = ring.report(VICTIM).unwrap().bytes;
+        if bytes > share / 3 {
+            ring.overload(VICTIM, Duration::from_millis(60), SECOND);
+            slow_seconds += usize::from(second >= 300);
+        }
+        assert!(second < 300 || (share / 20..share / 2).contains(&bytes), "{bytes} bytes after {second} s");
+        for (number, via) in ring.running().into_iter().cycle().take(16).enumerate() {
+            let key = format!("k{:04}", (second + 50 * number as u64) % KEYS);
+            ring.submit(via, 0, Request::of([script::get(&key)]), SECOND);
+            ring.run_for(SECOND / 16);
+        }
+    }
+    assert!(slow_seconds < 150, "it was slow for {slow_seconds} s");
+    assert!(ring.events().get(Event::FellSick) <= 1);
+}
+
 /// To scale: more commits in a round trip between sites than a chunk has rows, as at the tail of a busy listing.
 #[test]
 fn a_newcomer_catches_up_with_a_segment_that_commits_all_the_time() {

@@ -1,12 +1,15 @@
 //! What thin voters are for: a seat votes again at once, and only a member that stays away costs a bulk copy.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Request, Span, Step};
+use torc_protocol::Lane;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_sim::script::*;
-use torc_sim::{Group, Layout, MachineId, Scenario, Spread, Topology};
+use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Spread, Topology};
 
 const KEYS: usize = 600;
 const VALUE_BYTES: usize = 1000;
@@ -111,6 +114,54 @@ fn a_thin_member_votes_all_through_its_bulk_copy() {
     }
     assert!(group(&ring).machines().contains(&thin[0]));
     check_data(&mut ring);
+}
+
+/// Runs until a chunk of a bulk copy is sent, and returns its source and its destination.
+fn await_bulk_chunk(ring: &mut Scenario) -> (MachineId, MachineId) {
+    let ends = Rc::new(Cell::new(None));
+    let seen = ends.clone();
+    ring.intercept(move |it| {
+        seen.set(seen.get().or((it.lane == Lane::Copy).then_some((it.from, it.to))));
+        Fate::Deliver
+    });
+    ring.await_that(100 * SECOND, |_| ends.get().map(drop).ok_or("nothing is being copied".into())).unwrap();
+    ends.get().unwrap()
+}
+
+#[test]
+fn a_copy_comes_from_its_own_site_if_it_can() {
+    let mut near = 0;
+    for arc in 0..5 {
+        let mut ring = ring();
+        let mut members = group(&ring).machines();
+        ring.destroy(members.remove(arc));
+        let (source, destination) = await_bulk_chunk(&mut ring);
+        let is_near = |node| ring.site(node) == ring.site(destination);
+        assert_eq!(is_near(source), members.into_iter().any(is_near), "arc {arc}");
+        near += usize::from(is_near(source));
+    }
+    assert!(near >= 2);
+}
+
+#[test]
+fn a_copy_goes_on_where_it_was_when_its_source_restarts_or_dies() {
+    for is_restarted in [true, false] {
+        let mut ring = ring();
+        let dead = group(&ring).machines()[4];
+        ring.destroy(dead);
+        let (source, destination) = await_bulk_chunk(&mut ring);
+        ring.run_for(40 * SECOND);
+        ring.crash(source);
+        if is_restarted {
+            ring.start(source);
+        }
+        // The whole copy takes a minute.
+        ring.run_for(35 * SECOND);
+        assert!(group(&ring).machines().contains(&destination));
+        assert!(!group(&ring).thin_machines().contains(&destination), "it has begun again");
+        ring.settle();
+        check_data(&mut ring);
+    }
 }
 
 /// The bytes that are copied because a member is away for half a minute.

@@ -16,10 +16,11 @@ use zstd::bulk::{Compressor, decompress};
 use zstd::zstd_safe::compress_bound;
 
 use super::Traffic;
-use super::pacing::keep_pacing;
+use super::pacing::{clamp_window, keep_pacing, widen_receive_buffer};
 
 /// Before compression.
 pub const BLOCK_BYTES: usize = 512 << 10;
+const READ_BYTES: usize = 16 << 10;
 const LEVEL: i32 = 1;
 
 /// Carries the bytes of `plain` over `stream`, in both directions, until both have ended.
@@ -27,14 +28,18 @@ pub async fn carry(plain: DuplexStream, stream: Stream, traffic: &Traffic) -> io
     // The kernel must not run dry while the next block is being compressed.
     SockRef::from(stream.socket()).set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
     let socket = stream.socket().as_fd().try_clone_to_owned()?;
+    widen_receive_buffer(&socket)?;
     let ((outgoing, incoming), (reader, writer)) = (split(plain), split(stream));
     let written = Notify::new();
     let both_ways = async {
-        tokio::try_join!(send(outgoing, writer, &written, traffic), receive(reader, incoming, traffic))
+        tokio::try_join!(
+            send(outgoing, writer, &written, traffic),
+            receive(reader, incoming, traffic, || clamp_window(&socket))
+        )
     };
     tokio::select! {
         biased;
-        failure = keep_pacing(socket, &written) => failure,
+        failure = keep_pacing(&socket, &written) => failure,
         outcome = both_ways => outcome.map(drop),
     }
 }
@@ -71,6 +76,7 @@ async fn receive(
     mut reader: impl AsyncRead + Unpin,
     mut plain: impl AsyncWrite + Unpin,
     traffic: &Traffic,
+    before_read: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     loop {
         let length = match reader.read_u32().await {
@@ -84,7 +90,10 @@ async fn receive(
             ));
         }
         let mut frame = vec![0; length];
-        reader.read_exact(&mut frame).await?;
+        for part in frame.chunks_mut(READ_BYTES) {
+            before_read()?;
+            reader.read_exact(part).await?;
+        }
         traffic.bytes_received.inc_by(length as u64);
         traffic.copy_bytes_received.inc_by(length as u64);
         plain.write_all(&spawn_blocking(move || decompress(&frame, BLOCK_BYTES)).await??).await?;
@@ -103,7 +112,7 @@ mod tests {
         for bit in 0..=8 * block.len() {
             let (mut damaged, mut received) = (block.clone(), Vec::new());
             let is_flipped = damaged.get_mut(bit / 8).map(|byte| *byte ^= 1 << (bit % 8)).is_some();
-            let outcome = receive(&damaged[..], &mut received, &Traffic::default()).await;
+            let outcome = receive(&damaged[..], &mut received, &Traffic::default(), || Ok(())).await;
             assert!(received == text || is_flipped && outcome.is_err() && received.is_empty(), "bit {bit}");
         }
     }

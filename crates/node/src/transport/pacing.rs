@@ -16,7 +16,8 @@ use super::scavenger::{Sample, Scavenger};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(10);
 /// After a longer pause, others have taken the connection's share.
-const FORGET_AFTER: Duration = Duration::from_secs(1);
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+const WINDOW_BYTES: u32 = 3 << 19;
 
 /// The beginning of Linux's `tcp_info`, which `libc` has only in part.
 #[derive(Clone, Copy)]
@@ -37,16 +38,30 @@ pub struct TcpState {
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpState);
 sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
+sockopt_impl!(ReceiveLowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, u32);
+sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, u32);
+
+/// Linux holds back an acknowledgement that would shrink the window, until the process reads. To the sender that looks like a
+/// queue. So the buffer has to be larger than the window, and a low-water mark makes it grow.
+pub fn widen_receive_buffer(socket: &OwnedFd) -> io::Result<()> {
+    setsockopt(socket, ReceiveLowWater, &(2 * WINDOW_BYTES))?;
+    Ok(setsockopt(socket, ReceiveLowWater, &1)?)
+}
+
+/// The kernel undoes this whenever the packets' size changes.
+pub fn clamp_window(socket: &OwnedFd) -> io::Result<()> {
+    Ok(setsockopt(socket, WindowClamp, &WINDOW_BYTES)?)
+}
 
 /// Ends only with an error. `written` must be notified whenever bytes are given to the socket.
-pub async fn keep_pacing(socket: OwnedFd, written: &Notify) -> io::Result<()> {
+pub async fn keep_pacing(socket: &OwnedFd, written: &Notify) -> io::Result<()> {
     loop {
         let mut scavenger = Scavenger::default();
-        setsockopt(&socket, MaxPacingRate, &(scavenger.rate() as u32))?;
+        setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
         written.notified().await;
-        pace_until_delivered(&socket, &mut scavenger).await?;
+        pace_until_delivered(socket, &mut scavenger).await?;
         while timeout(FORGET_AFTER, written.notified()).await.is_ok() {
-            pace_until_delivered(&socket, &mut scavenger).await?;
+            pace_until_delivered(socket, &mut scavenger).await?;
         }
     }
 }

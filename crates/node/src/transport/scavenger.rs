@@ -61,6 +61,7 @@ impl Scavenger {
         let delay = sample.round_trip.saturating_sub(sample.shortest_round_trip).as_secs_f64();
         // A change of rate shows after about this long. To react any faster would make it swing.
         let feedback = distance + 0.02;
+        let gain = (0.02 / feedback).sqrt();
         let elapsed = sample.elapsed.as_secs_f64().max(1e-6);
         let step = elapsed.min(2.0 * feedback);
         self.delivery += (sample.delivered_bytes as f64 / elapsed - self.delivery) * step / (2.0 * feedback);
@@ -70,9 +71,9 @@ impl Scavenger {
         let excess = (self.delays.into_iter().fold(delay, f64::min) / target - 1.0).min(MOST_EXCESS);
         if excess > 0.0 || sample.has_lost {
             let has_overshot = std::mem::take(&mut self.is_starting) || sample.has_lost;
-            self.rate *= if has_overshot { KEPT_AFTER_LOSS } else { (-FALL * excess * step).exp() };
+            self.rate *= if has_overshot { KEPT_AFTER_LOSS } else { (-FALL * gain * excess * step).exp() };
         } else if sample.has_backlog && self.rate < 3.0 * self.delivery {
-            let rise = if self.is_starting { RISE.max(0.25 / feedback) } else { RISE };
+            let rise = if self.is_starting { RISE.max(0.25 / feedback) } else { RISE * gain };
             self.rate *= (-rise * excess * step).exp();
         }
         self.rate = self.rate.max(LEAST_RATE);

@@ -9,6 +9,8 @@ use std::time::Duration;
 const FULL: f32 = 100.0;
 const LEAST: f32 = 5.0;
 const FALL: f32 = 0.7;
+/// A node that is still strained after a fall is far weaker than its peers, unless it has only risen a step too far.
+const STEEP_FALL: f32 = 0.5;
 const RISE: f32 = 1.25;
 /// The capacity falls so many times in `Tuning::sick_after`, of which the first is forgiven.
 const FALLS: u32 = 6;
@@ -45,7 +47,9 @@ impl Capacity {
         }
         if self.strained_for >= 2 * sick_after / FALLS {
             self.strained_for = sick_after / FALLS;
-            self.percent = (self.percent * FALL).max(LEAST);
+            let fall =
+                if self.percent == FULL || self.has_risen || self.relapses > 0 { FALL } else { STEEP_FALL };
+            self.percent = (self.percent * fall).max(LEAST);
             self.relapses = MAX_RELAPSES.min(self.relapses + u32::from(std::mem::take(&mut self.has_risen)));
         } else if self.well_for >= sick_after * (1 << self.relapses) {
             self.well_for = Duration::ZERO;

@@ -97,11 +97,7 @@ impl<'a> Group<'a, '_> {
 
     fn leave(&self) -> Option<SeatOffer<'a>> {
         let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
-        let newcomer = self
-            .newcomer_for(arc)
-            .filter(|it| self.copier(arc).is_none() && self.candidates.is_willing(it.id));
-        let candidate = newcomer.or_else(|| self.candidate_for(arc).map(|it| it.peer))?;
-        Some(self.offer(arc, candidate, Reason::Leave, OfferCause::Leave))
+        Some(self.offer(arc, self.candidate_for(arc)?.peer, Reason::Leave, OfferCause::Leave))
     }
 
     /// A full member misses writes, and that is worse than a crowded site.

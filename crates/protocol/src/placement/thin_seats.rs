@@ -142,7 +142,7 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// A node so empty that balance would bring it other seats in place of this one, so that as many bytes moved twice. A
     /// group that lacks only this copy waits for its turn there.
-    pub(super) fn newcomer_for(&self, arc: usize) -> Option<Peer> {
+    fn newcomer_for(&self, arc: usize) -> Option<Peer> {
         let Group { replica, candidates, .. } = self;
         if self.copies() + 1 < replica.view.members.len() || !self.can_spare(arc) {
             return None;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{NodeId, Timestamp};
-use crate::wire::{NodeDescriptor, RingPlace};
+use crate::wire::{Load, NodeDescriptor, RingPlace};
 
 const CAPACITY: usize = 72;
 /// Some suspects are kept and probed now and then: they are the way back after a partition.
@@ -113,11 +113,16 @@ impl Contacts {
         self.all().find(|descriptor| descriptor.peer.id > node).or_else(|| self.all().next())
     }
 
-    /// A few live contacts at random, and a spare as well if one is known, since repairs look for spares.
+    /// A few live contacts at random, and a spare or a half-empty node as well if one is known, since repairs look for those.
     pub fn gossip(&self, cx: &mut Context, count: usize) -> Vec<Arc<NodeDescriptor>> {
         let mut descriptors = self.live(cx);
         cx.io.rng.shuffle(&mut descriptors);
-        let spare = descriptors.iter().skip(count).find(|descriptor| descriptor.is_spare());
+        let total: Load = descriptors.iter().map(|descriptor| descriptor.load).sum();
+        let others = || descriptors.iter().skip(count);
+        let half_empty = || {
+            others().find(|it| !it.is_weak() && it.load.bytes < total.bytes / 2 / descriptors.len() as u64)
+        };
+        let spare = others().find(|descriptor| descriptor.is_spare()).or_else(half_empty);
         descriptors.iter().take(count).chain(spare).map(|&descriptor| descriptor.clone()).collect()
     }
 

@@ -155,7 +155,7 @@ impl Copying {
                     }
                 }
                 Reply::Chunk(chunk) => {
-                    throttle.spend(&cx.io, cx.io.now, Row::weigh(&chunk.rows) as u64);
+                    throttle.spend(&cx.io, cx.io.now, Row::size_of(&chunk.rows));
                     *has_advanced |= !chunk.rows.is_empty();
                     self.filling.absorb(
                         &mut cx.io,

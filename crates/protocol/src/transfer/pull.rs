@@ -147,7 +147,7 @@ impl Pull {
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     self.has_spent_nothing = chunk.rows.is_empty();
-                    throttle.spend(&cx.io, asked_at, bytes);
+                    throttle.spend(&cx.io, asked_at, Row::size_of(&chunk.rows));
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.arrived = Some(chunk);

@@ -59,7 +59,7 @@ pub(crate) fn next_chunk(
     let Some(Found { rows, next }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
         return Reply::ChangeIndexTruncated;
     };
-    uplink.spend(io, io.now, Row::weigh(&rows) as u64);
+    uplink.spend(io, io.now, Row::size_of(&rows));
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk {
         rows,

@@ -100,7 +100,7 @@ impl Default for Scenario {
             site_outage: 300,
             seat_delay: Some(SEAT_DELAY),
             reboot_grace: tuning.reboot_grace.as_secs() as Seconds,
-            newcomer_grace: tuning.site_grace.as_secs() as Seconds,
+            newcomer_grace: tuning.site_grace.as_secs() as Seconds / 2,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }

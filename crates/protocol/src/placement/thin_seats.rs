@@ -168,7 +168,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let is_light =
             self.candidates.descriptor_of(member).is_some_and(|it| self.candidates.scale.is_light(it));
         if !is_light
-            && away_for < self.cx.io.tuning.site_grace
+            && away_for < self.cx.io.tuning.site_grace / 2
             && let Some(newcomer) = self.newcomer_for(arc)
         {
             return self.candidates.is_willing(newcomer.id).then_some(newcomer);

@@ -1,7 +1,8 @@
 //! Lines of limited bandwidth between a machine and the network.
 //!
 //! Bulk packets queue behind each other. The others have connections of their own, which TCP gives their share of the line
-//! at once, so they queue only among themselves and put the bulk packets off.
+//! at once, so they queue only among themselves and put the bulk packets off. Copies are paced to take
+//! what is left, and hold the others up only by the short queue that shows them its end.
 //!
 //! The first part of a queue is in the network, where all packets wait alike. The rest stands for the senders' outboxes,
 //! where packets expire and liveness has its own lane.
@@ -16,6 +17,8 @@ use torc_protocol::packing::{PACKET_HEAD_BYTES, Packing, pack_packet};
 use torc_protocol::{Lane, ReplyKind};
 
 use super::{Envelope, MachineId, World};
+
+const QUEUE_OF_COPIES: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Lines {
@@ -49,11 +52,24 @@ struct Line {
 struct Queue {
     busy_until: Duration,
     bulk_until: Duration,
+    copies_until: Duration,
 }
 
 impl Queue {
     /// When a packet has passed that needs the line for `span`.
     fn pass(&mut self, now: Duration, span: Duration, lane: Lane, depth: Duration) -> Duration {
+        if lane == Lane::Copy {
+            self.copies_until = self.copies_until.max(self.bulk_until).max(self.busy_until).max(now) + span;
+            return self.copies_until;
+        }
+        let behind_copies = self.copies_until.saturating_sub(now).min(QUEUE_OF_COPIES);
+        if !behind_copies.is_zero() {
+            self.copies_until += span;
+        }
+        self.pass_before_copies(now, span, lane, depth).max(now + behind_copies + span)
+    }
+
+    fn pass_before_copies(&mut self, now: Duration, span: Duration, lane: Lane, depth: Duration) -> Duration {
         let is_shared = self.bulk_until > now;
         if lane.is_bulk() {
             self.bulk_until = self.bulk_until.max(self.busy_until).max(now) + span;

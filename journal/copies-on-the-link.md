@@ -1,1 +1,42 @@
 # Copies on the link
+
+## The problem
+
+At Tallgrass a repair begins every 90 s. On 15 machines with links of 100 Mbit/s, about 30% of the operations were on time while one ran.
+
+We suspected the routers' queues, and checked that before changing anything. In `torc-lab day calm --nodes 9 --articles 60000 --rate 600 --link-mbit 30 --deaths 1`,
+each node was pinged from its own site 20 times a second. A kernel answers pings, so they show the queues and nothing else.
+
+| queue in ms, over all nodes | p90 | p99 | longest | misses in the first 10 s of copying, of 6,000 |
+|---|--:|--:|--:|--:|
+| no copies | 3.7 | 26 | 168 | about 100 |
+| copies at the old pace | 101 | 225 | 314 | 4,284 |
+| copies paced by the kernel | 5.1 | 26 | 45 | 157 |
+
+Each row is one run on crowded cores, which account for the first row's misses.
+
+The old pace had two faults. It never went below 8 MiB/s. And it only spaced the chunks: each of those, of up to 3 MiB, left as fast as TCP could send it, and up to 32 arrived at once.
+
+## The options
+
+| option | why it was or was not chosen |
+|---|---|
+| A lower floor for the old pace | One chunk of 256 KiB is 21 ms of the link, and a read at the farthest site has 30 to spare. Not built. |
+| Small chunks, in a window that the receiver steers | Each chunk says where the next begins, so a copy has one in flight. And the protocol's times include both nodes' turns, which take longer than the queue that we want to see. Not built. |
+| A yielding congestion control of the kernel, such as `lp` or `vegas` | It needs a module and a permission that a donor's machine need not have. |
+| A ceiling for the socket's pacing, steered by the kernel's round trips | Chosen. It works on top of CUBIC and BBR, and sees every queue on the path, so neither the receiver nor a link between sites needs a rule of its own. |
+
+The simulator's lines have no TCP, so the controller was designed against a small model of one link, in `transport/scavenger.rs`. Simulated copies just take what others leave.
+
+## What went wrong
+
+- **A busy receiver looked like a queue.** On an idle link, copies settled at 600 KB/s, with round trips 8 ms above the shortest. Linux holds back an acknowledgement that would
+  shrink the window until the process reads, and a busy node reads only every 5 to 10 ms. With two plain sockets at 8 MB/s and a reader that slept for 14 ms, the median round trip was 7.9 ms. With a
+  buffer larger than the window it was 0.2 ms. Clamping the window once did nothing, since the kernel works it out anew when the packets' size changes. The busiest
+  link of the repair above then rose from 25 to between 28 and 30 of its 30 Mbit/s.
+- **One gain did not suit all distances.** In the model, a lone copy over 60 ms swung between no queue and 17 ms. The gain now falls with the root of the distance.
+
+## What was removed
+
+The timing of clients' replies, the guess whether a node has clients, and the two accounts that slowed moves for balance. The protocol keeps one number, which halves the
+ceiling while admission control finds the node overloaded, since a fast link can bring more than a processor or a disk can take.

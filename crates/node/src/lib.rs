@@ -16,6 +16,7 @@ mod health;
 mod health_log;
 mod listener;
 mod members;
+mod memory;
 mod meters;
 mod pace;
 mod reachability;

@@ -35,6 +35,8 @@ pub struct Settings {
     pub tuning: Tuning,
     /// How many bytes a second the scrub reads.
     pub scrub_rate: u64,
+    /// How many bytes of memory its owner gives it.
+    pub memory: Option<u64>,
     /// For a node whose clients know of no other.
     pub keeps_clients_when_sick: bool,
     /// Logs the requests that take this long, and those that are refused.

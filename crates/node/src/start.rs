@@ -11,7 +11,7 @@ use nix::sys::prctl::{get_thp_disable, set_thp_disable};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
-use torc_storage::{DiskStore, Folder, Scrubber, Syncer};
+use torc_storage::{DiskStore, Folder, Scrubber, Sizes, Syncer};
 
 use crate::driver::{Driver, Handle, Storage, cpu_time};
 use crate::gate::{ConnectionGate, Port, Trust};
@@ -20,7 +20,7 @@ use crate::listener::Listener;
 use crate::meters::Meters;
 use crate::seeds::Seeds;
 use crate::transport::Transport;
-use crate::{Error, Role, Settings, client_port, drill_file, health_log};
+use crate::{Error, Role, Settings, client_port, drill_file, health_log, memory};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const SCRUB_EVERY: Duration = Duration::from_secs(4);
@@ -53,7 +53,9 @@ pub async fn start(
     };
     let (syncer, is_joining, storage) = match &settings.role {
         Role::Member { data } => {
-            let store = open_store(data, settings, &mut config)?;
+            let budget = memory::budget(settings.memory);
+            let store = open_store(data, Sizes::for_memory(budget), settings, &mut config)?;
+            tokio::spawn(memory::keep_within(budget, store.cache_limit()));
             tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
             let is_joining = store.is_blank() && config.found_with_replicas.is_none();
             (Some(store.syncer()), is_joining, Storage::of_member(store, data))
@@ -138,10 +140,15 @@ async fn keep_tidy(node: Handle, syncer: Option<Syncer>, release_memory: fn()) {
 }
 
 /// If the folder's last node has left a ring, `config` is changed to join that ring again.
-fn open_store(data: &Path, settings: &Settings, config: &mut Config) -> Result<DiskStore, Error> {
+fn open_store(
+    data: &Path,
+    sizes: Sizes,
+    settings: &Settings,
+    config: &mut Config,
+) -> Result<DiskStore, Error> {
     let unusable = |error| Error::Data(data.into(), error);
     let store = Folder::claim(data)
-        .and_then(|folder| DiskStore::open(folder.restarting_with(restart_in_place)))
+        .and_then(|folder| DiskStore::open_with(folder.restarting_with(restart_in_place), sizes))
         .map_err(unusable)?;
     let former_peers = store.former_peers().map_err(unusable)?;
     if !store.is_blank() || !settings.addresses.seeds.is_empty() {

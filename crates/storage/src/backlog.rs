@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use torc_wal::Contents;
 
+use crate::rest::Rests;
 use crate::tables::Tables;
 
 /// What one file of the WAL holds.
@@ -25,6 +26,7 @@ pub struct FullFile {
     pub logged: Logged,
     /// A busy node keeps both the file and its memory for the next time.
     pub is_busy: bool,
+    pub rests: Rests,
 }
 
 #[derive(Default)]

@@ -22,6 +22,7 @@ use crate::options::Sizes;
 use crate::reclaim::Reclaimer;
 use crate::recovery::Recovered;
 use crate::reserve::Measurement;
+use crate::rest::Rests;
 use crate::span::Span;
 use crate::tables::Tables;
 use crate::{lost, recovery};
@@ -40,6 +41,10 @@ const HEAVIEST_FILE_FACTOR: usize = 4;
 const OLD_FILE_SECONDS: Range<u64> = 60..240;
 /// An old file is full at this fraction of the usual size.
 const OLD_FILE_DIVISOR: usize = 16;
+/// A checkpoint may rest for this fraction of the time that its file took to fill, so that the next does not catch up with it.
+const RESTS_DIVISOR: u32 = 16;
+/// A node that stops waits for it.
+const MOST_RESTS: Duration = Duration::from_secs(3);
 
 /// Makes a [`DiskStore`](crate::DiskStore)'s writes durable, without holding up further ones.
 #[derive(Clone)]
@@ -95,6 +100,7 @@ struct ActiveFile {
     taken: Unwritten,
     logged: Logged,
     weight: usize,
+    began_at: Instant,
     old_at: Instant,
     reclaimer: Reclaimer,
 }
@@ -108,7 +114,10 @@ impl Disk {
         let tables = Arc::new(Tables::new((engine, lock), reserve, empty_ends, sizes, folder)?);
         tables.measure(written)?;
         let is_piling_up = replayed.len() > MOST_UNFINISHED_FILES;
-        Backlog::add(&tables, replayed.into_iter().map(|logged| FullFile { logged, is_busy: false }))?;
+        Backlog::add(
+            &tables,
+            replayed.into_iter().map(|logged| FullFile { logged, is_busy: false, rests: Rests::default() }),
+        )?;
         if is_piling_up {
             tables.backlog.wait();
         }
@@ -120,6 +129,7 @@ impl Disk {
             taken: Unwritten::default(),
             logged,
             weight: 0,
+            began_at: Instant::now(),
             old_at: draw_old_age(),
             reclaimer: Reclaimer::default(),
         };
@@ -236,7 +246,9 @@ impl Disk {
         if (is_full || wants_checkpoint) && synced.end > synced.file_start {
             // This holds syncs back, and so the writers, when the engine cannot keep up.
             self.tables.backlog.wait();
-            self.or_stop("write", self.begin_next_file(active, is_busy));
+            // A sync that has to grow its file costs the disk several times as much.
+            let is_well_used = synced.offset as usize >= 2 * self.full_size(false);
+            self.or_stop("write", self.begin_next_file(active, is_busy || is_well_used && !wants_checkpoint));
         }
         if wants_checkpoint {
             active.taken = Unwritten::default();
@@ -336,7 +348,10 @@ impl Disk {
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
         active.old_at = draw_old_age();
-        Ok(Backlog::add(&self.tables, (end > start).then_some(FullFile { logged, is_busy }))?)
+        let rests = Rests(
+            (mem::replace(&mut active.began_at, Instant::now()).elapsed() / RESTS_DIVISOR).min(MOST_RESTS),
+        );
+        Ok(Backlog::add(&self.tables, (end > start).then_some(FullFile { logged, is_busy, rests }))?)
     }
 }
 

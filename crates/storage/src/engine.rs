@@ -19,7 +19,7 @@ use torc_protocol::store::{Extent, LostRows, Table, Visitor};
 use torc_wal::Lsn;
 
 use crate::folder::OpenError;
-use crate::options::{self, BLOCK_CACHE};
+use crate::options::{self, Sizes};
 use crate::span::{Key, Span, successor};
 use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
 
@@ -47,16 +47,16 @@ pub struct TableFile {
 }
 
 impl Engine {
-    pub fn open(path: &Path) -> Result<Self, Error> {
-        let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
+    pub fn open(path: &Path, sizes: Sizes) -> Result<Self, Error> {
+        let block_cache = Cache::new_lru_cache(sizes.block_cache());
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
         Ok(Self::around(db, block_cache, true))
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
-    pub fn open_read_only(path: &Path) -> Result<Self, Error> {
-        let block_cache = Cache::new_lru_cache(BLOCK_CACHE);
+    pub fn open_read_only(path: &Path, sizes: Sizes) -> Result<Self, Error> {
+        let block_cache = Cache::new_lru_cache(sizes.block_cache());
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
         Ok(Self::around(db, block_cache, false))
@@ -133,10 +133,10 @@ impl Engine {
         }
     }
 
-    pub fn empty_block_cache(&self) {
+    pub fn empty_block_cache(&self, sizes: Sizes) {
         let mut block_cache = self.block_cache.clone();
         block_cache.set_capacity(0);
-        block_cache.set_capacity(BLOCK_CACHE);
+        block_cache.set_capacity(sizes.block_cache());
     }
 
     pub fn pending_compaction_bytes(&self) -> u64 {

@@ -25,6 +25,7 @@ mod reclaim;
 mod recovery;
 mod replay;
 mod reserve;
+mod rest;
 mod salvage;
 mod scrub;
 mod side_by_side;
@@ -36,6 +37,7 @@ mod values;
 mod wal_reserve;
 mod wipe;
 
+pub use cache::CacheLimit;
 pub use disk::Syncer;
 pub use folder::{Folder, OpenError};
 pub use loader::Loader;

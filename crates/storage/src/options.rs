@@ -11,7 +11,8 @@ use torc_protocol::store::Table;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-pub const BLOCK_CACHE: usize = 48 * MIB;
+/// What a busy node needs besides its caches: buffers for the WAL, checkpoints, copies and clients, and the tables' indexes.
+const WORKING_MEMORY: usize = 768 * MIB;
 const DELETED_RUN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +25,22 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { cache: 320 * MIB, wal_file: 64 * MIB }
+        Self::for_memory(2048 * MIB)
     }
 }
 
 impl Sizes {
+    /// The cache takes half of what is left, since the allocator and the cache of blocks add to it.
+    pub fn for_memory(bytes: usize) -> Self {
+        let cache = (bytes.saturating_sub(WORKING_MEMORY) / 2).max(bytes / 6);
+        Self { cache, wal_file: (bytes / 32).min(64 * MIB) }
+    }
+
+    /// For RocksDB's blocks, most of which hold the pointers to large values.
+    pub(crate) fn block_cache(&self) -> usize {
+        (self.cache / 5).max(8 * MIB)
+    }
+
     /// How much a checkpoint may read of the files of values that it empties.
     pub(crate) fn emptied_at_once(&self) -> u64 {
         self.wal_file as u64 / 2

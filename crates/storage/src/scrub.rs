@@ -8,9 +8,12 @@ use std::time::{Duration, Instant};
 use crate::disk::Disk;
 use crate::folder::OpenError;
 use crate::parity::{self, Check, Finding};
+use crate::rest::Rests;
 
 /// A small store is not read more often than this.
 const SHORTEST_PASS: Duration = Duration::from_secs(30);
+/// In one step.
+const MOST_RESTS: Duration = Duration::from_secs(1);
 
 pub struct Scrubber {
     disk: Arc<Disk>,
@@ -33,8 +36,9 @@ impl Scrubber {
             fastrand::shuffle(&mut self.files);
             self.next_pass = Instant::now() + SHORTEST_PASS;
         }
+        let mut rests = Rests(MOST_RESTS);
         while bytes > 0 {
-            let Some((finding, size)) = self.check.as_mut().and_then(Check::next) else {
+            let Some((finding, size)) = rests.after(|| self.check.as_mut().and_then(Check::next)) else {
                 self.check = None;
                 let Some(file) = self.files.pop() else { return };
                 self.check = Check::begin(&file);

@@ -18,7 +18,7 @@ use torc_protocol::store::{
 };
 use torc_wal::{Action, Entry, Lsn};
 
-use crate::cache::{Cache, Retired, Row, SLOT_BYTES};
+use crate::cache::{Cache, CacheLimit, Retired, Row, SLOT_BYTES};
 use crate::checkpoint;
 use crate::disk::{Disk, Syncer, Unwritten};
 use crate::export::{Piece, Pieces};
@@ -40,6 +40,8 @@ const MOST_FETCHED_ROWS: usize = 256;
 pub struct DiskStore {
     disk: Arc<Disk>,
     caches: Vec<RefCell<Cache>>,
+    sizes: Sizes,
+    cache_limit: CacheLimit,
     /// Where the next batch will lie in the WAL.
     written: Lsn,
     /// The last checkpoint whose empty ends the caches have learned.
@@ -64,6 +66,8 @@ impl DiskStore {
         let store = Self {
             disk: Arc::new(disk),
             caches: caches.into_iter().map(RefCell::new).collect(),
+            sizes,
+            cache_limit: CacheLimit::new(sizes.cache),
             written,
             ends_learned_at: 0,
             freed_at: 0,
@@ -106,6 +110,15 @@ impl DiskStore {
             self.disk.folder().forget_former_peers()?;
         }
         Ok(self.disk.folder().former_peers()?)
+    }
+
+    pub fn cache_limit(&self) -> CacheLimit {
+        self.cache_limit.clone()
+    }
+
+    fn heed_cache_limit(&mut self) {
+        let cache = self.caches[Table::Current as usize].get_mut();
+        cache.set_capacity(self.cache_limit.exchange(cache.bytes()));
     }
 
     pub fn meter(&self) -> Meter {
@@ -373,6 +386,7 @@ impl Store for DiskStore {
             });
             false
         });
+        self.heed_cache_limit();
         for loaded in &loads {
             self.trim(loaded.miss.table(), loaded.rows.len());
         }
@@ -387,6 +401,7 @@ impl Store for DiskStore {
     }
 
     fn write(&mut self, batch: Vec<Change>) {
+        self.heed_cache_limit();
         let changed_at = self.written + 1;
         let checkpointed = self.disk.checkpointed();
         if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
@@ -453,7 +468,7 @@ impl DiskStore {
             cache.get_mut().shrink(self.disk.checkpointed());
         }
         if self.idleness.has_just_become_idle() {
-            self.disk.engine().empty_block_cache();
+            self.disk.engine().empty_block_cache(self.sizes);
         }
         if !self.idleness.take_due_checkpoint() {
             return Tidied::Done;

@@ -178,7 +178,7 @@ impl Tables {
                 if !self.engine.is_writable() {
                     return Err(io::Error::from(io::ErrorKind::StorageFull).into());
                 }
-                match self.mending(|| checkpoint.run(&self.engine, emptying)) {
+                match self.mending(|| checkpoint.run(&self.engine, emptying, file.rests)) {
                     // The next try gets the room back that this one's files have taken.
                     Err(error) if error.is_lack_of_room() => {
                         least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)
@@ -207,7 +207,7 @@ impl Tables {
         }
     }
 
-    fn end_checkpoint(&self, FullFile { logged, is_busy }: &FullFile) -> Result<(), OpenError> {
+    fn end_checkpoint(&self, FullFile { logged, is_busy, .. }: &FullFile) -> Result<(), OpenError> {
         let (store, contents) = (self.folder.store(), &logged.contents);
         self.take_stock()?;
         let movable = (self.room().usable / 2).min(self.sizes.wal_file as u64);

@@ -72,6 +72,9 @@ pub struct Args {
     /// How fast the node reads its files over and over, to find and mend damage. 0 turns that off
     #[arg(long, value_name = "N", default_value_t = 256)]
     scrub_kib_per_second: u32,
+    /// The memory that the node sizes its caches for. A lower limit of the machine or the cgroup counts instead [default: 2048]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(256..))]
+    memory_mib: Option<u32>,
     #[command(flatten)]
     common: CommonArgs,
     // Tests the roll call without a reboot. It is off because a node that was only killed could then not vote
@@ -234,6 +237,7 @@ impl Args {
                 ..sizes
             },
             scrub_rate: u64::from(self.scrub_kib_per_second) << 10,
+            memory: self.memory_mib.map(|mib| u64::from(mib) << 20),
             keeps_clients_when_sick: self.keep_clients_when_sick,
             after_power_cut: self.after_power_cut,
             ..common
@@ -295,6 +299,7 @@ impl CommonArgs {
                 ..Tuning::default()
             },
             scrub_rate: 0,
+            memory: None,
             keeps_clients_when_sick: true,
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation.clone(),

@@ -8,8 +8,10 @@ use nix::fcntl::{FcntlArg, OFlag, fcntl};
 
 /// A power cut may garble any block of this size that is being written, and is assumed to spare all others.
 pub const BLOCK_BYTES: usize = 4 << 10;
-/// A file grows by this many zeros at a time.
+/// A file grows by at least this many zeros at a time.
 pub const GROWTH_BYTES: u64 = 64 << 10;
+/// A longer one grows by this fraction, since each new length costs a commit of the file system's journal.
+const GROWTH_DIVISOR: u64 = 8;
 /// Each write is copied to aligned memory, and this bounds how much that takes.
 const LARGEST_WRITE: usize = 1 << 20;
 
@@ -43,10 +45,10 @@ impl DirectFile {
         self.file.set_len(length)
     }
 
-    fn write_aligned(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+    fn write_aligned(&mut self, offset: u64, blocks: &[u8], ahead: u64) -> io::Result<()> {
         let mut end = offset + blocks.len() as u64;
         if end > self.length {
-            end = end.next_multiple_of(GROWTH_BYTES);
+            end = (end + ahead).next_multiple_of(GROWTH_BYTES);
         }
         let size = (end - offset) as usize;
         let mut buffer = Vec::<u8>::with_capacity(size + BLOCK_BYTES);
@@ -70,7 +72,15 @@ impl DirectFile {
 impl BlockFile for DirectFile {
     fn write_blocks(&mut self, mut offset: u64, blocks: &[u8]) -> io::Result<()> {
         for piece in blocks.chunks(LARGEST_WRITE) {
-            self.write_aligned(offset, piece)?;
+            // Large writes would overtake the zeros at once, and a full disk has no room for them.
+            let is_small = piece.len() < GROWTH_BYTES as usize;
+            let ahead = if is_small { (self.length / GROWTH_DIVISOR).min(LARGEST_WRITE as u64) } else { 0 };
+            match self.write_aligned(offset, piece, ahead - ahead % GROWTH_BYTES) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    self.write_aligned(offset, piece, 0)
+                }
+                written => written,
+            }?;
             offset += piece.len() as u64;
         }
         Ok(())

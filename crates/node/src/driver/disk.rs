@@ -1,19 +1,30 @@
 //! Group commit. A thread of its own waits for the disk, and all the requests that arrive during
 //! one sync share the next.
 
-use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
+use std::{io, mem};
 
 use parking_lot::Mutex;
 use torc_protocol::{BootToken, SyncTicket};
 
+use super::sync_pace::SyncPace;
+
 pub struct Disk<Ticket = (SyncTicket, BootToken)> {
-    newest: Arc<Mutex<Option<Ticket>>>,
+    requests: Arc<Mutex<Requests<Ticket>>>,
     /// Dropping it ends the thread, so it must come first.
     bell: SyncSender<()>,
     _thread: Joined,
+}
+
+struct Requests<Ticket> {
+    newest: Option<Ticket>,
+    /// The second half of the pause after the last sync, and how many have come in it.
+    late_in_pause: Range<Instant>,
+    late: usize,
 }
 
 /// The thread may be the last to hold the store, and RocksDB aborts if it closes during exit.
@@ -29,15 +40,37 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
     /// `sync` is given the newest ticket that was requested before the call.
     pub fn start(mut sync: impl FnMut(Ticket) + Send + 'static) -> io::Result<Self> {
         let (bell, rings) = sync_channel(1);
-        let newest = Arc::new(Mutex::new(None));
-        let shared = newest.clone();
-        let work = move || rings.iter().filter_map(|()| shared.lock().take()).for_each(&mut sync);
+        let now = Instant::now();
+        let requests = Arc::new(Mutex::new(Requests { newest: None, late_in_pause: now..now, late: 0 }));
+        let (shared, mut pace) = (requests.clone(), SyncPace::new());
+        let work = move || {
+            while rings.recv().is_ok() {
+                let Range { start, end } = shared.lock().late_in_pause;
+                thread::sleep(end.saturating_duration_since(Instant::now()));
+                let mut requests = shared.lock();
+                if start < end {
+                    pace.note_late_requests(mem::take(&mut requests.late), end - start);
+                    requests.late_in_pause = end..end;
+                }
+                let Some(ticket) = requests.newest.take() else { continue };
+                drop(requests);
+                let began = Instant::now();
+                sync(ticket);
+                let (ended, pause) = (Instant::now(), pace.pause_after(began.elapsed()));
+                if !pause.is_zero() {
+                    shared.lock().late_in_pause = ended + pause / 2..ended + pause;
+                }
+            }
+        };
         let thread = thread::Builder::new().name("disk".into()).spawn(work)?;
-        Ok(Self { newest, bell, _thread: Joined(Some(thread)) })
+        Ok(Self { requests, bell, _thread: Joined(Some(thread)) })
     }
 
     pub fn request(&self, ticket: Ticket) {
-        *self.newest.lock() = Some(ticket);
+        let mut requests = self.requests.lock();
+        requests.newest = Some(ticket);
+        requests.late += usize::from(requests.late_in_pause.contains(&Instant::now()));
+        drop(requests);
         // If a wake-up is pending already, the thread will find this ticket when it wakes.
         let _ = self.bell.try_send(());
     }

@@ -10,6 +10,7 @@ use super::changes::{RowChange, TableChanges};
 use crate::engine::Engine;
 use crate::folder::OpenError;
 use crate::parity::{Check, Finding};
+use crate::rest::Rests;
 use crate::values::{Emptying, LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
 
 pub struct Draft<'a> {
@@ -27,14 +28,19 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(engine: &'a Engine, changes: &'a [TableChanges], start: Lsn) -> Result<Self, OpenError> {
+    pub fn new(
+        engine: &'a Engine,
+        changes: &'a [TableChanges],
+        start: Lsn,
+        rests: Rests,
+    ) -> Result<Self, OpenError> {
         Ok(Self {
             engine,
             changes,
             start,
             batch: WriteBatch::default(),
             ledger: engine.ledger()?,
-            new_values: engine.value_files.writer(start),
+            new_values: engine.value_files.writer(start, rests),
             released: vec![HashMap::new(); changes.len()],
             row: Vec::new(),
         })

@@ -12,6 +12,7 @@ use torc_wal::Lsn;
 use crate::backlog::Logged;
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::rest::Rests;
 use crate::values::Emptying;
 use changes::TableChanges;
 use draft::Draft;
@@ -42,24 +43,24 @@ impl<'a> Checkpoint<'a> {
         (bytes + bytes / 16) as u64
     }
 
-    pub fn run(&self, engine: &Engine, emptying: Emptying) -> Result<(), OpenError> {
+    pub fn run(&self, engine: &Engine, emptying: Emptying, rests: Rests) -> Result<(), OpenError> {
         // After a failed flush the engine has the batch in memory, and it must not be applied twice.
         if !engine.is_writable() {
             return Err(OpenError::Damaged("RocksDB has met damage, and takes no more writes".into()));
         }
         let start = engine.checkpointed()?;
         // In a table that is ordered by time these lie far below the new rows, and one file for both would overlap all between.
-        let mut expiry = Draft::new(engine, &self.changes, start)?;
+        let mut expiry = Draft::new(engine, &self.changes, start, rests)?;
         OTHERS.into_iter().try_for_each(|table| expiry.delete_spans(table))?;
         if !expiry.is_empty() {
             expiry.commit(start)?;
         }
 
-        let mut rest = Draft::new(engine, &self.changes, start)?;
-        SOURCES.into_iter().try_for_each(|table| rest.delete_spans(table))?;
+        let mut rows = Draft::new(engine, &self.changes, start, rests)?;
+        SOURCES.into_iter().try_for_each(|table| rows.delete_spans(table))?;
         // History comes after the newest versions, so that it can inherit their pointers.
-        SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rest.write_rows(table))?;
-        rest.empty_sparse_files(emptying)?;
-        rest.commit(self.end)
+        SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rows.write_rows(table))?;
+        rows.empty_sparse_files(emptying)?;
+        rows.commit(self.end)
     }
 }

@@ -21,6 +21,7 @@ use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
 use crate::folder::OpenError;
 use crate::parity;
+use crate::rest::Rests;
 use crate::side_by_side::side_by_side;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
@@ -95,9 +96,9 @@ impl ValueFiles {
     }
 
     /// The file is created with its first value, in place of any that a crash has left.
-    pub fn writer(&self, file: Lsn) -> ValueWriter {
+    pub fn writer(&self, file: Lsn, rests: Rests) -> ValueWriter {
         let path = self.path(file);
-        ValueWriter { path, id: file, file: None, buffer: Vec::new(), written: 0, synced: 0 }
+        ValueWriter { path, id: file, rests, file: None, buffer: Vec::new(), written: 0, synced: 0 }
     }
 
     /// Waits for those who are reading, but holds nobody up who begins later. They cannot find these files.
@@ -178,6 +179,7 @@ fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
 pub struct ValueWriter {
     path: PathBuf,
     id: Lsn,
+    rests: Rests,
     file: Option<File>,
     buffer: Vec<u8>,
     written: u64,
@@ -240,7 +242,7 @@ impl ValueWriter {
         self.written += self.buffer.len() as u64;
         self.buffer.clear();
         if self.written - self.synced >= SYNCED_AT_ONCE {
-            file.sync_data()?;
+            self.rests.after(|| file.sync_data())?;
             self.synced = self.written;
         }
         Ok(())

@@ -27,7 +27,8 @@ const LISTED_TOGETHER: u64 = 200;
 fn fill(store: &mut DiskStore, articles: u64, rng: &mut Rng) {
     for number in 0..articles * REVISIONS {
         let (article, listing) = (number * 7919 % articles, rng.u64(..articles / LISTED_TOGETHER));
-        let mut rows = vec![(format!("history/{listing:08x}/{number:08x}"), 500)];
+        let kind = if number % REVISIONS == 1 { "short-history" } else { "history" };
+        let mut rows = vec![(format!("{kind}/{listing:08x}/{number:08x}"), 500)];
         if number < articles || number.is_multiple_of(REVISIONS) {
             rows.push((format!("article/{article:08x}"), rng.usize(1100..3000)));
             rows.push((format!("category/{listing:08x}/{article:08x}"), 64));
@@ -95,10 +96,12 @@ fn main() {
     }
     let listings = articles / LISTED_TOGETHER;
     for (kind, count, direction, warming) in [
-        ("article", articles, None, articles / 8),
+        // Tallgrass has five times as many bytes for each article.
+        ("article", articles / 5, None, articles / 40),
         ("category", listings, Some(Direction::Ascending), listings / 8),
         ("history", listings, Some(Direction::Ascending), listings / 8),
         ("history", listings, Some(Direction::Descending), listings / 8),
+        ("short-history", listings, Some(Direction::Descending), listings / 8),
     ] {
         let (mut store, mut numbers) = (open(), Vec::from_iter(0..count));
         while store.meter().read().pending_compaction_bytes > 0 {

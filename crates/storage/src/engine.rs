@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rocksdb::properties::{ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName};
 use rocksdb::{
     Cache, ColumnFamily, CompactOptions, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind,
-    FlushOptions, IngestExternalFileOptions, LiveFile, ReadOptions, ReadTier, WriteBatch,
+    FlushOptions, IngestExternalFileOptions, LiveFile, Range, ReadOptions, ReadTier, WriteBatch,
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
@@ -19,7 +19,7 @@ use torc_protocol::store::{Extent, LostRows, Table, Visitor};
 use torc_wal::Lsn;
 
 use crate::folder::OpenError;
-use crate::options::{self, Sizes};
+use crate::options::{self, BLOCK_BYTES, Sizes};
 use crate::span::{Key, Span, successor};
 use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
 
@@ -229,8 +229,14 @@ impl Engine {
         visit: Visitor,
     ) -> Result<(), OpenError> {
         let mut failure = None;
+        // These rows go to the store's own cache. Their blocks would push out those with the pointers to large values.
+        let mut options = ReadOptions::default();
+        options.fill_cache(table != Table::Current);
+        if direction == Direction::Descending {
+            self.read_ahead_if_short(table, span);
+        }
         self.value_files.while_kept(|| {
-            self.scan_stored(ReadOptions::default(), table, span, direction, |key, row| match row {
+            self.scan_stored(options, table, span, direction, |key, row| match row {
                 _ if extent == Extent::Head => visit(key, &row.to_bytes()),
                 Stored::Inline(value) => visit(key, value),
                 Stored::Pointer(pointer) => match self.value_files.read(pointer) {
@@ -243,6 +249,19 @@ impl Engine {
             })
         })?;
         failure.map_or(Ok(()), Err)
+    }
+
+    /// RocksDB reads ahead only when it goes forwards, and takes a read of the device for each block otherwise.
+    fn read_ahead_if_short(&self, table: Table, span: &Span) {
+        let Some(end) = &span.end else { return };
+        let bytes =
+            self.db.get_approximate_sizes_cf(self.family(table), &[Range::new(&span.start, end)])[0] as usize;
+        if (3 * BLOCK_BYTES..32 * BLOCK_BYTES).contains(&bytes) {
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            options.set_readahead_size(bytes);
+            self.db.raw_iterator_cf_opt(self.family(table), options).seek(&span.start);
+        }
     }
 
     /// Stops where it would have to read from the disk, and returns whether it got by without.

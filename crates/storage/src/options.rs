@@ -2,8 +2,8 @@
 //! reached only under load, because a thousand nearly empty nodes may share one machine.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
-    DEFAULT_COLUMN_FAMILY_NAME, LogLevel, Options,
+    BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
+    LogLevel, Options,
 };
 use strum::VariantArray;
 use torc_protocol::store::Table;
@@ -13,6 +13,8 @@ const MIB: usize = 1 << 20;
 
 /// What a busy node needs besides its caches: buffers for the WAL, checkpoints, copies and clients, and the tables' indexes.
 const WORKING_MEMORY: usize = 768 * MIB;
+/// Larger ones would make the indexes smaller, but damage costs whole blocks.
+pub const BLOCK_BYTES: usize = 8 * KIB;
 const DELETED_RUN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
@@ -119,8 +121,9 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     let mut options = Options::default();
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
-    // Whole indexes would stay in memory, and grow with the data. Their parts go through the cache.
-    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    // The indexes stay in memory, so a row takes one read. With such blocks they are a few thousandths of the tables.
+    blocks.set_block_size(BLOCK_BYTES);
+    blocks.set_index_block_restart_interval(16);
     options.set_compression_type(DBCompressionType::Lz4);
     // A negative level is LZ4's acceleration.
     options.set_compression_options(-14, -4, 0, 0);
@@ -147,5 +150,8 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
     options.set_block_based_table_factory(&blocks);
-    options
+    // A scan that goes on to a second block mostly needs a few more, and gets those in one read.
+    let reading_ahead =
+        "block_based_table_factory={num_file_reads_for_auto_readahead=1;initial_auto_readahead_size=48k}";
+    options.get_options_from_string(reading_ahead).expect("RocksDB knows these")
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 const GAP_PER_WAIT: u32 = 16;
 /// An edit waits for three syncs in a row, and must still be in time.
-const LONGEST_GAP: Duration = Duration::from_millis(25);
+const LONGEST_GAP: Duration = Duration::from_millis(20);
+/// Drives and schedulers vary by this much with no queue at all.
+const JITTER: Duration = Duration::from_millis(5);
 /// The means are of about so many syncs, and pauses.
 const SYNCS_WEIGHED: u32 = 128;
 const PAUSES_WEIGHED: f32 = 16.0;
@@ -40,7 +42,7 @@ impl SyncPace {
     pub fn pause_after(&mut self, took: Duration) -> Duration {
         self.quickest = took.min(self.quickest + self.quickest / SYNCS_WEIGHED);
         // One long stall says no more than a short one.
-        let wait = took.saturating_sub(2 * self.quickest).min(2 * LONGEST_GAP);
+        let wait = took.saturating_sub(2 * self.quickest + JITTER).min(2 * LONGEST_GAP);
         self.mean_wait = (self.mean_wait * (SYNCS_WEIGHED - 1) + wait) / SYNCS_WEIGHED;
         let (requests, seconds) = self.late_requests;
         if requests * self.gap().as_secs_f32() < LEAST_REQUESTS_PER_GAP * seconds {
@@ -100,7 +102,7 @@ mod tests {
     #[test]
     fn a_poor_disk_seldom_has_a_queue() {
         let (syncs, queued, _) = play(Some(4 * SYNC), 15);
-        assert!((100..=150).contains(&syncs) && queued < 0.1, "{syncs} syncs, queued for {queued}");
+        assert!((100..=150).contains(&syncs) && queued < 0.15, "{syncs} syncs, queued for {queued}");
     }
 
     #[test]

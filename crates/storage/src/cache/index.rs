@@ -37,11 +37,6 @@ impl<Leaf> Index<Leaf> {
         (branch, self.0[branch].reached_by(key) - 1)
     }
 
-    /// For an id that may no longer be valid.
-    pub fn get(&self, (branch, leaf): LeafId) -> Option<&Leaf> {
-        self.0.get(branch)?.leaves.get(leaf)
-    }
-
     pub fn last(&self) -> LeafId {
         self.before((self.0.len(), 0)).expect("the first leaf stays")
     }

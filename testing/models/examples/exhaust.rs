@@ -20,6 +20,7 @@ use torc_models::residues::Residues;
 use torc_models::roll_call::RollCall;
 use torc_models::sequencer::Sequencer;
 use torc_models::shared_reads::SharedReads;
+use torc_models::stamping::Stamping;
 use torc_models::thin::Thin;
 use torc_models::vacancy::Vacancy;
 use torc_models::waking::Waking;
@@ -48,7 +49,15 @@ enum Command {
     SharedReads(SharedReads),
     Cover(Cover),
     Sequencer(Sequencer),
+    Stamping(Stamping),
     Thin(Thin),
+    /// Random walks through the model of stamped commits, for several of its cases at once.
+    WalkStamping {
+        #[command(flatten)]
+        model: Stamping,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+    },
     /// Random walks through the model of handovers.
     WalkHandover {
         #[command(flatten)]
@@ -86,6 +95,8 @@ fn main() -> ExitCode {
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
+        Command::Stamping(model) => exhaust(model),
+        Command::WalkStamping { model, seeds } => walk(&model, 0..seeds),
         Command::Thin(model) => exhaust(model),
         Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),
         Command::WalkThin { model, seeds } => walk(&model, 0..seeds),

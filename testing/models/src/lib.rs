@@ -16,6 +16,7 @@
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`shared_reads`]: so do callers that share a read, and nodes that keep hot values;
+//! - [`stamping`]: ballot 0 has one value though the sequencer sees only a digest, and a reader may learn outcomes by itself;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!
 //! Each model can be given a flaw, one rule weakened, which the checker must then refute.
@@ -42,6 +43,7 @@ pub mod residues;
 pub mod roll_call;
 pub mod sequencer;
 pub mod shared_reads;
+pub mod stamping;
 pub mod thin;
 pub mod vacancy;
 pub mod waking;
@@ -57,6 +59,12 @@ pub use walk::walk;
 /// With `?`, ends an action that is not possible.
 fn demand(condition: bool) -> Option<()> {
     condition.then_some(())
+}
+
+/// A reading of a logical clock that has just heard of `heard`.
+fn read(clock: &mut u8, heard: u8) -> u8 {
+    *clock = heard.max(*clock) + 1;
+    *clock
 }
 
 fn majority(members: u8) -> u8 {

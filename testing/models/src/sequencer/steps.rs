@@ -1,15 +1,9 @@
 //! What each action does.
 
 use super::{Action, Flaw, OTHER_WRITER, Progress, Query, Reader, Report, Sequencer, State, WRITER};
-use crate::demand;
+use crate::{demand, read};
 
 const MAX_QUERIES: u8 = 2;
-
-/// A reading of a logical clock that has just heard of `heard`.
-fn read(clock: &mut u8, heard: u8) -> u8 {
-    *clock = heard.max(*clock) + 1;
-    *clock
-}
 
 impl Sequencer {
     fn has(&self, flaw: Flaw) -> bool {

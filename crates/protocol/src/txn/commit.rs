@@ -1,7 +1,7 @@
 //! The second half of a commit: the segments' votes are proposed to the managers.
 //!
-//! The coordinator does that itself, unless the transaction names a sequencer. It then hands the votes to that node,
-//! which stamps and proposes them. Every lock is held by then, so the transaction can take effect at the instant of
+//! The coordinator does that itself, unless the transaction names a sequencer. It then leaves the votes with the managers,
+//! and that node stamps and proposes them. Every lock is held by then, so the transaction can take effect at the instant of
 //! its stamp. That lets readers divide a busy range's writes by timestamp alone, without holding any writer back.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use super::recovery::TxnRecovery;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
-use crate::types::{Bug, Event, Key, Timestamp};
+use crate::types::{Bug, Event, Key, Sender, Timestamp};
 use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
 
 #[derive(Debug)]
@@ -60,17 +60,7 @@ impl Commit {
         let votes = Votes(parts.iter().map(vote).collect());
         let votes = Arc::new(if stamper.is_some() { votes } else { votes.raised_to(id.residue()) });
         let stage = match *stamper {
-            Some(sequencer) => {
-                let witnesses = locked.part_with(&anchor).view.clone();
-                let request = StampRequest {
-                    sequencer: sequencer.incarnation,
-                    id,
-                    anchor: anchor.clone(),
-                    votes: Votes::clone(&votes),
-                };
-                let message = |call| Message::Stamp { call, request };
-                Stage::Stamping(SequencerCall::send(cx, sequencer, witnesses, message))
-            }
+            Some(sequencer) => stamping(cx, sequencer, id, &anchor, &locked, &votes),
             None => proposing(id, &anchor, &locked, &votes),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
@@ -154,6 +144,31 @@ impl Commit {
             self.stage = Stage::Recovering(Box::new(TxnRecovery::new(self.id, self.anchor.clone())));
         }
     }
+}
+
+fn stamping(
+    cx: &mut Context,
+    sequencer: Sender,
+    id: TxnId,
+    anchor: &Key,
+    locked: &Locked,
+    votes: &Votes,
+) -> Stage {
+    let managers = cx.peers.views.view_at(anchor).unwrap_or(&locked.part_with(anchor).view).clone();
+    let unstamped = Arc::new(votes.clone().stamped(Timestamp::ZERO));
+    for manager in managers.peers() {
+        let manager = cx.peers.detector.locate(cx.io.now, manager);
+        cx.io.send(manager, Message::UnstampedVotes { id, anchor: anchor.clone(), votes: unstamped.clone() });
+    }
+    let request = StampRequest {
+        sequencer: sequencer.incarnation,
+        id,
+        anchor: anchor.clone(),
+        highest_vote: votes.timestamp().unwrap_or_default(),
+        digest: unstamped.digest(anchor),
+        key_metas: votes.key_metas(),
+    };
+    Stage::Stamping(SequencerCall::send(cx, sequencer, managers, |call| Message::Stamp { call, request }))
 }
 
 fn proposing(id: TxnId, anchor: &Key, locked: &Locked, votes: &Arc<Votes>) -> Stage {

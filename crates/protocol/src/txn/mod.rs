@@ -29,7 +29,7 @@ pub(crate) use direct::{DirectCommit, DirectEnd};
 pub(crate) use finisher::Finisher;
 pub(crate) use locking::{Attempt, LockFailure, Locked, Locking};
 pub(crate) use residue::ResidueRow;
-pub(crate) use sequencing::Sequencing;
+pub(crate) use sequencing::{Sequencing, StampQueue};
 pub(crate) use succession::Succession;
 pub(crate) use upload::Uploads;
 pub(crate) use watchdog::Watchdog;

@@ -1,6 +1,6 @@
 //! Proposes a transaction's votes to its managers at ballot 0, which needs no phase 1.
 //!
-//! That ballot belongs to the sequencer that the transaction names, or to its coordinator if it names none.
+//! That ballot belongs to the coordinator, unless the transaction names a sequencer.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -18,7 +18,7 @@ pub(super) struct Refused;
 pub(super) struct Proposing {
     id: TxnId,
     anchor: Key,
-    pub votes: Arc<Votes>,
+    votes: Arc<Votes>,
     /// The managers that are asked only if the others decline or are slow.
     reserves: Bystanders,
     call: Option<Call>,

@@ -9,6 +9,7 @@ use super::call::Ballot;
 use super::changes::ChangePage;
 use super::cover::RangeActivity;
 use super::read::{FenceToken, Newest, Readout};
+use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
 use super::txn::{Decision, Heat, Prepared, Votes};
 use super::view::View;
@@ -126,6 +127,8 @@ pub(crate) enum Reply {
     /// Answers `PromiseVotes` with the last proposal that was accepted.
     PromisedVotes(Option<(Ballot, Arc<Votes>)>),
     AcceptedVotes,
+    /// Answers `AcceptStamps`, in the order of its list.
+    AcceptedStamps(Vec<Acceptance>),
     /// A manager has every vote of a direct commit, and has accepted them at ballot 0. This is what they decide.
     AcceptedBundle(Decision),
     /// A listed replica will never vote for the direct commit. It may still grant the locks.

@@ -11,6 +11,7 @@ use super::changes::ChangeQuery;
 use super::direct::DirectVote;
 use super::read::{FenceId, Query};
 use super::row::Row;
+use super::sequencer::Stamp;
 use super::transfer::{PullCursor, TxnStateCursor};
 use super::txn::{Decision, Prepare, TxnId, UploadId, Votes, Write};
 use super::txn_state::Retained;
@@ -78,6 +79,8 @@ pub(crate) enum Request {
     PromiseVotes { id: TxnId, ballot: Ballot },
     /// Paxos phase 2 of the choice of a transaction's outcome.
     AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
+    /// The same at ballot 0, from a sequencer, for all that it has just stamped with an anchor in this segment.
+    AcceptStamps(Arc<[Stamp]>),
     /// Announces the outcome of a transaction for its keys in `scope`.
     Decide {
         id: TxnId,

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::txn::{Decision, TxnId, Votes};
+use super::txn::{Decision, KeyMeta, TxnId, Votes};
 use crate::types::{Incarnation, Key, Sender, Timestamp};
 
 /// The run that new transactions should take their stamps from. Every packet repeats the best appointment that its
@@ -54,14 +55,51 @@ impl Remoteness {
     }
 }
 
-/// A coordinator that holds every lock hands its votes, and ballot 0, to the sequencer.
+/// A coordinator that holds every lock hands ballot 0 to the sequencer. The votes go to the managers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StampRequest {
     /// The run that the transaction's intents name. No other stamps it.
     pub sequencer: Incarnation,
     pub id: TxnId,
     pub anchor: Key,
-    pub votes: Votes,
+    pub highest_vote: Timestamp,
+    pub digest: VotesDigest,
+    /// With the stamp they make the decision, for replicas that are no managers and whose readers are waiting.
+    pub key_metas: Vec<KeyMeta>,
+}
+
+/// Tells apart the votes that different majorities have given one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct VotesDigest([u8; 8]);
+
+impl Votes {
+    /// A stamp takes the place of all their timestamps. Until they have one, those are zero.
+    pub fn stamped(mut self, at: Timestamp) -> Self {
+        self.0.iter_mut().for_each(|vote| vote.at = at);
+        self
+    }
+
+    pub fn digest(&self, anchor: &Key) -> VotesDigest {
+        let encoded = postcard::to_stdvec(&(anchor, self)).expect("votes can be encoded");
+        VotesDigest(xxh3_64(&encoded).to_le_bytes())
+    }
+}
+
+/// A sequencer's proposal at ballot 0: the votes that have this digest, with `at` as their timestamp.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub id: TxnId,
+    pub at: Timestamp,
+    pub digest: VotesDigest,
+}
+
+/// What a manager has done about one `Stamp`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Acceptance {
+    Accepted,
+    /// A recovery has begun or the transaction is too old, so only a higher ballot can tell the outcome.
+    Refused,
+    VotesMissing,
 }
 
 /// A replica asks a sequencer about the transactions that its readers are waiting for.

@@ -18,19 +18,21 @@ const IMPATIENT: Duration = Duration::from_millis(150);
 #[derive(Clone, Copy, Debug)]
 enum Leg {
     Handover,
+    Votes,
     Proposal,
     Acceptance,
     Answer,
 }
 
 impl Leg {
-    const EACH: [Self; 4] = [Self::Handover, Self::Proposal, Self::Acceptance, Self::Answer];
+    const EACH: [Self; 5] = [Self::Handover, Self::Votes, Self::Proposal, Self::Acceptance, Self::Answer];
 
     fn includes(self, packet: &Envelope, sequencer: MachineId) -> bool {
         match self {
             Self::Handover => packet.carries(MessageKind::Stamp),
-            Self::Proposal => packet.carries(RequestKind::AcceptVotes) && packet.from == sequencer,
-            Self::Acceptance => packet.carries(ReplyKind::AcceptedVotes) && packet.to == sequencer,
+            Self::Votes => packet.carries(MessageKind::UnstampedVotes),
+            Self::Proposal => packet.carries(RequestKind::AcceptStamps) && packet.from == sequencer,
+            Self::Acceptance => packet.carries(ReplyKind::AcceptedStamps) && packet.to == sequencer,
             Self::Answer => packet.carries(ReplyKind::Committed),
         }
     }

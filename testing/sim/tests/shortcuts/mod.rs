@@ -41,6 +41,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::CutByReadersClock => stamps::the_readers_clock_is_behind_the_stamp,
         Bug::CutCoversEverySequencer => stamps::the_new_sequencers_clock_is_behind,
         Bug::SilenceMeansAborted => stamps::the_sequencers_answer_is_lost,
+        Bug::AnswerMeansAccepted => stamps::the_votes_never_reach_the_managers,
         Bug::SequencerOutlivesItsRun => passing::the_sequencer_restarts,
         Bug::ForgottenMeansUnstamped => passing::the_sequencer_has_forgotten_the_stamp,
         Bug::UndecidedMeansUnstamped | Bug::PassByTimestamp => {

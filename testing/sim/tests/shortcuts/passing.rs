@@ -36,7 +36,7 @@ pub fn the_sequencer_has_forgotten_the_stamp(casting: Casting) -> Stage {
 pub fn the_sequencer_never_hears_the_managers(casting: Casting) -> Stage {
     let (mut stage, ends) = casting.two_ends(|tuning| tuning.commit_timeout = SECOND * 3 / 4);
     let sequencer = ends.sequencer;
-    stage.lose(move |packet| packet.carries(ReplyKind::AcceptedVotes) && packet.to == sequencer);
+    stage.lose(move |packet| packet.carries(ReplyKind::AcceptedStamps) && packet.to == sequencer);
     acknowledged_but_not_applied(&mut stage, &ends);
     stage.get(ends.slow[0], "z1");
     stage

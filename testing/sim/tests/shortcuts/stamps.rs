@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use torc_checker::Request;
+use torc_protocol::events::Event;
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
 use crate::shortcuts::TELLINGS;
@@ -58,6 +59,39 @@ pub fn the_sequencers_answer_is_lost(casting: Casting) -> Stage {
     stage.finish(writing);
     stage.get(reader, "z1");
     stage
+}
+
+/// The coordinator dies once it has answered its client, so the managers have to find the outcome by themselves.
+pub fn the_votes_never_reach_the_managers(casting: Casting) -> Stage {
+    let (mut stage, Ends { stamping, sequencer, slow: [reader, ..], .. }) =
+        casting.two_ends(|tuning| tuning.commit_timeout = SECOND * 3 / 4);
+    let votes = stage.lose(|packet| packet.carries(MessageKind::UnstampedVotes));
+    stage.lose(move |packet| packet.carries(RequestKind::Decide) && packet.from == stamping);
+    stage.begin_puts(stamping, ["z1"]);
+    stage.await_catch(&votes);
+    stage.run_for(SECOND / 2);
+    [stamping, sequencer].into_iter().for_each(|node| stage.crash(node));
+    stage.run_for(5 * SECOND);
+    stage.get(reader, "z1");
+    stage
+}
+
+#[test]
+fn a_stamp_waits_at_the_managers_for_its_votes() {
+    (0..TELLINGS).into_par_iter().for_each(|seed| {
+        let (mut stage, Ends { stamping, .. }) = Casting::new(seed, None).two_ends(|_| {});
+        let before = stage.events();
+        let votes = stage.hold(|packet| packet.carries(MessageKind::UnstampedVotes));
+        let writing = stage.begin_puts(stamping, ["k1", "z1"]);
+        stage.await_catch(&votes);
+        stage.run_for(SECOND / 5);
+        assert!(stage.outcome(writing).is_none(), "seed {seed}");
+        stage.lift(votes);
+        stage.run_for(SECOND / 5);
+        assert!(stage.outcome(writing).is_some(), "seed {seed}");
+        let counted = |event| stage.events().get(event) - before.get(event);
+        assert_eq!([Event::VotesLate, Event::CommitStamped, Event::SequencerMissed].map(counted), [3, 1, 0]);
+    });
 }
 
 #[test]

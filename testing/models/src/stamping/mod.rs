@@ -219,6 +219,20 @@ impl State {
         members.clone().all(|member| member.view == Some(quorum.view)).then_some(members)
     }
 
+    /// Keeps the states few. A stamped writer's proposals are never used again, and nor is what only the reader needed.
+    fn drop_what_cannot_matter(&mut self) {
+        for txn in self.writers.iter_mut().filter(|txn| txn.proposal.is_some()) {
+            txn.grants = txn.grants.map(|view| view.map(|proposal| proposal.min(1)));
+        }
+        if self.reader.answer.is_some() {
+            (self.reader.pages, self.sequencer.list) = Default::default();
+            for replica in &mut self.replicas {
+                replica.intents = replica.intents.map(|intent| intent.map(|_| 0));
+                replica.root_intent = None;
+            }
+        }
+    }
+
     /// The timestamp and the writer of the last commit among `writers` up to `at`.
     fn newest(&self, writers: Set, at: u8) -> Option<(u8, u8)> {
         let commit_of = |writer| Some((self.writers[usize::from(writer)].committed_at()?, writer));
@@ -309,15 +323,21 @@ impl Model for Stamping {
         let writers = PUT..=u8::from(self.deletion);
         let attempts = 0..state.reader.timestamps.iter().flatten().count() as u8;
         let quorums = || (0..=state.replicas[0].view.unwrap_or_default()).flat_map(Quorum::all_of);
-        actions.extend([CountAcceptances, SendList, Cut]);
+        let is_reading = state.reader.answer.is_none();
+        actions.push(CountAcceptances);
+        actions.extend([SendList, Cut].into_iter().filter(|_| is_reading));
         actions.extend([RestartSequencer, ForgetStamps].into_iter().filter(|_| self.amnesia));
         for node in (0..NODES).filter(|&node| state.replicas[usize::from(node)].view.is_some()) {
             actions
                 .extend(writers.clone().flat_map(|writer| [Lock { writer, node }, Apply { writer, node }]));
             actions.extend(quorums().map(Some).chain([None]).map(|votes| Accept { node, votes }));
-            actions.extend([Sync { node }, TakeList { node }]);
-            actions.extend(attempts.clone().map(|attempt| Read { node, attempt }));
-            actions.extend(self.cover.then_some(LockRoot { node }));
+            actions.push(Sync { node });
+            // Without a handoff the nodes are alike, so the reader may as well ask the first two.
+            if is_reading && (self.handoff || node < 2) {
+                actions.push(TakeList { node });
+                actions.extend(attempts.clone().map(|attempt| Read { node, attempt }));
+                actions.extend((self.cover && node == 0).then_some(LockRoot { node }));
+            }
             actions.extend(self.deletion.then_some(Collect { node }));
             actions.extend(self.amnesia.then_some(Restart { node }));
         }
@@ -357,6 +377,7 @@ impl Model for Stamping {
             Action::RestartSequencer => faults::restart_sequencer(state),
             Action::ForgetStamps => faults::forget_stamps(state),
         }?;
+        next.drop_what_cannot_matter();
         Some(next)
     }
 

@@ -106,7 +106,6 @@ impl Stamping {
             _ => return None,
         };
         reader.answer = Some((at, has_found));
-        reader.pages = Default::default();
         Some(())
     }
 }

@@ -3,6 +3,7 @@
 
 mod facts;
 mod fetch;
+mod learning;
 mod page_queue;
 mod pages;
 mod paging;

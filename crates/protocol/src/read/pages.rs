@@ -3,6 +3,7 @@
 //! Pages leave out tombstones. So when one replica shows a live key that another lacks, the reader must work out
 //! whether the second has missed the write or has seen a later deletion.
 
+use super::learning::add_chosen_rows;
 use crate::io::Io;
 use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
@@ -24,7 +25,8 @@ pub(super) struct Rows {
 pub(super) enum PageEnd {
     Whole,
     After(Key),
-    /// Just before this key, which one replica has alive and another may have a later tombstone for.
+    /// Just before this key, which one replica has alive and another may have a later tombstone for, or whose writer
+    /// may have committed.
     InDoubtOf(Key),
 }
 
@@ -77,13 +79,15 @@ impl From<Readout> for ReplicaReply {
 
 pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaReply]) -> Combined {
     let mut sources = Vec::new();
+    let mut accepted = Vec::new();
     let mut resolved_ts = None;
     let mut needed_resolved_ts = Timestamp::ZERO;
     for ReplicaReply { answers, tombstone_gc_ts, resolved_ts: theirs } in replies.iter_mut() {
         match answers.next() {
-            Some(SliceAnswer::Page(page)) => {
+            Some(SliceAnswer::Page { committed: page, accepted: undecided }) => {
                 resolved_ts = resolved_ts.max(Some(*theirs));
                 sources.push(ReplicaPage { page, tombstone_gc_ts: *tombstone_gc_ts, resolved_ts: *theirs });
+                accepted.extend(undecided.map(|rows| *rows));
             }
             Some(SliceAnswer::NothingAbove(written)) => needed_resolved_ts = needed_resolved_ts.max(written),
             None => return Combined::NotReached,
@@ -96,6 +100,7 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
     }
     let unpack = |mut page: Rows| page.rows.iter_mut().try_for_each(Row::unpack).map(|()| page);
     combine(io, slice, sources)
+        .and_then(|page| add_chosen_rows(io, slice, page, &accepted, replies.len()))
         .and_then(unpack)
         .map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
 }

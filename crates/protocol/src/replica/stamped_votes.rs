@@ -132,6 +132,7 @@ impl Server {
             list.answer_due = list.arrived + WAIT_FOR_VOTES;
             stamped_votes.lists.push(list);
         }
+        participant.answer_unblocked(io, replicas);
     }
 }
 
@@ -148,8 +149,10 @@ fn accept(
         return Acceptance::Refused;
     }
     participant.mark(io, votes.passed(id));
-    match manager.on_ballot(io, replica, id, anchor, Ballot::default(), Some(votes)) {
-        Reply::AcceptedVotes => Acceptance::Accepted,
-        _ => Acceptance::Refused,
+    let reply = manager.on_ballot(io, replica, id, anchor, Ballot::default(), Some(votes.clone()));
+    if !matches!(reply, Reply::AcceptedVotes) {
+        return Acceptance::Refused;
     }
+    participant.note_acceptance(&replica.view, id, votes.decision());
+    Acceptance::Accepted
 }

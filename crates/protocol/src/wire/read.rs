@@ -18,6 +18,12 @@ pub(crate) struct Query {
     pub slices: Vec<Slice>,
 }
 
+impl Query {
+    pub fn is_at_cut(&self) -> bool {
+        matches!(self.mode, ReadMode::Quiet { but_for: Some(_) })
+    }
+}
+
 /// Which versions a query wants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReadMode {
@@ -58,7 +64,11 @@ pub(crate) struct Readout {
 /// What one replica says about one slice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SliceAnswer {
-    Page(PackedPage),
+    Page {
+        committed: PackedPage,
+        /// The undecided rows among the same keys whose votes the replica has itself accepted in this view, at ballot 0.
+        accepted: Option<Box<PackedPage>>,
+    },
     /// Nothing here was written above this, so a replica with that resolved timestamp has it all. Most keys have not
     /// been written lately, and this way only the replica that sends the values has to look them up.
     NothingAbove(Timestamp),

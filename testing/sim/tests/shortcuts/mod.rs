@@ -6,6 +6,7 @@ mod covers;
 mod damage;
 mod direct;
 mod disks;
+mod learning;
 mod pages;
 mod passing;
 mod snapshots;
@@ -49,6 +50,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         }
         Bug::PassOnEarlierAnswer => passing::an_old_answer_reaches_a_new_reader,
         Bug::StampBelowPassedReader => passing::a_reader_with_a_fast_clock_passes,
+        Bug::TrustOneAcceptance => learning::the_only_manager_that_has_accepted_dies,
+        Bug::DropDoubtfulRow => learning::one_manager_knows_nothing_of_the_commit,
         Bug::VoteAgainOnDuplicate => direct::a_duplicate_gets_a_second_timestamp,
         Bug::ForgetVoteAgainst => direct::a_refused_prepare_comes_again,
         Bug::AbortAfterDirectPrepares => direct::the_managers_commit_behind_the_coordinators_back,

@@ -133,6 +133,14 @@ impl Intents {
         self.write_locks.within(range)
     }
 
+    /// The same, each with the key that it locks.
+    pub fn locked_keys_in<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = (&'a Key, &'a Lock)> + use<'a> {
+        self.write_locks.with_keys(range)
+    }
+
     pub fn writers_of(&self, key: &Key) -> &[Lock] {
         self.write_locks.on(key)
     }

@@ -32,7 +32,15 @@ impl Locks {
     }
 
     pub fn within<'a>(&'a self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
-        self.0.range::<Key, _>(range.bounds()).flat_map(|(_, holders)| holders)
+        self.with_keys(range).map(|(_, lock)| lock)
+    }
+
+    pub fn with_keys<'a>(
+        &'a self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = (&'a Key, &'a Lock)> + use<'a> {
+        let held = self.0.range::<Key, _>(range.bounds());
+        held.flat_map(|(key, holders)| holders.iter().map(move |lock| (key, lock)))
     }
 
     /// Takes the place of the same transaction's lock, if there is one.

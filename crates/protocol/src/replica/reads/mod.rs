@@ -1,5 +1,6 @@
 //! A replica's side of every kind of read.
 
+pub(super) mod accepted;
 pub(super) mod changes;
 pub(super) mod concurrent_writers;
 pub(super) mod fenced;

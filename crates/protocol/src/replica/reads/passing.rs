@@ -101,7 +101,7 @@ impl Participant {
             }
             parked.awaited = awaited;
         }
-        self.answer_parked(io, replicas, |parked, _| parked.awaited.is_empty());
+        self.answer_unblocked(io, replicas);
     }
 
     fn apply_early(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId, decision: &Decision) {

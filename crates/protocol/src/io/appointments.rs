@@ -19,6 +19,8 @@ pub(crate) struct Appointments {
     /// Until then this node does without the present sequencer, which has left a call of its own unanswered. Any
     /// packet from it ends that, since one node that writes without stamps makes every reader set fences.
     pub avoided_until: Instant,
+    /// What the sequencer said of itself with its last cut.
+    pub is_sequencer_busy: bool,
 }
 
 impl Appointments {

@@ -52,6 +52,8 @@ pub(crate) struct Slice {
 /// A replica's answer to a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Readout {
+    /// The query's timestamp.
+    pub at: Timestamp,
     /// One for each slice with a limit, as far as the reply had room.
     pub pages: Vec<SliceAnswer>,
     /// A key that is missing here, although it was written at or below this, has been deleted.

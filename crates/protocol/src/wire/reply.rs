@@ -60,7 +60,11 @@ pub(crate) enum Reply {
         is_popular: bool,
     },
     /// Answers a `Cut`.
-    Cut(Timestamp),
+    Cut {
+        at: Timestamp,
+        /// Whether it has so much to do that only the reads of shared pages should be left to it.
+        is_busy: bool,
+    },
     /// The read's timestamp is below the history GC timestamp.
     HistoryCollected,
     /// Answers `SharePage` with the page as of `at`. Without one, the caller has to read for itself. That form also

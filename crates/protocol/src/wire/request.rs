@@ -152,6 +152,11 @@ impl Request {
         }
     }
 
+    /// The timestamp of a `Read`.
+    pub fn reads_at(&self) -> Option<Timestamp> {
+        if let Request::Read { query, .. } = self { Some(query.at) } else { None }
+    }
+
     /// Whether its answer may be large.
     pub fn asks_for_values(&self) -> bool {
         matches!(

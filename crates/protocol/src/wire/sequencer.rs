@@ -6,8 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::call::CallId;
+use super::read::Slice;
 use super::txn::{Decision, KeyMeta, TxnId, Votes};
-use crate::types::{Incarnation, Key, Sender, Timestamp};
+use super::view::ViewRef;
+use crate::types::{Incarnation, Key, Peer, Sender, Timestamp};
 
 /// The run that new transactions should take their stamps from. Every packet repeats the best appointment that its
 /// sender knows. It is only a hint: any run stamps for whoever names it.
@@ -100,6 +103,44 @@ pub(crate) enum Acceptance {
     /// A recovery has begun or the transaction is too old, so only a higher ballot can tell the outcome.
     Refused,
     VotesMissing,
+}
+
+/// A reader asks a sequencer for its cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CutRequest {
+    pub sequencer: Incarnation,
+    /// The cut must be higher than this.
+    pub above: Timestamp,
+    /// The sequencer sends these on at the cut, and the replicas answer the reader.
+    pub reads: Vec<EnclosedRead>,
+}
+
+/// What a reader wants of one view, once there is a timestamp for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EnclosedRead {
+    pub call: CallId,
+    pub segment: ViewRef,
+    pub slices: Vec<Slice>,
+    /// A majority, each with its clock as the reader last heard it. The first is to send the values.
+    pub members: Vec<(Peer, Timestamp)>,
+}
+
+/// Every transaction to which the sender's run has given a stamp above `after`, and at or below `until`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecentStamps {
+    pub after: Timestamp,
+    pub until: Timestamp,
+    /// In ascending order. A transaction that is mistaken for one of these is only waited for.
+    pub stamped: Vec<ShortTxnId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ShortTxnId([u8; 4]);
+
+impl From<TxnId> for ShortTxnId {
+    fn from(id: TxnId) -> Self {
+        Self(((id.nonce >> 32) as u32).to_le_bytes())
+    }
 }
 
 /// A replica asks a sequencer about the transactions that its readers are waiting for.

@@ -52,6 +52,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::StampBelowPassedReader => passing::a_reader_with_a_fast_clock_passes,
         Bug::TrustOneAcceptance => learning::the_only_manager_that_has_accepted_dies,
         Bug::DropDoubtfulRow => learning::one_manager_knows_nothing_of_the_commit,
+        Bug::PassBelowRecentStamps => passing::the_stamp_is_no_longer_recent,
+        Bug::MixCuts => stamps::a_doubled_request_gets_a_later_cut,
         Bug::VoteAgainOnDuplicate => direct::a_duplicate_gets_a_second_timestamp,
         Bug::ForgetVoteAgainst => direct::a_refused_prepare_comes_again,
         Bug::AbortAfterDirectPrepares => direct::the_managers_commit_behind_the_coordinators_back,

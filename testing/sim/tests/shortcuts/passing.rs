@@ -5,7 +5,7 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 
 use crate::shortcuts::TELLINGS;
-use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, get};
+use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, get, scan};
 
 /// The write of z1 is acknowledged, but its replicas still have only the intent.
 fn acknowledged_but_not_applied(stage: &mut Stage, ends: &Ends) {
@@ -29,6 +29,17 @@ pub fn the_sequencer_has_forgotten_the_stamp(casting: Casting) -> Stage {
     acknowledged_but_not_applied(&mut stage, &ends);
     stage.run_for(7 * SECOND);
     stage.get(ends.slow[0], "z1");
+    stage
+}
+
+/// The replicas of k1 are not its managers, and have only the intent.
+pub fn the_stamp_is_no_longer_recent(casting: Casting) -> Stage {
+    let (mut stage, ends) = casting.two_ends(|_| {});
+    stage.lose(|packet| packet.carries(RequestKind::Decide));
+    let writing = stage.begin_puts(ends.stamping, ["k1", "z1"]);
+    stage.finish(writing);
+    stage.run_for(SECOND / 2);
+    stage.ask(ends.slow[0], Request::of([scan()]));
     stage
 }
 

@@ -76,6 +76,29 @@ pub fn the_votes_never_reach_the_managers(casting: Casting) -> Stage {
     stage
 }
 
+/// The reader hears of the first cut, and the replicas answer at the second, which is above z1.
+pub fn a_doubled_request_gets_a_later_cut(casting: Casting) -> Stage {
+    let (mut stage, Ends { stamping, sequencer, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
+    stage.lose(|packet| packet.carries(MessageKind::SequencerSilent));
+    let handover = stage.hold(|packet| packet.carries(MessageKind::Stamp));
+    let writing = stage.begin_puts(stamping, ["z1"]);
+    stage.await_catch(&handover);
+
+    let request = stage.echo(|packet| packet.carries(MessageKind::Cut));
+    let cut = stage.hold(|packet| packet.carries(ReplyKind::Cut));
+    let queries = stage.lose(move |packet| packet.carries(RequestKind::Read) && packet.from == sequencer);
+    let reading = stage.begin(reader, [scan_z()]);
+    stage.await_catch(&queries);
+    stage.lift(queries);
+    stage.lift(handover);
+    stage.finish(writing);
+    stage.lift(request);
+    stage.run_for(SECOND / 4);
+    stage.lift(cut);
+    stage.finish(reading);
+    stage
+}
+
 #[test]
 fn a_stamp_waits_at_the_managers_for_its_votes() {
     (0..TELLINGS).into_par_iter().for_each(|seed| {

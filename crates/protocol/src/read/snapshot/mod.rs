@@ -1,6 +1,7 @@
 //! Chooses a timestamp that divides the writes to some ranges as one instant would.
 
 mod choice;
+mod cutting;
 mod fence_request;
 mod fencing;
 mod moves;

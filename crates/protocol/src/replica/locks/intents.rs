@@ -94,7 +94,7 @@ impl Intents {
 
     /// Notes that the transaction cannot commit below `earliest`.
     pub fn raise_earliest(&mut self, id: TxnId, earliest: Timestamp) {
-        self.change_earliest(id, |known| known.max(earliest));
+        self.change_earliest(id, |intent| intent.earliest.max(earliest));
     }
 
     /// Has every reader wait for the transaction, whatever this replica has proposed for it.
@@ -102,9 +102,9 @@ impl Intents {
         self.change_earliest(id, |_| Timestamp::ZERO);
     }
 
-    fn change_earliest(&mut self, id: TxnId, change: impl Fn(Timestamp) -> Timestamp) {
+    pub fn change_earliest(&mut self, id: TxnId, change: impl Fn(&Intent) -> Timestamp) {
         for (_, intent) in self.intents.range_mut(of(id)) {
-            let earliest = change(intent.earliest);
+            let earliest = change(intent);
             if earliest == intent.earliest {
                 continue;
             }

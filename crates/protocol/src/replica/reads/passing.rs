@@ -13,7 +13,9 @@ use crate::io::Io;
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::types::{Bug, Event, KeyRange, Sender, Timestamp};
-use crate::wire::{Decision, Message, ReadMode, StampQuery, StampReport, StampState, TxnId};
+use crate::wire::{
+    Decision, Intent, Message, ReadMode, RecentStamps, StampQuery, StampReport, StampState, TxnId,
+};
 
 impl PendingReply {
     /// The other readers are about to write, or need an instant at which nobody holds a lock.
@@ -80,6 +82,24 @@ impl Participant {
         states.retain(|(_, state)| !matches!(state, StampState::Committed(_)));
         if !states.is_empty() {
             self.let_readers_pass(io, replicas, asked_at, &states.into_iter().collect());
+        }
+    }
+
+    /// A stamp is above every proposal that has counted. So if this replica's is above `after` and the writer is not listed, it
+    /// commits above `until`, or has done without this replica, and then another of each reader's majority has the lock.
+    pub fn on_recent_stamps(&mut self, io: &Io, sequencer: Sender, stamps: &RecentStamps) {
+        let is_later = |intent: &Intent| {
+            intent.stamper == Some(sequencer)
+                && (intent.earliest.max(intent.id.at) > stamps.after
+                    || io.planted(Bug::PassBelowRecentStamps))
+                && intent.earliest <= stamps.until
+                && stamps.stamped.binary_search(&intent.id.into()).is_err()
+        };
+        let ids = Vec::from_iter(self.intents.iter().filter(|it| is_later(it)).map(|intent| intent.id));
+        for id in ids {
+            // Of a transaction's intents in several segments, one may have counted and another not.
+            self.intents
+                .change_earliest(id, |it| if is_later(it) { stamps.until.next() } else { it.earliest });
         }
     }
 

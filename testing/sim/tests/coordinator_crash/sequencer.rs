@@ -117,7 +117,7 @@ fn a_reader_learns_the_outcome_from_the_sequencer_while_the_coordinator_is_silen
     let before = ring.events();
     let mut is_cut_off = false;
     ring.intercept(move |packet| {
-        let was_cut_off = is_cut_off;
+        let was_cut_off = is_cut_off && !packet.carries(MessageKind::UnstampedVotes);
         is_cut_off |= packet.carries(MessageKind::Stamp);
         if was_cut_off && packet.from == coordinator {
             Fate::Hold

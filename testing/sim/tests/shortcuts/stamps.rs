@@ -76,19 +76,22 @@ pub fn the_votes_never_reach_the_managers(casting: Casting) -> Stage {
     stage
 }
 
-/// The reader hears of the first cut, and the replicas answer at the second, which is above z1.
+/// The replicas of k1 answer at the first cut, and those of z1 at the second. The writer of both lies between.
 pub fn a_doubled_request_gets_a_later_cut(casting: Casting) -> Stage {
-    let (mut stage, Ends { stamping, sequencer, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
+    let (mut stage, Ends { k, stamping, sequencer, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
     stage.lose(|packet| packet.carries(MessageKind::SequencerSilent));
     let handover = stage.hold(|packet| packet.carries(MessageKind::Stamp));
-    let writing = stage.begin_puts(stamping, ["z1"]);
+    let writing = stage.begin_puts(stamping, ["k1", "z1"]);
     stage.await_catch(&handover);
 
     let request = stage.echo(|packet| packet.carries(MessageKind::Cut));
     let cut = stage.hold(|packet| packet.carries(ReplyKind::Cut));
-    let queries = stage.lose(move |packet| packet.carries(RequestKind::Read) && packet.from == sequencer);
-    let reading = stage.begin(reader, [scan_z()]);
+    let queries = stage.lose(move |packet| {
+        packet.carries(RequestKind::Read) && packet.from == sequencer && !k.contains(&packet.to)
+    });
+    let reading = stage.begin(reader, [scan(), scan_z()]);
     stage.await_catch(&queries);
+    stage.run_for(SECOND / 10);
     stage.lift(queries);
     stage.lift(handover);
     stage.finish(writing);

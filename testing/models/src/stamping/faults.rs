@@ -1,37 +1,35 @@
 //! What makes nodes lose state: a change of view, garbage collection and restarts.
 
-use super::{Acceptance, DELETE, EVICTED, Flaw, NEWCOMER, PUT, Quorum, Replica, Sequencer, Stamping, State};
+use super::{Acceptance, DELETE, EVICTED, NEWCOMER, PUT, Quorum, Replica, Sequencer, State};
 use crate::demand;
 
-impl Stamping {
-    /// The evicted member goes on serving the old view, unless it is one of the sources.
-    pub(super) fn hand_off(&self, state: &mut State, sources: Quorum, is_thin: bool) -> Option<()> {
-        let mut newcomer = Replica { view: Some(1), ..Replica::default() };
-        for source in state.members_of(sources)? {
-            newcomer.clock = newcomer.clock.max(source.clock);
-            newcomer.applied = newcomer.applied.union(source.applied);
-            newcomer.floor = newcomer.floor.max(source.floor);
-            newcomer.has_promised |= source.has_promised;
-            for (ours, theirs) in newcomer.intents.iter_mut().zip(source.intents) {
-                *ours = ours.or(theirs.map(|_| 0));
-            }
-            let own_in = self.has(Flaw::InheritedAcceptanceCounts).then_some(1);
-            let inherited = source.acceptance.map(|it| Acceptance { is_synced: true, own_in, ..it });
-            newcomer.acceptance = newcomer.acceptance.or(inherited);
+/// The evicted member goes on serving the old view, unless it is one of the sources.
+pub(super) fn hand_off(state: &mut State, sources: Quorum, is_thin: bool) -> Option<()> {
+    let mut newcomer = Replica { view: Some(1), ..Replica::default() };
+    for source in state.members_of(sources)? {
+        newcomer.clock = newcomer.clock.max(source.clock);
+        newcomer.applied = newcomer.applied.union(source.applied);
+        newcomer.floor = newcomer.floor.max(source.floor);
+        newcomer.tombstone_gc_ts = newcomer.tombstone_gc_ts.max(source.tombstone_gc_ts);
+        newcomer.has_promised |= source.has_promised;
+        for (ours, theirs) in newcomer.intents.iter_mut().zip(source.intents) {
+            *ours = ours.or(theirs.map(|_| 0));
         }
-        if is_thin {
-            // The full members have every write up to a thin one's base.
-            newcomer.floor = newcomer.floor.max(state.newest(newcomer.applied, u8::MAX)?.0);
-            demand(state.replicas[..2].iter().all(|member| has_all_up_to(state, member, newcomer.floor)))?;
-        }
-        drop_versions_below_floor(state, &mut newcomer);
-        *state.replica(NEWCOMER) = newcomer;
-        (0..EVICTED).for_each(|node| state.replica(node).view = Some(1));
-        if sources.members.has(EVICTED) {
-            *state.replica(EVICTED) = Replica::default();
-        }
-        Some(())
+        let inherited = source.acceptance.map(|it| Acceptance { is_synced: true, own_in: None, ..it });
+        newcomer.acceptance = newcomer.acceptance.or(inherited);
     }
+    if is_thin {
+        // The full members have every write up to a thin one's base.
+        newcomer.floor = newcomer.floor.max(state.newest(newcomer.applied, u8::MAX)?.0);
+        demand(state.replicas[..2].iter().all(|member| has_all_up_to(state, member, newcomer.floor)))?;
+    }
+    drop_versions_below_floor(state, &mut newcomer);
+    *state.replica(NEWCOMER) = newcomer;
+    (0..EVICTED).for_each(|node| state.replica(node).view = Some(1));
+    if sources.members.has(EVICTED) {
+        *state.replica(EVICTED) = Replica::default();
+    }
+    Some(())
 }
 
 fn has_all_up_to(state: &State, replica: &Replica, at: u8) -> bool {
@@ -55,6 +53,7 @@ pub(super) fn collect(state: &mut State, node: u8) -> Option<()> {
     demand(state.reader.timestamps.iter().flatten().all(|&(at, _)| at >= deleted_at))?;
     let mut replica = *state.replica(node);
     replica.floor = replica.floor.max(deleted_at);
+    replica.tombstone_gc_ts = deleted_at;
     drop_versions_below_floor(state, &mut replica);
     *state.replica(node) = replica;
     Some(())
@@ -82,9 +81,10 @@ pub(super) fn forget_stamps(state: &mut State) -> Option<()> {
     Some(())
 }
 
-pub(super) fn restart_sequencer(state: &mut State) -> Option<()> {
+pub(super) fn restart_sequencer(state: &mut State, is_behind: bool) -> Option<()> {
     forget_stamps(state)?;
-    let Sequencer { lists_sent, .. } = state.sequencer;
-    state.sequencer = Sequencer { has_restarted: true, lists_sent, ..Sequencer::default() };
+    let Sequencer { lists_sent, clock, .. } = state.sequencer;
+    let clock = if is_behind { 0 } else { clock };
+    state.sequencer = Sequencer { has_restarted: true, clock, lists_sent, ..Sequencer::default() };
     Some(())
 }

@@ -140,6 +140,7 @@ struct Replica {
     applied: Set,
     /// It keeps no version up to this timestamp, since it is thin or has collected them.
     floor: u8,
+    tombstone_gc_ts: u8,
     has_promised: bool,
     acceptance: Option<Acceptance>,
 }
@@ -180,6 +181,7 @@ struct Page {
     attempt: u8,
     /// The timestamp and the writer of the newest version.
     newest: Option<(u8, u8)>,
+    tombstone_gc_ts: u8,
     shows_accepted_put: bool,
 }
 
@@ -298,7 +300,9 @@ pub enum Action {
     Restart {
         node: u8,
     },
-    RestartSequencer,
+    RestartSequencer {
+        is_behind: bool,
+    },
     ForgetStamps,
 }
 
@@ -326,14 +330,17 @@ impl Model for Stamping {
         let is_reading = state.reader.answer.is_none();
         actions.push(CountAcceptances);
         actions.extend([SendList, Cut].into_iter().filter(|_| is_reading));
-        actions.extend([RestartSequencer, ForgetStamps].into_iter().filter(|_| self.amnesia));
+        if self.amnesia {
+            actions.push(ForgetStamps);
+            actions.extend([false, true].map(|is_behind| RestartSequencer { is_behind }));
+        }
         for node in (0..NODES).filter(|&node| state.replicas[usize::from(node)].view.is_some()) {
             actions
                 .extend(writers.clone().flat_map(|writer| [Lock { writer, node }, Apply { writer, node }]));
             actions.extend(quorums().map(Some).chain([None]).map(|votes| Accept { node, votes }));
             actions.push(Sync { node });
-            // Without a handoff the nodes are alike, so the reader may as well ask the first two.
-            if is_reading && (self.handoff || node < 2) {
+            // The first two nodes are alike, so the reader does without one of them.
+            if is_reading && node != 1 {
                 actions.push(TakeList { node });
                 actions.extend(attempts.clone().map(|attempt| Read { node, attempt }));
                 actions.extend((self.cover && node == 0).then_some(LockRoot { node }));
@@ -371,10 +378,10 @@ impl Model for Stamping {
             Action::Fence { quorum } => reads::fence(state, quorum),
             Action::Read { node, attempt } => self.read_page(state, node, attempt),
             Action::Combine { quorum, attempt } => self.combine(state, quorum, attempt),
-            Action::HandOff { sources, is_thin } => self.hand_off(state, sources, is_thin),
+            Action::HandOff { sources, is_thin } => faults::hand_off(state, sources, is_thin),
             Action::Collect { node } => faults::collect(state, node),
             Action::Restart { node } => faults::restart(state, node),
-            Action::RestartSequencer => faults::restart_sequencer(state),
+            Action::RestartSequencer { is_behind } => faults::restart_sequencer(state, is_behind),
             Action::ForgetStamps => faults::forget_stamps(state),
         }?;
         next.drop_what_cannot_matter();

@@ -66,13 +66,20 @@ impl Stamping {
         demand(!awaits_delete)?;
         let mut shows_accepted_put = false;
         if awaits_put {
-            let acceptance = replica.acceptance.filter(|it| it.own_in == replica.view)?;
+            let acceptance = replica
+                .acceptance
+                .filter(|it| it.own_in == replica.view || self.has(Flaw::InheritedAcceptanceCounts))?;
             shows_accepted_put = acceptance.proposal.stamp <= at;
             demand(!shows_accepted_put || source != Source::Fence && self.may_show(state, &replica)?)?;
         }
         let newest = state.newest(replica.applied, at);
-        state.reader.pages[usize::from(node)] =
-            Some(Page { view: replica.view?, attempt, newest, shows_accepted_put });
+        state.reader.pages[usize::from(node)] = Some(Page {
+            view: replica.view?,
+            attempt,
+            newest,
+            tombstone_gc_ts: replica.tombstone_gc_ts,
+            shows_accepted_put,
+        });
         state.replica(node).clock = replica.clock.max(at);
         Some(())
     }
@@ -97,7 +104,9 @@ impl Stamping {
             |page: &Page| page.view == quorum.view && (page.attempt == attempt || self.has(Flaw::MixCuts));
         let page_of = |node| reader.pages[usize::from(node)].filter(counts);
         let pages: Vec<Page> = quorum.members.iter().map(page_of).collect::<Option<_>>()?;
-        let is_committed = matches!(pages.iter().filter_map(|page| page.newest).max(), Some((_, PUT)));
+        let is_collected = |at| pages.iter().any(|page| page.newest.is_none() && at <= page.tombstone_gc_ts);
+        let newest = pages.iter().filter_map(|page| page.newest).max();
+        let is_committed = matches!(newest, Some((at, PUT)) if !is_collected(at));
         let has_found = match pages.iter().filter(|page| page.shows_accepted_put).count() {
             _ if is_committed => true,
             0 => false,

@@ -5,11 +5,13 @@ use torc_protocol::{Kind, MessageKind, Packet};
 use super::{Image, MachineId, World};
 
 /// Whoever sends one of these counts on its receiver, as does whoever sends a request.
-const JOBS: [MessageKind; 8] = [
+const JOBS: [MessageKind; 10] = [
     MessageKind::AskHotValue,
     MessageKind::ReadForCallers,
     MessageKind::Relay,
     MessageKind::Stamp,
+    MessageKind::UnstampedVotes,
+    MessageKind::RecentStamps,
     MessageKind::FollowFeed,
     MessageKind::SeatInvitation,
     MessageKind::WitnessMilestone,

@@ -51,13 +51,6 @@ enum Command {
     Sequencer(Sequencer),
     Stamping(Stamping),
     Thin(Thin),
-    /// Random walks through the model of stamped commits, for several of its cases at once.
-    WalkStamping {
-        #[command(flatten)]
-        model: Stamping,
-        #[arg(long, default_value_t = 10_000)]
-        seeds: u64,
-    },
     /// Random walks through the model of handovers.
     WalkHandover {
         #[command(flatten)]
@@ -96,7 +89,6 @@ fn main() -> ExitCode {
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Stamping(model) => exhaust(model),
-        Command::WalkStamping { model, seeds } => walk(&model, 0..seeds),
         Command::Thin(model) => exhaust(model),
         Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),
         Command::WalkThin { model, seeds } => walk(&model, 0..seeds),

@@ -18,6 +18,7 @@ use torc_models::residues::{self, Residues};
 use torc_models::roll_call::{self, RollCall};
 use torc_models::sequencer::{self, Sequencer};
 use torc_models::shared_reads::{self, SharedReads};
+use torc_models::stamping::{self, Stamping};
 use torc_models::thin::{self, Thin};
 use torc_models::vacancy::{self, Vacancy};
 use torc_models::waking::{self, Waking};
@@ -310,6 +311,42 @@ fn readers_may_pass_a_writer_that_has_no_stamp_yet() {
     let flaws = [ManagersVouch, StampBelowPassedReader, SequencerOutlivesItsRun];
     check(&flaws, |flaw| exhaust(Sequencer { snapshots: 1, flaw }));
     check(&[StampBeforeLocks, CutByReadersClock], |flaw| exhaust(Sequencer { snapshots: 2, flaw }));
+}
+
+#[test]
+fn a_digest_stands_for_the_votes_and_a_reader_learns_the_outcome() {
+    use stamping::Flaw::*;
+    let plain = Stamping { recovery: true, ..Stamping::default() };
+    let flaws = [AcceptWithoutDigest, AnswerMeansAccepted, TrustOneAcceptance, DropDoubtfulRow, MixCuts];
+    check(&flaws, |flaw| exhaust(Stamping { two_cuts: true, flaw, ..plain }));
+    let flaws = [StampAfterForgetting, ShowAcceptanceBeforeSync, CutAmongOtherWriters];
+    check(&flaws, |flaw| exhaust(Stamping { amnesia: true, flaw, ..plain }));
+}
+
+#[test]
+fn acceptances_of_a_stamp_count_only_in_their_own_view() {
+    use stamping::Flaw::*;
+    check(&[AcceptancesAcrossViews, InheritedAcceptanceCounts], |flaw| {
+        exhaust(Stamping { recovery: true, handoff: true, flaw, ..Stamping::default() })
+    });
+}
+
+#[test]
+fn an_accepted_put_brings_no_deleted_key_back() {
+    use stamping::Flaw::*;
+    check(&[ShowAcceptanceOverTombstone, ShowAcceptanceBelowCollected], |flaw| {
+        exhaust(Stamping { deletion: true, flaw, ..Stamping::default() })
+    });
+}
+
+#[test]
+fn readers_may_pass_a_writer_that_the_recent_stamps_leave_out() {
+    use stamping::Flaw::*;
+    let plain = Stamping { lists: 2, ..Stamping::default() };
+    check(&[ListWithoutFloor], |flaw| exhaust(Stamping { fence: true, flaw, ..plain }));
+    check(&[ListPassesEveryPart], |flaw| exhaust(Stamping { cover: true, flaw, ..plain }));
+    let flaws = [ListBeyondMemory, ListOfAnotherRun];
+    check(&flaws, |flaw| exhaust(Stamping { lists: 1, amnesia: true, flaw, ..plain }));
 }
 
 #[test]

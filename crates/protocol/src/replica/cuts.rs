@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::stamps::is_this_run;
 use crate::io::Io;
-use crate::types::{Bug, Event, Instant, NodeId, Timestamp};
+use crate::types::{Bug, Event, Incarnation, Instant, NodeId, Timestamp};
 use crate::wire::{
     Caller, CutRequest, EnclosedRead, Message, Query, ReadMode, RecentStamps, Reply, Request, ShortTxnId,
     TxnId,
@@ -89,4 +88,8 @@ impl Cuts {
     pub(super) fn forget_idle_replicas(&mut self) {
         self.told_until.retain(|_, until| *until > self.forgotten_until);
     }
+}
+
+pub(super) fn is_this_run(io: &Io, run: Incarnation) -> bool {
+    run == io.me.incarnation || io.planted(Bug::SequencerOutlivesItsRun)
 }

@@ -1,19 +1,15 @@
-//! A manager's side of a stamped commit: it joins the coordinator's votes to the sequencer's stamp, whichever comes first.
+//! The votes that wait at a manager for their stamps, and the stamps that wait for their votes.
 //!
-//! A sequencer stamps a transaction once, and names the digest of the votes that it has stamped. A manager accepts no others,
-//! so ballot 0 has one value. Nothing here is logged or promised: to drop votes or a list is only to lose a message.
+//! Nothing here is logged or promised, so to drop any of it is only to lose a message.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::participant::Participant;
-use super::server::Server;
-use super::state::Replica;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::types::{Event, Instant, Key, Timestamp, encoded_size};
-use crate::wire::{Acceptance, Ballot, Caller, Reply, Stamp, TxnId, ViewRef, Votes, VotesDigest};
+use crate::wire::{Acceptance, Caller, Reply, Stamp, TxnId, ViewRef, Votes, VotesDigest};
 
 /// Votes and stamps take about equally long to come. The answer to a list waits this long for the last votes.
 const WAIT_FOR_VOTES: Duration = Duration::from_millis(4);
@@ -30,16 +26,21 @@ pub(crate) struct StampedVotes {
 }
 
 #[derive(Debug)]
-struct List {
-    sequencer: Caller,
-    segment: ViewRef,
-    stamps: Vec<(Stamp, Acceptance)>,
+pub(super) struct List {
+    pub sequencer: Caller,
+    pub segment: ViewRef,
+    pub stamps: Vec<(Stamp, Acceptance)>,
     arrived: Instant,
     /// When the sequencer is told what has been accepted so far.
     answer_due: Instant,
 }
 
 impl List {
+    pub fn new(now: Instant, sequencer: Caller, segment: &ViewRef, stamps: &[Stamp]) -> Self {
+        let stamps = stamps.iter().map(|&stamp| (stamp, Acceptance::VotesMissing)).collect();
+        Self { sequencer, segment: segment.clone(), stamps, arrived: now, answer_due: Instant::NEVER }
+    }
+
     fn missing(&self) -> impl Iterator<Item = TxnId> {
         self.stamps.iter().filter(|(_, it)| *it == Acceptance::VotesMissing).map(|(stamp, _)| stamp.id)
     }
@@ -52,6 +53,28 @@ impl List {
 }
 
 impl StampedVotes {
+    /// Returns the lists that have been waiting for the transaction.
+    pub(super) fn add_votes(&mut self, id: TxnId, anchor: Key, votes: Arc<Votes>) -> Vec<List> {
+        if self.bytes >= MAX_VOTE_BYTES {
+            return Vec::new();
+        }
+        self.unstamped.entry((id, votes.digest(&anchor))).or_insert_with(|| {
+            let held = (anchor, votes);
+            self.bytes += encoded_size(&held);
+            held
+        });
+        self.lists.extract_if(.., |list| list.missing().any(|missing| missing == id)).collect()
+    }
+
+    pub(super) fn answer_or_keep(&mut self, io: &mut Io, mut list: List) {
+        self.lists.retain(|earlier| earlier.sequencer != list.sequencer);
+        if list.missing().next().is_none() || self.lists.len() >= MAX_WAITING_LISTS {
+            list.answer(io);
+        } else {
+            self.lists.push(List { answer_due: list.arrived + WAIT_FOR_VOTES, ..list });
+        }
+    }
+
     pub fn next_due(&self) -> Instant {
         self.lists.iter().map(|list| list.answer_due).min().unwrap_or(Instant::NEVER)
     }
@@ -76,7 +99,7 @@ impl StampedVotes {
     }
 
     /// The anchor, and the value that the stamp proposes.
-    fn take_value(&mut self, manager: &TxnManager, stamp: Stamp) -> Option<(Key, Arc<Votes>)> {
+    pub(super) fn take_value(&mut self, manager: &TxnManager, stamp: Stamp) -> Option<(Key, Arc<Votes>)> {
         if let Some(held) = self.unstamped.remove(&(stamp.id, stamp.digest)) {
             self.bytes -= encoded_size(&held);
             return Some((held.0, Arc::new(Arc::unwrap_or_clone(held.1).stamped(stamp.at))));
@@ -87,72 +110,4 @@ impl StampedVotes {
             && Votes::clone(votes).stamped(Timestamp::ZERO).digest(anchor) == stamp.digest;
         is_the_same.then(|| (anchor.clone(), votes.clone()))
     }
-}
-
-impl Server {
-    pub fn on_votes(&mut self, io: &mut Io, id: TxnId, anchor: Key, votes: Arc<Votes>) {
-        let StampedVotes { unstamped, bytes, lists } = &mut self.stamped_votes;
-        if *bytes >= MAX_VOTE_BYTES {
-            return;
-        }
-        unstamped.entry((id, votes.digest(&anchor))).or_insert_with(|| {
-            let held = (anchor, votes);
-            *bytes += encoded_size(&held);
-            held
-        });
-        for list in Vec::from_iter(lists.extract_if(.., |list| list.missing().any(|missing| missing == id))) {
-            self.accept_list(io, list);
-        }
-    }
-
-    pub(super) fn on_stamps(&mut self, io: &mut Io, sequencer: Caller, segment: &ViewRef, stamps: &[Stamp]) {
-        let stamps = stamps.iter().map(|&stamp| (stamp, Acceptance::VotesMissing)).collect();
-        self.stamped_votes.lists.retain(|list| list.sequencer != sequencer);
-        let list = List { sequencer, segment: segment.clone(), stamps, arrived: io.now, answer_due: io.now };
-        self.accept_list(io, list);
-    }
-
-    /// The view is checked each time, since it may have changed while the list has waited.
-    fn accept_list(&mut self, io: &mut Io, mut list: List) {
-        let Self { replicas, participant, manager, stamped_votes, .. } = self;
-        let replica = match replicas.admit(io, &list.segment, true) {
-            Ok(replica) => replica,
-            Err(reply) => return io.reply(list.sequencer, reply),
-        };
-        for (stamp, acceptance) in &mut list.stamps {
-            if *acceptance == Acceptance::VotesMissing
-                && let Some((anchor, votes)) = stamped_votes.take_value(manager, *stamp)
-            {
-                *acceptance = accept(io, replica, participant, manager, stamp.id, &anchor, votes);
-            }
-        }
-        if list.missing().next().is_none() || stamped_votes.lists.len() >= MAX_WAITING_LISTS {
-            list.answer(io);
-        } else {
-            list.answer_due = list.arrived + WAIT_FOR_VOTES;
-            stamped_votes.lists.push(list);
-        }
-        participant.answer_unblocked(io, replicas);
-    }
-}
-
-fn accept(
-    io: &mut Io,
-    replica: &mut Replica,
-    participant: &mut Participant,
-    manager: &mut TxnManager,
-    id: TxnId,
-    anchor: &Key,
-    votes: Arc<Votes>,
-) -> Acceptance {
-    if !replica.range.contains(anchor) {
-        return Acceptance::Refused;
-    }
-    participant.mark(io, votes.passed(id));
-    let reply = manager.on_ballot(io, replica, id, anchor, Ballot::default(), Some(votes.clone()));
-    if !matches!(reply, Reply::AcceptedVotes) {
-        return Acceptance::Refused;
-    }
-    participant.note_acceptance(&replica.view, id, votes.decision());
-    Acceptance::Accepted
 }

@@ -1,6 +1,6 @@
 //! The steps of a stamped commit, and of its recovery.
 
-use super::{Acceptance, DELETE, Flaw, Outcome, PUT, Proposal, Quorum, Stamping, State};
+use super::{Acceptance, DELETE, Flaw, Outcome, PUT, Proposal, Quorum, Stamping, State, UNREAD};
 use crate::{demand, read};
 
 impl Stamping {
@@ -8,24 +8,27 @@ impl Stamping {
         let replica = &mut state.replicas[usize::from(node)];
         let txn = &mut state.writers[usize::from(writer)];
         let grant = &mut txn.grants[usize::from(replica.view?)][usize::from(node)];
-        demand(replica.intents[usize::from(1 - writer)].is_none())?;
-        let proposal = read(&mut replica.clock, 0);
-        if *grant == 0 {
-            *grant = proposal;
-        } else {
-            demand(self.deletion && writer == PUT && !state.prepared_twice.has(node))?;
-            demand(replica.intents[usize::from(PUT)].is_none())?;
-            state.prepared_twice.add(node);
+        demand(*grant == 0 && replica.intents[usize::from(1 - writer)].is_none())?;
+        *grant = read(&mut replica.clock, 0);
+        if txn.proposal.is_some() {
+            // A late or doubled prepare matters only to the reader.
+            demand(writer == PUT && node != UNREAD && state.reader.answer.is_none())?;
+            demand(replica.intents[usize::from(PUT)].is_none() && !state.prepared_late.has(node))?;
+            demand(self.deletion || !replica.applied.has(PUT))?;
+            state.prepared_late.add(node);
         }
-        replica.intents[usize::from(writer)].get_or_insert(proposal);
+        replica.intents[usize::from(writer)].get_or_insert(*grant);
         Some(())
     }
 
     pub(super) fn stamp(&self, state: &mut State, writer: u8, votes: Quorum) -> Option<()> {
         let txn = &mut state.writers[usize::from(writer)];
         let grants = votes.members.iter().map(|node| txn.grants[usize::from(votes.view)][usize::from(node)]);
-        demand(grants.clone().all(|grant| grant > 0) && !state.sequencer.has_restarted)?;
-        demand(txn.proposal.is_none() || txn.is_forgotten && self.has(Flaw::StampAfterForgetting))?;
+        let may_stamp = match txn.proposal {
+            None => grants.clone().all(|grant| grant > 0),
+            Some(first) => first.votes == votes && txn.is_forgotten && self.has(Flaw::StampAfterForgetting),
+        };
+        demand(may_stamp && !state.sequencer.has_restarted)?;
         let proposal = Proposal { votes, stamp: read(&mut state.sequencer.clock, grants.max()?) };
         (txn.proposal, txn.is_forgotten) = (Some(proposal), false);
         if writer == DELETE {

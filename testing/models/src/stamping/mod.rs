@@ -15,6 +15,8 @@ use crate::set::Set;
 
 /// The last takes the seat of the one before it.
 const NODES: u8 = 4;
+/// The first two nodes are alike, so the reader does without one of them.
+const UNREAD: u8 = 1;
 const EVICTED: u8 = 2;
 const NEWCOMER: u8 = 3;
 const VIEWS: u8 = 2;
@@ -204,8 +206,8 @@ pub struct State {
     /// What the recovery proposes at its higher ballot.
     recovery: Option<Outcome>,
     has_had_amnesia: bool,
-    /// The replicas at which the put's prepare has come again.
-    prepared_twice: Set,
+    /// The replicas at which the put's prepare has come after its stamp.
+    prepared_late: Set,
     has_two_outcomes: bool,
 }
 
@@ -219,20 +221,6 @@ impl State {
         let replicas = self.replicas;
         let members = quorum.members.iter().map(move |node| replicas[usize::from(node)]);
         members.clone().all(|member| member.view == Some(quorum.view)).then_some(members)
-    }
-
-    /// Keeps the states few. A stamped writer's proposals are never used again, and nor is what only the reader needed.
-    fn drop_what_cannot_matter(&mut self) {
-        for txn in self.writers.iter_mut().filter(|txn| txn.proposal.is_some()) {
-            txn.grants = txn.grants.map(|view| view.map(|proposal| proposal.min(1)));
-        }
-        if self.reader.answer.is_some() {
-            (self.reader.pages, self.sequencer.list) = Default::default();
-            for replica in &mut self.replicas {
-                replica.intents = replica.intents.map(|intent| intent.map(|_| 0));
-                replica.root_intent = None;
-            }
-        }
     }
 
     /// The timestamp and the writer of the last commit among `writers` up to `at`.
@@ -310,6 +298,31 @@ impl Stamping {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
+
+    /// Keeps the states few, by clearing what no later step can read.
+    fn drop_what_cannot_matter(&self, state: &mut State) {
+        for txn in state.writers.iter_mut().filter(|txn| txn.proposal.is_some()) {
+            txn.grants = Default::default();
+        }
+        if state.writers[..=usize::from(self.deletion)].iter().any(|txn| txn.proposal.is_none()) {
+            return;
+        }
+        let may_be_copied = self.handoff && state.replicas[0].view == Some(0);
+        let may_be_fenced = self.fence && state.reader.timestamps[0].is_none();
+        for (node, replica) in (0..).zip(&mut state.replicas) {
+            let Replica { view, has_promised, acceptance, applied, floor, .. } = *replica;
+            let manager = Replica { view, has_promised, acceptance, ..Replica::default() };
+            let is_done = node == UNREAD || state.reader.pages[usize::from(node)].is_some();
+            if state.reader.answer.is_some() {
+                *replica = manager;
+            } else if is_done && !may_be_copied && !may_be_fenced {
+                *replica = if self.deletion { Replica { applied, floor, ..manager } } else { manager };
+            } else {
+                continue;
+            }
+            state.prepared_late.add(node);
+        }
+    }
 }
 
 impl Model for Stamping {
@@ -339,8 +352,7 @@ impl Model for Stamping {
                 .extend(writers.clone().flat_map(|writer| [Lock { writer, node }, Apply { writer, node }]));
             actions.extend(quorums().map(Some).chain([None]).map(|votes| Accept { node, votes }));
             actions.push(Sync { node });
-            // The first two nodes are alike, so the reader does without one of them.
-            if is_reading && node != 1 {
+            if is_reading && node != UNREAD {
                 actions.push(TakeList { node });
                 actions.extend(attempts.clone().map(|attempt| Read { node, attempt }));
                 actions.extend((self.cover && node == 0).then_some(LockRoot { node }));
@@ -384,7 +396,7 @@ impl Model for Stamping {
             Action::RestartSequencer { is_behind } => faults::restart_sequencer(state, is_behind),
             Action::ForgetStamps => faults::forget_stamps(state),
         }?;
-        next.drop_what_cannot_matter();
+        self.drop_what_cannot_matter(&mut next);
         Some(next)
     }
 

@@ -3,7 +3,7 @@
 //! A replica that is a manager of the writer need not wait for the decision. It sends the rows beside its page, and thereby says
 //! that it has accepted their votes at ballot 0. If a majority of one view says so, the votes are chosen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::parked::PendingReply;
@@ -11,28 +11,8 @@ use crate::io::Io;
 use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
-use crate::types::{Direction, Key, Timestamp};
+use crate::types::{Direction, Key};
 use crate::wire::{Decision, Query, ReadMode, Row, Slice, TxnId, View};
-
-/// The stamped commits that this run has itself accepted, each with the view in which it did. An inherited acceptance would
-/// count one manager's twice.
-#[derive(Debug, Default)]
-pub(crate) struct OwnAcceptances(BTreeMap<TxnId, (Arc<View>, Decision)>);
-
-impl OwnAcceptances {
-    pub fn forget(&mut self, id: TxnId) {
-        self.0.remove(&id);
-    }
-
-    pub fn forget_below(&mut self, at: Timestamp) {
-        self.0 = self.0.split_off(&TxnId { at, nonce: 0 });
-    }
-
-    fn in_view(&self, view: &View, id: TxnId) -> Option<&Decision> {
-        let (accepted_in, decision) = self.0.get(&id)?;
-        (accepted_in.id() == view.id() && accepted_in.range == view.range).then_some(decision)
-    }
-}
 
 /// The locks whose rows a reply shows as accepted: the number of the page, the writer and the key.
 pub(super) type ShownLocks = BTreeSet<(usize, TxnId, Key)>;
@@ -41,7 +21,7 @@ impl Participant {
     /// The readers that need wait no longer are left for `answer_unblocked`.
     pub(in crate::replica) fn note_acceptance(&mut self, view: &Arc<View>, id: TxnId, decision: Decision) {
         let Decision::Commit { at, .. } = decision else { return };
-        self.own_acceptances.0.insert(id, (view.clone(), decision));
+        self.own_acceptances.note(view, id, decision);
         self.intents.raise_earliest(id, at);
         for parked in &mut self.parked {
             // Such a reader looks at all the locks again before it is answered.
@@ -64,7 +44,7 @@ impl Participant {
         slice: &Slice,
         room: &mut usize,
     ) -> Vec<(TxnId, Row)> {
-        if !query.is_at_cut() || self.own_acceptances.0.is_empty() {
+        if !query.is_at_cut() || self.own_acceptances.is_empty() {
             return Vec::new();
         }
         let mut locks = self.intents.locked_keys_in(&slice.range);

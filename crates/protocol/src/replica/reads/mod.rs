@@ -1,10 +1,11 @@
 //! A replica's side of every kind of read.
 
-pub(super) mod accepted;
+mod accepted;
 pub(super) mod changes;
 pub(super) mod concurrent_writers;
 pub(super) mod fenced;
 pub(super) mod last_writes;
+pub(super) mod own_acceptances;
 pub(super) mod parked;
 pub(super) mod passing;
 pub(super) mod point;

@@ -3,7 +3,7 @@
 //! Each replica shows the undecided rows whose votes it has accepted as a manager. Those that the whole majority shows have
 //! committed. One that only some show may have too, so the page ends before it, and the next round waits for its outcome.
 
-use super::pages::{PageEnd, Rows};
+use super::scan::{PageEnd, Rows};
 use crate::io::Io;
 use crate::types::{Bug, Event, Key};
 use crate::wire::{PackedPage, Slice};

@@ -4,6 +4,7 @@
 //! whether the second has missed the write or has seen a later deletion.
 
 use super::learning::add_chosen_rows;
+use super::scan::{PageEnd, Rows};
 use crate::io::Io;
 use crate::types::{Bug, Event, Key, Timestamp};
 use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
@@ -13,21 +14,6 @@ pub(super) struct ReplicaReply {
     answers: std::vec::IntoIter<SliceAnswer>,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
-}
-
-/// The true rows of a slice, as far as the replies show them.
-pub(super) struct Rows {
-    pub rows: Vec<Row>,
-    pub end: PageEnd,
-}
-
-#[derive(PartialEq, Eq)]
-pub(super) enum PageEnd {
-    Whole,
-    After(Key),
-    /// Just before this key, which one replica has alive and another may have a later tombstone for, or whose writer
-    /// may have committed.
-    InDoubtOf(Key),
 }
 
 /// One replica's page of one slice.

@@ -1,13 +1,27 @@
 //! The progress of reading one range, page by page.
 
 use super::facts::{Need, Seen};
-use super::pages::{PageEnd, Rows};
-use crate::types::{Detail, KeyRange, Timestamp};
-use crate::wire::Slice;
+use crate::types::{Detail, Key, KeyRange, Timestamp};
+use crate::wire::{Row, Slice};
 
 const WIDEST: usize = 32;
 /// A scan that needs no more rows than this guesses from each page how many more segments it will take.
 const SHORT_PAGE: usize = 256;
+
+/// The true rows of a slice, as far as the replies show them.
+pub(super) struct Rows {
+    pub rows: Vec<Row>,
+    pub end: PageEnd,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum PageEnd {
+    Whole,
+    After(Key),
+    /// Just before this key, which one replica has alive and another may have a later tombstone for, or whose writer
+    /// may have committed.
+    InDoubtOf(Key),
+}
 
 #[derive(Debug)]
 pub(super) struct Scan {

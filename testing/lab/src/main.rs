@@ -1,6 +1,7 @@
 //! The `torc-lab` command: tools that test torc from outside, and that an operator does not need.
 
 mod day;
+mod skeleton;
 mod stress;
 
 use std::process::ExitCode;
@@ -24,6 +25,8 @@ enum Command {
     Audit(Box<torc_audit::Args>),
     /// Offer a load that piles up in one place: a sorted import, or a hot range, key or tail
     Stress(stress::Args),
+    /// Measure the least that the mix can cost here: its messages and syncs, without any logic
+    Skeleton(skeleton::Args),
 }
 
 fn main() -> ExitCode {
@@ -38,6 +41,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Day(args) => day::run(&args),
         Command::Bench(args) => torc_bench::run(*args),
         Command::Audit(args) => torc_audit::run(&args),
+        Command::Skeleton(args) => skeleton::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Stress(args) => {
             stress::run(args)?;
             Ok(ExitCode::SUCCESS)

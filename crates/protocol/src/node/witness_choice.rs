@@ -35,7 +35,14 @@ pub(super) fn choose_witnesses(
         }
     }
 
-    let live = ring.contacts.live(cx).into_iter().filter(|contact| !contact.leaving);
+    // Nearly always no contact could improve on the choice, and ranking them all was much of an idle node's work.
+    let by_site = count_by_site(&chosen);
+    let most = by_site.values().max().copied().unwrap_or(0);
+    let has_too_few = |site: &str| by_site.get(site).copied().unwrap_or(0) + 1 < most;
+    let may_improve =
+        chosen.len() < WITNESSES || ring.contacts.all().any(|it| has_too_few(&it.location.site));
+    let live = if may_improve { ring.contacts.live(cx) } else { Vec::new() };
+    let live = live.into_iter().filter(|contact| !contact.leaving);
     let mut free = Vec::from_iter(
         live.filter(|contact| present.iter().all(|witness| witness.peer.id != contact.peer.id))
             .map(|contact| Witness { peer: contact.peer, location: contact.location.clone() })
@@ -68,12 +75,17 @@ pub(super) fn due_for_probes(cx: &Context, present: &[Witness]) -> Vec<Peer> {
     present.iter().map(|witness| witness.peer).filter(is_quiet).collect()
 }
 
+fn count_by_site(witnesses: &[Witness]) -> BTreeMap<&str, usize> {
+    let mut by_site = BTreeMap::new();
+    witnesses.iter().for_each(|it| *by_site.entry(&*it.location.site).or_insert(0) += 1);
+    by_site
+}
+
 /// Fills `chosen` up from the sites that have the fewest, and then swaps for as long as that evens them out.
 fn spread_over_sites(chosen: &mut Vec<Witness>, mut free: Vec<Witness>) {
-    loop {
-        let mut by_site = BTreeMap::new();
-        chosen.iter().for_each(|it| *by_site.entry(it.location.site.clone()).or_insert(0) += 1);
-        let at_site_of = |witness: &Witness| by_site.get(&witness.location.site).copied().unwrap_or(0usize);
+    while !free.is_empty() {
+        let by_site = count_by_site(chosen);
+        let at_site_of = |witness: &Witness| by_site.get(&*witness.location.site).copied().unwrap_or(0usize);
         let Some(best) = (0..free.len()).min_by_key(|&index| at_site_of(&free[index])) else { return };
         if chosen.len() >= WITNESSES {
             let is_crowded = |&index: &usize| at_site_of(&chosen[index]) > at_site_of(&free[best]) + 1;

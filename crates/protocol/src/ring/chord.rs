@@ -205,8 +205,8 @@ impl Ring {
     /// Whom to probe at this tick, each with the rank of the pointer to ask it for, if any.
     ///
     /// These are everyone who is watched or in doubt, some partners, one other contact, the successor and one
-    /// pointer. While most partners are quiescent, one partner is enough, and the last three take turns. The
-    /// successor and the pointer are still asked at every tick while pointers are changing, and the successor is always
+    /// pointer. While most partners are quiescent, they are probed only in the packets of their heartbeats, and the last
+    /// three take turns. The successor and the pointer are still asked at every tick while pointers are changing, and the successor is always
     /// asked at least whether it is alive.
     fn choose_probes(&mut self, cx: &Context) -> BTreeMap<NodeId, (Peer, Option<u8>)> {
         let is_quiescent =
@@ -217,7 +217,8 @@ impl Ring {
         let asks_pointer = !is_quiescent || is_shifting || self.ticks % 3 == 2;
         self.watch_stale_neighbours();
         self.watch_nearest_neighbours(cx);
-        self.watch_some_partners(cx, if is_quiescent { 1 } else { PARTNERS_PER_TICK });
+        let sends_heartbeats = !is_quiescent || self.ticks.is_multiple_of(QUIESCENT_TICKS.into());
+        self.watch_some_partners(cx, if sends_heartbeats { PARTNERS_PER_TICK } else { 0 });
 
         let mut probes = BTreeMap::new();
         for peer in std::mem::take(&mut self.watched).into_values() {

@@ -133,13 +133,11 @@ impl Contacts {
         self.cutoff = now - lifetime;
         self.recent_from = now - cx.io.tuning.probe_interval * RECENT;
         self.gateways.retain(|_, gateway| gateway.issued >= self.recent_from);
-        let mut loose: Vec<&Arc<NodeDescriptor>> =
-            self.all().filter(|descriptor| !pinned(descriptor.peer.id)).collect();
-        loose.sort_by_key(|descriptor| std::cmp::Reverse(descriptor.issued));
-        let (suspects, others): (Vec<_>, Vec<_>) = loose
-            .into_iter()
-            .map(|descriptor| descriptor.peer.id)
-            .partition(|&node| cx.peers.detector.suspects(node));
+        let loose = self.descriptors.iter().filter(|&(&node, _)| !pinned(node));
+        let mut loose = Vec::from_iter(loose.map(|(&node, it)| (std::cmp::Reverse(it.issued), node)));
+        loose.sort_unstable();
+        let (suspects, others): (Vec<_>, Vec<_>) =
+            loose.into_iter().map(|(_, node)| node).partition(|&node| cx.peers.detector.suspects(node));
         for node in
             suspects.into_iter().skip(MAX_SUSPECTS).chain(others.into_iter().skip(CAPACITY - MAX_SUSPECTS))
         {

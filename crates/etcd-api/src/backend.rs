@@ -10,7 +10,7 @@ use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 use torc_protocol::trace::Trace;
 
-use crate::Rights;
+use crate::{QuietRanges, Rights};
 
 /// A cheap handle to a node.
 pub trait Backend: Clone + Send + Sync + 'static {
@@ -37,6 +37,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
     /// Why this node cannot serve at present, if it cannot.
     fn health(&self) -> impl Future<Output = Result<(), String>> + Send {
         async { Ok(()) }
+    }
+
+    /// Where watches report that their ranges are quiet, if the node keeps notes of that.
+    fn quiet_ranges(&self) -> Option<&QuietRanges> {
+        None
     }
 
     /// The rights of the client on whose behalf this handle is used.

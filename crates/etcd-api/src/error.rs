@@ -48,6 +48,8 @@ pub enum Invalid {
         "torc: torc-request-id must be LEASE/LABEL or LEASE/LABEL/SEQUENCE, with decimal numbers and a label of up to 128 bytes"
     )]
     RequestId,
+    #[error("torc: torc-stale-read must be true or false")]
+    StaleRead,
     #[error("etcdserver: request is too large")]
     RequestTooLarge,
     #[error("torc: key is too large; the limit is {MAX_KEY_BYTES} bytes")]

@@ -21,6 +21,7 @@ use crate::host::OnRuntime;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
 use crate::queue::{Adoptions, Lookups, pin_fronts};
+use crate::stale::relax;
 use crate::timing::ServerTiming;
 use crate::translate::Call;
 use crate::unserved::unimplemented;
@@ -46,7 +47,9 @@ impl<B: Backend> Service<'_, B> {
         headers: &HeaderMap,
         remarks: &mut HeaderMap,
     ) -> Reply<C::Response> {
-        let transaction = self.admit(&call)?;
+        let mut transaction = self.admit(&call)?;
+        relax::<C>(&mut transaction, headers, remarks)?;
+        let is_stale = transaction.is_stale_read();
         let only_reads = !transaction.may_write();
         let (adoptions, lookups) = (Adoptions::of(&transaction), Lookups::of(&transaction));
         let transaction = pin_fronts(&call, transaction, self.0.rights());
@@ -71,7 +74,7 @@ impl<B: Backend> Service<'_, B> {
         };
         let response =
             call.answer(self.header(timestamp), lookups.own_outcome(adoptions.own_outcome(outcome)));
-        if only_reads && !self.sightings(&call, &response).is_empty() {
+        if only_reads && !is_stale && !self.sightings(&call, &response).is_empty() {
             return Box::pin(self.pin_sightings(&call, response, deadline)).await;
         }
         Ok(response)

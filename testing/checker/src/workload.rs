@@ -49,7 +49,7 @@ impl Kind {
         (Self::Delete, 4),
         (Self::DeleteRange, 2),
         (Self::Scan, 12),
-        (Self::Count, 2),
+        (Self::Count, 6),
         (Self::MultiRead, 10),
         (Self::Edit, 14),
         (Self::Mixed, 14),
@@ -119,7 +119,7 @@ impl Workload {
             Kind::Append => self.append(),
             Kind::Delete => Step::Delete(self.one_cell()),
             Kind::DeleteRange => Step::Delete(self.some_cells(3)),
-            Kind::Count => Step::Read(Read { count_only: true, ..Read::of(self.some_cells(12)) }),
+            Kind::Count => Step::Read(self.count()),
             Kind::Scan => Step::Read(self.scan()),
             Kind::NewestPage => Step::Read(self.newest_page()),
             Kind::Get | Kind::NextPage | Kind::PastRead => Step::Read(Read::of(self.one_cell())),
@@ -232,9 +232,10 @@ impl Workload {
     }
 
     fn any_read(&mut self) -> Read {
-        match self.rng.random_range(0..6) {
+        match self.rng.random_range(0..7) {
             0 => self.newest_page(),
             1 | 2 => self.scan(),
+            3 => self.count(),
             _ => Read::of(self.one_cell()),
         }
     }
@@ -242,6 +243,11 @@ impl Workload {
     fn scan(&mut self) -> Read {
         let limit = self.rng.random_ratio(2, 3).then(|| self.rng.random_range(1..=3));
         Read { limit, descending: self.rng.random(), ..Read::of(self.some_cells(16)) }
+    }
+
+    fn count(&mut self) -> Read {
+        let span = if self.rng.random() { self.some_cells(12) } else { self.listing() };
+        Read { count_only: true, ..Read::of(span) }
     }
 
     fn newest_page(&mut self) -> Read {

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
+use torc_models::count::Count;
 use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::era::orphan::Orphan;
@@ -43,6 +44,8 @@ enum Command {
     EraOrphan(Orphan),
     Vacancy(Vacancy),
     ReadLocks(ReadLocks),
+    /// A count by one replica
+    Count(Count),
     Residues(Residues),
     Mending(Mending),
     /// Callers that share a read, and nodes that keep hot values
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         Command::Mending(model) => exhaust(model),
         Command::SharedReads(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
+        Command::Count(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),

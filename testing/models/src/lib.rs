@@ -13,6 +13,7 @@
 //! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
 //! - [`expiry`]: the first majority to answer is enough to release an expired intent, and to resolve a timestamp;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
+//! - [`count`]: one replica may count the keys that no member of a majority has lately locked or written;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`shared_reads`]: so do callers that share a read, and nodes that keep hot values;
@@ -32,6 +33,7 @@
 
 pub mod choice;
 pub mod commit;
+pub mod count;
 pub mod cover;
 pub mod descent;
 pub mod era;

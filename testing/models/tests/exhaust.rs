@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
+use torc_models::count::{self, Count};
 use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::era::orphan::{self, Orphan};
@@ -442,6 +443,13 @@ fn read_locks_can_go_once_every_lock_is_held_and_the_timestamp_is_fixed() {
         ReleaseByUpperBound,
     ];
     check(&flaws, |flaw| exhaust(ReadLocks { flaw }));
+}
+
+#[test]
+fn one_replica_can_count_the_keys_that_a_majority_has_not_named() {
+    use count::Flaw::*;
+    let flaws = [ListWithoutMark, LocksAreNotListed, VersionsAreNotListed, OneListIsEnough, CounterMayLag];
+    check(&flaws, |flaw| exhaust(Count { flaw }));
 }
 
 #[test]

@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torc_checker::{Kind, Request, Span, Workload};
+use torc_checker::{Kind, Request, Span, Step, Workload};
 
 use crate::dice::Dice;
-use crate::world::{Schedule, World};
+use crate::world::{POSSIBLY_STALE, Schedule, World};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
@@ -87,7 +87,12 @@ impl Clients {
             } else {
                 self.dice.millis(longest / 7.0, longest)
             };
-            let (kind, request) = self.workload.next(client);
+            let (kind, mut request) = self.workload.next(client);
+            if let (Kind::Get, [Step::Read(read)]) = (kind, &mut request.success[..])
+                && self.dice.chance(0.15)
+            {
+                read.revision = Some(POSSIBLY_STALE);
+            }
             self.last_asked[client] = kind;
             world.submit(via, client, request, timeout);
         }

@@ -211,7 +211,7 @@ fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
     end_a_crowd_within(3 * SECOND);
 }
 
-/// An open bug (`journal/many-leases.md`).
+/// A limit, whose rate promise 45 gives (`journal/many-leases.md`).
 #[test]
 #[should_panic(expected = "some of a crowd are late")]
 fn a_crowd_of_leases_ends_within_a_second() {

@@ -21,6 +21,7 @@ mod lease_moves;
 mod lease_segments;
 mod leases;
 mod maintenance;
+mod near_replicas;
 mod overload;
 mod read_memory;
 mod refusals;

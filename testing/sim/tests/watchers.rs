@@ -10,7 +10,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
-use torc_sim::script::{PROMISE, SECOND, put};
+use torc_sim::script::{PROMISE, SECOND, put, write};
 use torc_sim::{CallId, Fate, Layout, MachineId, Scenario, Topology};
 
 const WRITE_EVERY: Duration = Duration::from_millis(10);
@@ -84,5 +84,28 @@ fn the_root_of_the_tree_can_change_without_a_stall() {
         crowd.ring.leave(root);
         let longest = crowd.append_for(8 * SECOND);
         assert!(longest < SECOND, "seed {seed}: a watcher waited for {longest:?}");
+    }
+}
+
+/// After a few busy batches a feed reads from a peer, whose own reader sleeps while nothing is written.
+#[test]
+fn a_request_for_progress_is_answered_promptly_just_after_a_burst_of_writes() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+    ring.settle();
+    for via in ring.running() {
+        let follow = |ring: &mut Scenario, position| {
+            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+            ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+            ring.run_for(SECOND / 5);
+            ring.next_progress().unwrap_or_else(|| panic!("{position:?} is late at {via:?}")).1
+        };
+        let mut after = follow(&mut ring, FollowFrom::Now);
+        for round in 0..8 {
+            write(&mut ring, via, |attempt| Request::of([put("k", format!("{via:?} {round} {attempt}"))]));
+            after = follow(&mut ring, FollowFrom::After(after));
+        }
+        for _ in 0..20 {
+            after = follow(&mut ring, FollowFrom::PromptlyAfter(after));
+        }
     }
 }

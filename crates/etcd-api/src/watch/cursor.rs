@@ -7,6 +7,7 @@ use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
+use super::quiet::skip_lull;
 use super::unchanged::skip_unchanged;
 use crate::backend::Backend;
 
@@ -31,10 +32,9 @@ pub async fn follow(
     }
     if let Err(FollowError::Collected { oldest, given_up_at }) = result
         && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
-        && range.only_key().is_some()
         // Otherwise the key may look unchanged only because the write that the client knows has been lost.
         && after >= given_up_at
-        && let Some(skipped) = Box::pin(skip_unchanged(backend, &range, after, oldest)).await
+        && let Some(skipped) = match range.only_key() { Some(_) => Box::pin(skip_unchanged(backend, &range, after, oldest)).await, None => Box::pin(skip_lull(backend, &range, after, oldest)).await, }
     {
         result = skipped;
     }

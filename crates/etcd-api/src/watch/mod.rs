@@ -5,10 +5,12 @@
 //! compacted once it is further behind than the ring keeps history.
 
 mod cursor;
+mod quiet;
 mod responses;
 mod session;
 mod unchanged;
 mod watcher;
 
 pub use cursor::Cursor;
+pub use quiet::QuietRanges;
 pub use session::watch;

@@ -92,6 +92,8 @@ struct Watch {
     watcher: Watcher,
     /// The client has been given every change up to here.
     after: Timestamp,
+    /// The revision of the last change in its range, or the one after which it began.
+    quiet_after: Timestamp,
     /// The revision of the last barrier that it has failed to reach in time.
     missed: Timestamp,
     /// It gets no changes until the node has found out whether its start has been compacted.
@@ -293,6 +295,7 @@ impl<B: Backend> Session<B> {
             Watch {
                 watcher,
                 after,
+                quiet_after: after,
                 missed: Timestamp::ZERO,
                 may_be_compacted,
                 last_told,
@@ -403,6 +406,11 @@ impl<B: Backend> Session<B> {
         let changes = &batch.changes[..batch.changes.len() - batch.above(until).len()];
         if let Some(last) = changes.last() {
             self.last_event = self.last_event.max(last.entry.modified);
+            watch.quiet_after = last.entry.modified;
+        } else if let Some(ranges) =
+            self.call.backend.quiet_ranges().filter(|_| !watch.watcher.wants_progress)
+        {
+            ranges.saw(&watch.watcher.topic.range, watch.quiet_after, until);
         }
         watch.after = until;
         watch.may_be_compacted = false;

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, Rights};
+use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, QuietRanges, Rights};
 use torc_protocol::api::{Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::digests::{DigestQuery, Digests};
@@ -77,6 +77,7 @@ pub struct Handle {
     /// Whether its requests count as those of clients.
     is_metered: bool,
     member_checks: Arc<MemberChecks>,
+    quiet_ranges: Option<Arc<QuietRanges>>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,
 }
@@ -97,10 +98,17 @@ impl Handle {
             unfitness,
             is_metered: true,
             member_checks: Arc::default(),
+            quiet_ranges: None,
             rights: Arc::new(Rights::everything()),
             meters,
             transport,
         }
+    }
+
+    pub(super) fn with_notes_of_quiet_ranges(self, history: Duration) -> Self {
+        let quiet_ranges = Arc::new(QuietRanges::new(history));
+        tokio::spawn(quiet_ranges.clone().keep_notes(self.for_own_use()));
+        Self { quiet_ranges: Some(quiet_ranges), ..self }
     }
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
@@ -265,6 +273,10 @@ impl Backend for Handle {
 
     async fn health(&self) -> Result<(), String> {
         check_health(self).await
+    }
+
+    fn quiet_ranges(&self) -> Option<&QuietRanges> {
+        self.quiet_ranges.as_deref()
     }
 
     fn rights(&self) -> &Rights {

@@ -5,6 +5,15 @@ use crate::types::{Change, FURTHEST_AHEAD, HOLD_LASTS, Instant, Refusal, Table, 
 use crate::wire::{Hold, Holds};
 
 impl Io {
+    /// Puts off garbage collection for a snapshot. One that takes longer to read than history is kept would otherwise start
+    /// again for ever.
+    pub fn hold_if_slow(&mut self, at: Timestamp, began: Instant) {
+        if self.now - began > self.tuning.history / 4 {
+            let until = self.timestamp() + self.tuning.history;
+            self.add_hold(Hold { at, until, is_requested: false });
+        }
+    }
+
     /// How far back the past is to be kept readable.
     pub fn oldest_kept(&mut self) -> Timestamp {
         let now = self.timestamp();

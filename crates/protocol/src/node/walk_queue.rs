@@ -130,6 +130,7 @@ fn walks_far(request: &Request) -> bool {
         Request::Pull(cursor) => {
             matches!(cursor.from, PullPosition::ChangeIndex(_)) && is_long_walk(cursor.after, cursor.until)
         }
+        Request::RecentKeys { .. } | Request::Count(_) => true,
         Request::TxnState(cursor) => !matches!(cursor, TxnStateCursor::Intents(_)),
         _ => false,
     }

@@ -18,6 +18,7 @@ pub(crate) use facts::{Facts, Need, Seen};
 pub(crate) use fetch::Fetch;
 pub(crate) use page_queue::{PageQueue, SHARED_READ_TIMEOUT};
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
+pub(crate) use round::timeout;
 pub(crate) use sharing::{SharedPageCall, only_page, popular_page};
 pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};
 pub(crate) use value_tree::{ValueDownload, on_value_query};

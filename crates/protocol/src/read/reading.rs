@@ -31,6 +31,7 @@ pub(crate) enum Audience {
     Peers,
 }
 
+#[derive(Debug)]
 pub(crate) struct Findings {
     pub facts: Facts,
     /// The timestamp at which the facts have been marked.

@@ -106,6 +106,10 @@ impl AdmissionQueue {
     pub fn admit(&mut self, cx: &mut Context, is_stopping: bool, answers: &mut Answers) -> Admitted {
         let mut admitted = Admitted::default();
         let now = cx.io.now;
+        // These need no clock, and no place in a window that is full of requests for a missing majority.
+        for arrival in self.arrivals.extract_if(.., |it| it.transaction.is_stale_read() && !is_stopping) {
+            admitted.add(cx, arrival, Segments::new());
+        }
         if cx.flow.is_cut_off {
             self.arrivals.drain(..).for_each(|arrival| arrival.refuse(cx, RefusalReason::CutOff, answers));
         }

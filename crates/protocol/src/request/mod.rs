@@ -4,6 +4,7 @@ mod admission_queue;
 mod client_request;
 mod column;
 mod compaction;
+mod counting;
 mod digesting;
 mod draft;
 mod evaluate;
@@ -12,7 +13,9 @@ mod permit;
 #[cfg(test)]
 mod plain_model_tests;
 mod planner;
+mod range_count;
 mod shared_page;
+mod stale_read;
 
 pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
 pub(crate) use client_request::ClientRequest;

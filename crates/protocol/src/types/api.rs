@@ -1,4 +1,5 @@
-//! What a client can ask of the ring. Every request is a [`Transaction`], and strictly serializable.
+//! What a client can ask of the ring. Every request is a [`Transaction`], and strictly serializable unless it asks
+//! for [`Read::POSSIBLY_STALE`].
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -46,6 +47,17 @@ impl Transaction {
             ([], [Operation::Read(read)]) => Some(read),
             _ => None,
         }
+    }
+
+    /// Its read, if that is at [`Read::POSSIBLY_STALE`].
+    pub(crate) fn stale_read(&self) -> Option<&Read> {
+        self.only_read()
+            .filter(|read| read.at == Some(Read::POSSIBLY_STALE) && read.range.only_key().is_some())
+    }
+
+    /// If so, it needs one replica and no majority.
+    pub fn is_stale_read(&self) -> bool {
+        self.stale_read().is_some()
     }
 
     /// Roughly what it touches.
@@ -179,6 +191,8 @@ pub struct Read {
 impl Read {
     /// As `at`, this means the present, and is refused as collected once any client has compacted the ring. No revision is so high.
     pub const PRESENT_UNLESS_COMPACTED: Timestamp = Timestamp(u64::MAX);
+    /// As `at` in a transaction that only reads one key, this means whichever timestamp the nearest replica has got to.
+    pub const POSSIBLY_STALE: Timestamp = Timestamp(u64::MAX - 1);
 
     pub fn is_of_present(&self) -> bool {
         matches!(self.at, None | Some(Self::PRESENT_UNLESS_COMPACTED))

@@ -20,6 +20,8 @@ pub const LEASES: &[u8] = b"\0\0lease/";
 pub const RENEWALS: &[u8] = b"\0\0renewal/";
 /// Written by any node whose clients' renewals are falling behind.
 pub const RENEWAL_BACKLOG: &[u8] = b"\0\0renewal-backlog";
+/// One row for each watched range that has long had no change.
+pub const QUIET_RANGES: &[u8] = b"\0\0quiet/";
 pub(crate) const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";

@@ -198,9 +198,7 @@ impl Feed {
                     return reader.advance(cx, shared, &self.topic, head, demand).map_ok(Arc::new);
                 }
                 FeedSource::Peer(upstream) => {
-                    if let Some(batch) =
-                        ready!(upstream.advance(cx, &self.topic, head, demand != Demand::Nobody))
-                    {
+                    if let Some(batch) = ready!(upstream.advance(cx, &self.topic, head, demand)) {
                         return Poll::Ready(Ok(batch));
                     }
                     self.source = FeedSource::Replicas(Box::new(ChangeReader::new(cx.io.now)));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::reader::Demand;
 use crate::quorum::Context;
 use crate::replica::MAX_SLEEP;
 use crate::types::changes::{ChangeBatch, Topic};
@@ -16,6 +17,8 @@ use crate::wire::{CallId, Message, Reply};
 
 /// How long a parent keeps a child waiting, before it says that it has nothing new.
 pub(super) const MAX_WAIT_OF_CHILD: Duration = Duration::from_millis(250);
+/// The root sleeps while nothing is written. So a feed that is asked for progress leaves the tree after this long without a batch.
+const PATIENCE_FOR_PROGRESS: Duration = Duration::from_millis(100);
 const MAX_REDIRECTIONS: u32 = 12;
 
 #[derive(Debug)]
@@ -40,11 +43,11 @@ impl Upstream {
         cx: &mut Context,
         topic: &Topic,
         after: Timestamp,
-        is_wanted: bool,
+        demand: Demand,
     ) -> Poll<Option<Arc<ChangeBatch>>> {
         if let Some((call, gives_up)) = self.asked {
             let Some((_, reply)) = cx.io.take_reply(call) else {
-                return cx.io.sleep_until(gives_up).map(|()| None);
+                return cx.io.sleep_until(self.hasten(gives_up, demand)).map(|()| None);
             };
             self.asked = None;
             match reply {
@@ -68,15 +71,22 @@ impl Upstream {
         if root_for(cx, topic).is_some_and(|root| root.id == cx.io.me.peer.id) {
             return Poll::Ready(None);
         }
-        if is_wanted {
+        if demand != Demand::Nobody {
             let call = cx.io.new_call_id();
             let gives_up =
                 cx.io.now + MAX_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);
             cx.io.send(self.parent, Message::FollowFeed { call, topic: topic.clone(), after });
-            cx.io.wake_at(gives_up);
             self.asked = Some((call, gives_up));
+            return cx.io.sleep_until(self.hasten(gives_up, demand)).map(|()| None);
         }
         Poll::Pending
+    }
+
+    fn hasten(&self, gives_up: Instant, demand: Demand) -> Instant {
+        match demand {
+            Demand::Progress => gives_up.min(self.last_progress + PATIENCE_FOR_PROGRESS),
+            _ => gives_up,
+        }
     }
 }
 

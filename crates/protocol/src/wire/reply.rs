@@ -7,6 +7,7 @@ use strum::EnumDiscriminants;
 
 use super::call::Ballot;
 use super::changes::ChangePage;
+use super::count::{Counted, RecentKeys};
 use super::cover::RangeActivity;
 use super::read::{FenceToken, Newest, Readout};
 use super::sequencer::Acceptance;
@@ -35,7 +36,7 @@ pub(crate) enum Reply {
     Marker,
 
     // Reads.
-    /// Answers a `Fetch` or a `Refetch` with the value.
+    /// Answers a `Fetch`, a `Refetch` or a `StaleFetch` with the value.
     Newest(Newest),
     /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
     /// below this.
@@ -75,6 +76,12 @@ pub(crate) enum Reply {
         /// Whether the same read answered others too.
         was_shared: bool,
     },
+
+    // Counts.
+    /// It has nothing if there are too many.
+    RecentKeys(Option<RecentKeys>),
+    /// It has nothing if an undecided writer is in the way.
+    Counted(Option<Counted>),
 
     // Fences.
     /// Answers an `FencedSnapshot` with the snapshot's timestamp.

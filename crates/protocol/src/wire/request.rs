@@ -8,6 +8,7 @@ use strum::EnumDiscriminants;
 
 use super::call::{Ballot, CallId};
 use super::changes::ChangeQuery;
+use super::count::CountQuery;
 use super::direct::DirectVote;
 use super::read::{FenceId, Query};
 use super::row::Row;
@@ -41,6 +42,15 @@ pub(crate) enum Request {
     Refetch { at: Timestamp },
     /// Asks one member to have a whole read done, once for all who want the same.
     SharePage(Read),
+    /// Reads what one member has of the key that names the segment. Nothing is marked, and no writer is waited for.
+    StaleFetch,
+
+    // Counts.
+    /// Lists the keys in `range` that have lately been locked or written, up to `at`. The replica then proposes only
+    /// timestamps above that.
+    RecentKeys { range: KeyRange, at: Timestamp },
+    /// Asks one member to count the keys at the beginning of a range.
+    Count(Arc<CountQuery>),
 
     // Fences.
     /// Asks one member to find a snapshot's timestamp by fencing. It does that once for all who are waiting.
@@ -134,6 +144,9 @@ impl Request {
             self,
             Request::Fetch { .. }
                 | Request::Read { .. }
+                | Request::StaleFetch
+                | Request::RecentKeys { .. }
+                | Request::Count(_)
                 | Request::Changes(_)
                 | Request::Digest { .. }
                 | Request::SharePage(_)
@@ -164,6 +177,7 @@ impl Request {
             Request::Fetch { with_value: true, .. }
                 | Request::Read { with_values: true, .. }
                 | Request::Refetch { .. }
+                | Request::StaleFetch
         )
     }
 

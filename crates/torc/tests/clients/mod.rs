@@ -9,6 +9,7 @@ mod leases;
 mod packed_values;
 mod patroni;
 mod rust;
+mod stale_reads;
 mod watches;
 
 use std::net::SocketAddr;
@@ -39,6 +40,11 @@ fn run_against((store, endpoint): (&str, SocketAddr), folder: &str, interpreter:
 #[test]
 fn grpcs_c_core_gets_health_checks_reflection_and_gzip_through_a_list_of_addresses() {
     run_against(("torc", Ring::start(5).endpoints[0]), "python", "venv/bin/python", "front_door.py");
+}
+
+#[test]
+fn the_code_of_the_guide_to_applications_works() {
+    run_against(("torc", Ring::start(5).endpoints[0]), "python", "venv/bin/python", "building.py");
 }
 
 #[test]

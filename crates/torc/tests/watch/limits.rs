@@ -75,6 +75,40 @@ async fn a_watch_waits_out_the_loss_of_a_majority_unless_it_asks_to_be_told() {
     assert_eq!(patient.events(1).await, ["a/1=back"]);
 }
 
+/// `etcdctl watch --prefix` resumes like this, from the very revision at which its watch was created.
+#[tokio::test]
+async fn a_quiet_watch_of_a_prefix_resumes_at_another_node_after_the_history_has_passed() {
+    let fleet = Fleet::found_with(5, &["--history-secs", &HISTORY.as_secs().to_string()]).await;
+    let client = Client::new(fleet[0].client);
+    let mut connected = Watcher::open(fleet[1].client, under("changed")).await;
+    let start_revision = connected.create(under("quiet")).await.header.unwrap().revision;
+    write(&client, put("changed/a", "")).await;
+    let last = write(&client, delete("changed/a")).await;
+    let from = |start_revision, folder| pb::WatchCreateRequest {
+        start_revision,
+        progress_notify: true,
+        ..under(folder)
+    };
+    let first_response = async |request| Watcher::open(fleet[2].client, request).await.next().await;
+    eventually(async || {
+        write(&client, put("tick", "")).await;
+        let response = first_response(from(last, "changed")).await;
+        response.canceled.then_some(()).ok_or_else(|| "the deletion is still in history".to_owned())
+    })
+    .await;
+
+    for (start_revision, folder) in [(start_revision, "quiet"), (last + 1, "changed")] {
+        write(&client, put(format!("{folder}/b"), "new")).await;
+        let response = first_response(from(start_revision, folder)).await;
+        assert_eq!(
+            Vec::from_iter(response.events.iter().map(describe)),
+            [format!("{folder}/b=new")],
+            "{response:?}"
+        );
+    }
+    assert!(first_response(from(last, "changed")).await.cancel_reason.contains("compacted"));
+}
+
 /// A waiter of etcd's Go mutex resumes like this when its node restarts.
 #[tokio::test]
 async fn a_watch_of_one_key_outlasts_the_history_if_it_has_missed_nothing() {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::Hash;
 use std::time::Duration;
 
-use torc_checker::{Operation, Outcome, Request};
+use torc_checker::{Operation, Outcome, Request, Step};
 use torc_protocol::api::{Answer, Refusal, Transaction};
 use torc_protocol::era::Era;
 use torc_protocol::trace::Trace;
@@ -169,6 +169,12 @@ impl World {
         operation.outcome = match result {
             Some(Ok(answer)) => {
                 answer.timestamp.hash(&mut self.digest);
+                // A stale read is judged as a read of the past, at the revision that its answer names.
+                if let [Step::Read(read)] = &mut operation.request.success[..]
+                    && read.revision == Some(translate::POSSIBLY_STALE)
+                {
+                    read.revision = Some(answer.timestamp.0.cast_signed());
+                }
                 Outcome::Answered(translate::response(&operation.request, answer))
             }
             Some(Err(Refusal::OutcomeUnknown)) | None => Outcome::Unknown,

@@ -66,6 +66,7 @@ use ring_time::RingTime;
 use runs::Runs;
 pub(crate) use schedule::Schedule;
 pub use trace::Trace;
+pub use translate::POSSIBLY_STALE;
 use twins::Twins;
 use watchers::Watchers;
 

@@ -9,6 +9,9 @@ use torc_protocol::changes::KeyChange;
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::time::Timestamp;
 
+/// As the revision of a read of one key, this asks for what the nearest replica has.
+pub const POSSIBLY_STALE: i64 = Read::POSSIBLY_STALE.0.cast_signed();
+
 pub fn transaction(request: &Request) -> Transaction {
     Transaction {
         conditions: request.compares.iter().map(condition).collect(),

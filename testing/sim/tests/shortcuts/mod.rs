@@ -2,6 +2,7 @@
 //! answer in it when that shortcut is planted, and none when it is not.
 
 mod commits;
+mod counts;
 mod covers;
 mod damage;
 mod direct;
@@ -63,6 +64,10 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
         Bug::DoubtMeansDeleted => pages::one_replica_missed_a_put_but_not_a_later_delete,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
+        Bug::CountFromOneReplica => counts::the_nearest_replica_has_just_missed_a_write,
+        Bug::CountsNeedNotAgree => counts::the_nearest_replica_has_missed_too_many_writes_to_list,
+        Bug::CountIgnoresIntents => counts::a_commit_has_yet_to_be_applied,
+        Bug::CountAtLaggingReplica => counts::the_nearest_replica_has_long_missed_a_write,
         Bug::ChangesIgnoreIntents => watches::a_commit_has_yet_to_be_applied,
         Bug::ChangesWithoutMark => watches::a_later_write_lands_below_the_batch,
         Bug::ChangesSkipCollected => watches::a_watcher_outstays_history,

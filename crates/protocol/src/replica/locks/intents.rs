@@ -141,6 +141,15 @@ impl Intents {
         self.write_locks.with_keys(range)
     }
 
+    /// The keys in `range` that an undecided writer may change at or below `at`.
+    pub fn keys_written_by<'a>(
+        &'a self,
+        range: &KeyRange,
+        at: Timestamp,
+    ) -> impl Iterator<Item = &'a Key> + use<'a> {
+        self.locked_keys_in(range).filter(move |(_, lock)| lock.earliest <= at).map(|(key, _)| key)
+    }
+
     pub fn writers_of(&self, key: &Key) -> &[Lock] {
         self.write_locks.on(key)
     }

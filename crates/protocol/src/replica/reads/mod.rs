@@ -3,6 +3,7 @@
 mod accepted;
 pub(super) mod changes;
 pub(super) mod concurrent_writers;
+pub(super) mod count;
 pub(super) mod fenced;
 pub(super) mod last_writes;
 pub(super) mod own_acceptances;

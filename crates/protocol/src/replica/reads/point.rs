@@ -72,6 +72,29 @@ impl Participant {
         self.reply_marked(io, caller, at, reply);
     }
 
+    pub(in crate::replica) fn on_stale_fetch(
+        &self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        key: &Key,
+    ) {
+        if io.declines_for_unsent_replies(caller) {
+            return;
+        }
+        let reply = match self.fetch(io, replica, key, Timestamp::ZERO, true) {
+            // It has only the recent writes, so it cannot tell that a key is absent.
+            Reply::Newest(Newest { version: None, .. }) if replica.is_thin() => Reply::NotServing,
+            // What a recovery has kept is true only from that recovery on.
+            Reply::Newest(newest) => {
+                let resolved_ts = newest.resolved_ts.max(replica.view.ancestry.given_up_at);
+                Reply::Newest(Newest { resolved_ts, ..newest })
+            }
+            reply => reply,
+        };
+        io.reply(caller, reply);
+    }
+
     /// Whether this replica may have a write of `key` that another member lacks.
     pub(in crate::replica) fn may_have_news_of(&self, replica: &Replica, key: &Key) -> bool {
         let common = replica.common_resolved_ts;

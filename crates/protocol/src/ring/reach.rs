@@ -46,7 +46,10 @@ impl Reach {
 
     /// Sets `cx.flow.is_cut_off`.
     pub fn check(&mut self, cx: &mut Context, ring: &Ring) {
-        if cx.io.now < self.next_round {
+        // Clients are taken again in the very turn in which the ring is heard.
+        let is_back =
+            cx.flow.is_cut_off && self.last_view(cx).is_some_and(|view| self.hears_majority(cx, view));
+        if cx.io.now < self.next_round && !is_back {
             return;
         }
         self.next_round = cx.io.now + ROUND;
@@ -72,16 +75,16 @@ impl Reach {
     }
 
     fn find_majority(&self, cx: &Context) -> Option<Key> {
-        let span = if cx.flow.open_requests.len() > 0 || self.failed_rounds > 0 {
-            HEARD_WITHIN
-        } else {
-            HEARD_WHILE_IDLE_WITHIN
-        };
+        let mut views = self.last_view(cx).into_iter().chain(cx.peers.views.views_in(&ALL_KEYS));
+        views.find(|view| self.hears_majority(cx, view)).map(|view| view.range.start.clone())
+    }
+
+    fn hears_majority(&self, cx: &Context, view: &View) -> bool {
+        let is_idle = cx.flow.open_requests.len() == 0 && self.failed_rounds == 0;
+        let span = if is_idle { HEARD_WHILE_IDLE_WITHIN } else { HEARD_WITHIN };
         let is_heard =
             |peer: &Peer| peer.id == cx.io.me.peer.id || cx.peers.detector.answers(cx.io.now, peer.id, span);
-        let mut views = self.last_view(cx).into_iter().chain(cx.peers.views.views_in(&ALL_KEYS));
-        let found = views.find(|view| view.peers().filter(is_heard).count() >= view.majority());
-        found.map(|view| view.range.start.clone())
+        view.peers().filter(is_heard).count() >= view.majority()
     }
 
     fn last_view<'a>(&self, cx: &'a Context) -> Option<&'a View> {

@@ -49,3 +49,5 @@ The first has a story in `seals.rs`. All have tests on hand-written inventories,
 | A learner voted, went back to an older disk, and was seated again. The view then named the new run, so the witnesses' objection was spent, and the predecessor counted for the seat. Heirs and excused members passed for empty in the same way. | A stay with a gap does not count, as in a catch-up. An heir's disk must speak for the run that signed, and an excused member's for all its runs. |
 
 The last had been put down as the trust that every rebooted disk gets. That was wrong, since that trust ends at an objection. The price of the last two fixes is that a bare majority with a learner in it is more often called lossy.
+
+One suspicion was wrong. A survey does find a spare that has missed the release of its seal and has been forgotten, since the spare calls its old contacts.

@@ -11,6 +11,7 @@ use nix::sys::signal::Signal;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
+use torc_etcd_api::pb;
 use torc_protocol::store::{Change, Store, Table};
 use torc_storage::{DiskStore, Folder};
 
@@ -32,7 +33,15 @@ async fn loaded(options: &[&str]) -> Fleet {
     let fleet = Fleet::found_with(5, options).await;
     let client = Client::new(fleet.endpoint());
     for first in (0..KEYS).step_by(50) {
-        let request = txn((first..first + 50).map(row).map(|(key, value)| put(key, value)));
+        let puts = txn((first..first + 50).map(row).map(|(key, value)| put(key, value)));
+        let Request::RequestTxn(puts) = puts else { unreachable!() };
+        // A repeat would leave each value on the disk twice, and nobody reads the older one.
+        let is_absent = pb::Compare {
+            key: row(first).0,
+            target_union: Some(pb::compare::TargetUnion::Version(0)),
+            ..Default::default()
+        };
+        let request = Request::RequestTxn(pb::TxnRequest { compare: vec![is_absent], ..puts });
         eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await;
     }
     // That also waits until every replica has every row.
@@ -46,10 +55,13 @@ async fn stop_and_checkpoint(fleet: &mut Fleet, number: usize) -> DiskStore {
     DiskStore::open(Folder::claim(&fleet[number].data).unwrap()).unwrap()
 }
 
-fn largest_file(fleet: &Fleet, number: usize, extension: &str) -> PathBuf {
+fn files(fleet: &Fleet, number: usize, extension: &str) -> impl Iterator<Item = PathBuf> {
     let files = fs::read_dir(fleet[number].data.join("store")).unwrap().map(|file| file.unwrap().path());
-    let matching = files.filter(|file| file.extension().is_some_and(|it| it == extension));
-    matching.max_by_key(|file| file.metadata().unwrap().len()).unwrap()
+    files.filter(move |file| file.extension().is_some_and(|it| it == extension))
+}
+
+fn largest_file(fleet: &Fleet, number: usize, extension: &str) -> PathBuf {
+    files(fleet, number, extension).max_by_key(|file| file.metadata().unwrap().len()).unwrap()
 }
 
 /// Flips one bit in each of so many bytes, from some share of the file's length on.
@@ -103,22 +115,27 @@ async fn damaged_while_down(extension: &str, shares: [f64; 3], length: usize, ha
     fleet
 }
 
+/// Flips a bit in the value of this row. A file also holds bytes that no read needs.
+fn flip_in_value(path: &PathBuf, number: usize) {
+    let (bytes, value) = (fs::read(path).unwrap(), row(number).1);
+    if let Some(at) = bytes.windows(16).position(|it| it == &value[100..116]) {
+        flip(path, (at + 1) as f64 / bytes.len() as f64, 1);
+    }
+}
+
 #[tokio::test]
 async fn a_flipped_bit_in_the_same_key_on_most_disks_is_mended_in_place() {
-    for extension in ["values", "sst"] {
-        // A file may also hold bytes that no read needs. Damage that no node has met shows nothing, and is done anew.
-        let mut logs = Vec::new();
-        for _ in 0..3 {
-            let fleet = damaged_while_down(extension, [0.5; 3], 1, false).await;
-            assert_nothing_is_lost(&fleet).await;
-            logs = MAJORITY.map(|number| fleet[number].log()).collect();
-            if logs.iter().any(|log| log.contains("from its parity") || log.contains("starting again")) {
-                break;
-            }
+    for (extension, row) in [("values", KEYS / 2), ("sst", KEYS / 2 + 1)] {
+        let mut fleet = loaded(&[]).await;
+        for number in MAJORITY {
+            drop(stop_and_checkpoint(&mut fleet, number).await);
+            files(&fleet, number, extension).for_each(|file| flip_in_value(&file, row));
         }
-        assert!(
-            logs.into_iter().all(|log| log.contains("from its parity") && !log.contains("starting again"))
-        );
+        MAJORITY.for_each(|number| fleet.start(number));
+        assert_nothing_is_lost(&fleet).await;
+        for log in MAJORITY.map(|number| fleet[number].log()) {
+            assert!(log.contains("from its parity") && !log.contains("starting again"), "{extension}");
+        }
     }
 }
 
@@ -127,12 +144,7 @@ async fn a_flipped_bit_in_the_wal_of_most_nodes_loses_nothing() {
     let mut fleet = loaded(&[]).await;
     fleet.kill(0..5).await;
     for number in MAJORITY {
-        let log = largest_file(&fleet, number, "log");
-        let bytes = fs::read(&log).unwrap();
-        // In a value, and not in the zeros between frames.
-        let value = row(100 * number).1;
-        let at = bytes.windows(16).position(|it| it == &value[100..116]).unwrap();
-        flip(&log, (at + 1) as f64 / bytes.len() as f64, 1);
+        flip_in_value(&largest_file(&fleet, number, "log"), 100 * number);
     }
     (0..5).for_each(|number| fleet.start(number));
     assert_nothing_is_lost(&fleet).await;

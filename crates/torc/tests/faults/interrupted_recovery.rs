@@ -71,9 +71,9 @@ impl Scene {
             let url = format!("http://{}/node", self.fleet[member].client);
             let report: Report = reqwest::get(url).await.unwrap().json().await.unwrap();
             let seats = report.seats.into_iter().filter(|seat| {
-                !seat.voting
-                    && BTreeSet::from_iter(seat.members.iter().map(|(peer, _)| peer.address)) == peers
+                BTreeSet::from_iter(seat.members.iter().map(|(peer, _)| peer.address)) == peers
             });
+            let seats = seats.inspect(|seat| assert!(!seat.voting, "it votes without a full roll call"));
             ranges.push(Vec::from_iter(seats.map(|seat| seat.range)));
         }
         ranges[0].iter().any(|range| ranges.iter().all(|its| its.contains(range)))
@@ -222,6 +222,11 @@ impl Recovery {
         fs::read_to_string(&self.output).unwrap()
     }
 
+    async fn finish_without_loss(self) {
+        let said = self.finish().await.unwrap();
+        assert!(!said.contains("LOST"), "{said}");
+    }
+
     /// Lets it go on to its end. Gives what it printed, as an error if it failed.
     async fn finish(mut self) -> Result<String, String> {
         kill(Pid::from_raw(self.process.id().cast_signed()), Signal::SIGCONT).unwrap();
@@ -256,7 +261,7 @@ async fn kill_the_command(stage: &str, orders: usize) {
         let asks_for_rerun = status["concerns"].to_string().contains("again, with the same flags");
         assert!(asks_for_rerun || stage != SEALING, "{status:#}");
     }
-    scene.recover().finish().await.unwrap();
+    scene.recover().finish_without_loss().await;
     scene.assert_nothing_lost().await;
 }
 
@@ -265,7 +270,7 @@ async fn kill_a_signer(stage: &str, orders: usize) {
     let mut scene = Scene::set().await;
     let recovery = scene.recover_until(stage, orders).await;
     scene.fleet.kill([scene.rebooted]).await;
-    recovery.finish().await.unwrap();
+    recovery.finish_without_loss().await;
     scene.assert_nothing_lost().await;
 }
 
@@ -273,7 +278,7 @@ async fn kill_a_signer(stage: &str, orders: usize) {
 async fn run_twice(stage: &str, orders: usize) {
     let scene = Scene::set().await;
     let first = scene.recover_until(stage, orders).await;
-    scene.recover().finish().await.unwrap();
+    scene.recover().finish_without_loss().await;
     if let Err(said) = first.finish().await {
         assert!(said.contains("taken over"), "{said}");
     }
@@ -310,7 +315,7 @@ async fn the_power_fails_again_while_the_nodes_are_sealed() {
     scene.fleet.kill(numbers.clone()).await;
     numbers.iter().for_each(|&number| scene.fleet.start_after_power_cut(number));
     scene.fleet.await_meeting().await;
-    scene.recover().finish().await.unwrap();
+    scene.recover().finish_without_loss().await;
     scene.assert_nothing_lost().await;
 }
 

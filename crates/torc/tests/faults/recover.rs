@@ -94,7 +94,14 @@ async fn recover_by_mistake() -> (Fleet, Receipts) {
     let mut fleet = Fleet::found(5).await;
     let receipts = Receipts::collect(&fleet).await;
     // So that the two survivors have all of those writes.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    eventually(async || {
+        let verify = torc().args(["verify", "--json", &format!("--endpoint={}", fleet.endpoint())]).output();
+        let result: Value = serde_json::from_slice(&verify.as_ref().unwrap().stdout).unwrap_or_default();
+        let is_complete =
+            verify.unwrap().status.success() && result["nodes_left_out"] == Value::Array(Vec::new());
+        is_complete.then_some(()).ok_or(result.to_string())
+    })
+    .await;
     (2..5).for_each(|number| fleet[number].signal(Signal::SIGSTOP));
     (0..3).for_each(|_| fleet.add());
     eventually(async || {
@@ -159,6 +166,30 @@ async fn a_mistaken_recovery_is_undone_by_stopping_its_nodes_and_starting_those_
     fleet.await_whole().await;
     receipts.assert_honoured(&fleet).await;
     assert!(!has_key_of_new_era(&fleet).await);
+    Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+/// Of the three that were given up, only one wakes. It has had a vote in every write before.
+#[tokio::test]
+async fn a_minority_that_was_given_up_can_be_chosen_over_the_group_that_serves() {
+    let mut fleet = Fleet::found(5).await;
+    fleet.kill([3, 4]).await;
+    let receipts = Receipts::collect(&fleet).await;
+    fleet.give_up(2..3, "").await;
+    call(&fleet, put("new era", "")).await;
+    fleet.start(2);
+    assert_eq!(fleet[2].ended().await.code(), Some(OUT));
+
+    fleet.kill([0, 1, 5]).await;
+    fleet.start(2);
+    (0..4).for_each(|_| fleet.add());
+    let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
+    assert!(succeeded && said.contains("serve again"), "{said}");
+    fleet.await_whole().await;
+    assert!(!has_key_of_new_era(&fleet).await);
+    // It may have been killed between its vote for the last writes and their outcome.
+    receipts.excuse_those_in(&fleet.running().map(|node| node.log()).collect::<String>());
+    receipts.assert_honoured(&fleet).await;
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
 }
 

@@ -35,6 +35,11 @@ impl Receipts {
             .await
     }
 
+    /// Leaves out the writes whose keys this log names, as it does if a recovery drops their transactions.
+    pub fn excuse_those_in(&self, log: &str) {
+        self.0.lock().unwrap().retain(|key, _| !log.contains(str::from_utf8(key).unwrap()));
+    }
+
     /// Through every running node. A refusal is tried again, but the first answer must be right.
     pub async fn assert_honoured(&self, fleet: &Fleet) {
         for node in fleet.running() {

@@ -210,3 +210,33 @@ fn a_second_command_still_knows_that_a_disk_is_old() {
         "a write is lost, but it has said that nothing is"
     );
 }
+
+/// The others have forgotten it by the time it is back, and a sealed node does not gossip.
+#[test]
+fn a_survey_finds_a_spare_that_has_missed_the_release_of_its_seal() {
+    for others_restart in [false, true] {
+        let mut ring = ring_of_five();
+        let spare = ring.add_machine();
+        ring.run_for(PROMISE);
+        let command = ring.begin_recovery(ENTRANCE, FORCED);
+        run_to(&mut ring, command, Stage::Sealing);
+        (2..5).for_each(|member| ring.kill(MachineId(member)));
+        assert!(ring.step_until(PROMISE, |ring| ring.report_from_disk(spare).unwrap().era.seal.is_some()));
+        ring.run_for(SECOND / 10);
+        ring.kill(spare);
+        assert!(ring.step_until(3 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+        (2..5).for_each(|member| ring.start(MachineId(member)));
+        ring.run_for(60 * PROMISE);
+        assert!(!is_sealed(&ring, ENTRANCE));
+        for member in (0..5).map(MachineId).filter(|_| others_restart) {
+            ring.kill(member);
+            ring.start(member);
+        }
+        ring.start(spare);
+        ring.run_for(SECOND);
+        assert!(is_sealed(&ring, spare));
+        ring.recover_via(ENTRANCE, LOSING_NOTHING);
+        assert_eq!(read(&mut ring, spare, Span::key("a")), ["a"]);
+        assert_whole(ring);
+    }
+}

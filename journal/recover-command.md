@@ -44,9 +44,21 @@ release build without link-time optimisation. The ring had about 2,300 segments,
 | 2 | 23 | 2.8 s | 3.1 s | 72.8 s | 3.5 s | **82.2 s** |
 | 3 | | | | | | unknown: the whole script was cut off after 240 s, and its output was lost |
 
-The merge is nearly all of it, and has not been traced. Neither ring was balanced, and in the second the seated nodes had 500 seats on average. Seats seem to count: on twelve nodes and busy
+The merge is nearly all of it. Neither ring was balanced, and in the second the seated nodes had 500 seats on average. Seats seem to count: on twelve nodes and busy
 cores, the merge took 1.5 s with 114 segments on each member, and 16 s with 2,200, or 8 s on idle cores. A balanced ring of 400 has not been measured, nor has a lossless recovery. Why the second ring
 had spread to only 23 nodes after 100 s is not known either.
+
+**The merge seems to be quadratic in a node's seats.** Each of a catch-up's pulls counts as a long walk, a turn allows eight of those, and the waiting jobs are found by a pass over all of them.
+This was measured with 2,200 segments on five of eight nodes, on four busy cores, in one run each.
+
+| change | merge | processor time |
+|---|--:|--:|
+| None | 17.4 s | 62 s |
+| A waiting catch-up judges its sources only after a new answer. A profile had pointed there. | 18.4 s | 60 s |
+| That, and 128 walks a turn for both pullers and sources | 6.0 s | 17 s |
+| Only the pullers' budget, raised to one walk for every sixteen segments | 17.8 s | 49 s |
+
+None was kept. The sources' budget probably has to grow too, and what the longer turns would cost has not been measured.
 
 **The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or
 run a second command, all under writes that are checked afterwards. `scripts/soak` goes through every order.

@@ -31,7 +31,10 @@ A delete is counted beside its reading once that holds 256 KiB, and is refused w
 | right after their import | 404, 489 ms | 2 to 3 MB, with other traffic |
 | a refused delete | 37 ms over gRPC | 4 KB |
 
-**Checked by** the model `count` with five flaws, three planted bugs with a story each, and the random runs, where a reply counts two to eight rows.
+With six nodes at three sites 20 to 60 ms apart, one run gave 110 to 145 ms at rest, 266 and 287 ms under edits, 359 and 372 ms after the import, and 81 and 106 ms for the delete. The first count after all
+nodes had restarted, with empty caches, took 1.2 s.
+
+**Checked by** the model `count` with five flaws, which leaves out the digests, four planted bugs with a story each, and the random runs, where a reply counts two to eight rows.
 
 # Stale reads
 

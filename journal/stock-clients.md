@@ -18,5 +18,6 @@ and has had no batch for 100 ms.
 
 **Bytes limit a transaction.** With the limit of 1,024 operations simply raised, three places were quadratic: the check for a key that is both put and deleted, the search for joined queues, and laying a transaction's writes over each of its range reads.
 The first now uses a set. The others concern only operations on ranges, so their number times that of all operations keeps the old bound of 2^20. An operation of two bytes takes hundreds once decoded, so it is charged to the connection beforehand.
+On loopback, 10,000 puts took 0.2 s over gRPC and JSON alike, and 32,000 took 0.35 and 0.46 s (one run each).
 
 **Advice.** Go's client and Kubernetes compare etcd's error texts exactly, so a limit cannot be appended to them. It goes into a header.

@@ -17,6 +17,9 @@ const MIN_TENURE: Duration = Duration::from_secs(2);
 /// How much longer than a round trip a sequencer has to answer a witness.
 const MARGIN: Duration = Duration::from_millis(25);
 
+/// About how many nodes of a ring may take over in one tick for being better placed.
+const CONTENDERS: u64 = 10;
+
 /// This node has been told that the sequencer is silent, and is trying for itself.
 #[derive(Clone, Copy, Debug)]
 struct Check {
@@ -43,7 +46,7 @@ impl Succession {
             return;
         };
         if best.sequencer == cx.io.me {
-            let told = best.remoteness;
+            let (own, told) = (remoteness_in_office(cx, ring), best.remoteness);
             if own.sites != told.sites || own.is_clearly_below(told) || told.is_clearly_below(own) {
                 let corrected = Appointment { term: best.term.saturating_add(1), remoteness: own, ..best };
                 cx.io.appointments.adopt(cx.io.now, corrected);
@@ -57,6 +60,7 @@ impl Succession {
             take_over(cx, best, own, SuccessionCause::Silent);
         } else if own.is_clearly_below(best.remoteness)
             && cx.io.now - cx.io.appointments.changed_at >= MIN_TENURE
+            && draws_the_lot(cx)
         {
             take_over(cx, best, own, SuccessionCause::BetterPlaced);
         }
@@ -104,7 +108,7 @@ impl Succession {
         {
             match stand_in(cx, ring) {
                 Some(other) => appoint(cx, best, other, remoteness_of_site(cx), SuccessionCause::Silent),
-                None => take_over(cx, best, remoteness(cx, ring), SuccessionCause::Silent),
+                None => take_over(cx, best, remoteness_in_office(cx, ring), SuccessionCause::Silent),
             }
         }
     }
@@ -115,9 +119,21 @@ fn may_be_reconnecting(cx: &Context, ring: &Ring) -> bool {
     ring.misses_a_site() && cx.io.now - cx.io.appointments.changed_at < MIN_TENURE
 }
 
+/// All the nodes of a site find at the same time that they are better placed, and would be rivals.
+fn draws_the_lot(cx: &mut Context) -> bool {
+    let peers = cx.peers.detector.count_heard_within(cx.io.now, MIN_TENURE);
+    peers < CONTENDERS || cx.io.rng.u64(..peers) < CONTENDERS
+}
+
 fn remoteness(cx: &Context, ring: &Ring) -> Remoteness {
+    if cx.health() == Health::default() { remoteness_in_office(cx, ring) } else { Remoteness::UNFIT }
+}
+
+/// A narrow window is no reason to resign: the load would follow the office, and each change adds to it.
+fn remoteness_in_office(cx: &Context, ring: &Ring) -> Remoteness {
+    let Health { is_stopping, is_slow, .. } = cx.health();
     let remoteness = remoteness_of_site(cx);
-    if ring.descriptor.may_stop() || remoteness.sites == 0 || cx.health() != Health::default() {
+    if ring.descriptor.may_stop() || remoteness.sites == 0 || is_stopping || is_slow {
         return Remoteness::UNFIT;
     }
     if has_hot_spot(cx, ring) { remoteness.when_busy() } else { remoteness }

@@ -392,6 +392,10 @@ impl Detector {
         self.round_trip(node).is_some_and(|trip| trip.shortest + 2 * NEARNESS_STEP < distance)
     }
 
+    pub fn distance_of_site(&self, site: &str) -> Option<Duration> {
+        self.sites.get(site).copied()
+    }
+
     /// The round trip to each site that this node has timed.
     pub fn distances_of_sites(&self) -> impl ExactSizeIterator<Item = &Duration> {
         self.sites.values()

@@ -15,6 +15,19 @@ pub(crate) struct Peers {
     pub views: ViewCache,
     pub popular_pages: PopularPages,
     pub wide_pages: WidePages,
+    pub recent_keys: RecentKeys,
+}
+
+/// The hashes of roughly the last few dozen keys that this node has fetched.
+#[derive(Default)]
+pub(crate) struct RecentKeys([u16; 32]);
+
+impl RecentKeys {
+    /// Returns whether it is new.
+    pub fn insert(&mut self, hash: u16) -> bool {
+        let slot = usize::from(hash) % self.0.len();
+        std::mem::replace(&mut self.0[slot], hash) != hash
+    }
 }
 
 impl Peers {

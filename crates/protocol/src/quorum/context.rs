@@ -11,7 +11,7 @@ use crate::flow::Flow;
 use crate::io::Io;
 use crate::peers::{Peers, Tile};
 use crate::types::trace::Wait;
-use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Transaction};
+use crate::types::{Bug, Direction, Key, KeyRange, NodeId, Peer, Transaction};
 use crate::wire::{Health, Member, Pressure, Residue, View};
 use crate::witness::WitnessState;
 
@@ -78,6 +78,13 @@ impl Context {
     /// Whether a peer is silent or slow, so that another should be given any job that only one member does.
     pub fn avoids(&self, node: NodeId) -> bool {
         self.peers.detector.is_doubtful(node) || self.flow.checkup.is_peer_slow(node)
+    }
+
+    /// The round trip to a member. One that has not been timed is as far as its site.
+    pub(super) fn distance_to(&self, view: &View, peer: Peer) -> Duration {
+        let timed = Some(self.peers.detector.distance(peer.id)).filter(|distance| !distance.is_zero());
+        let of_site = || self.peers.detector.distance_of_site(&view.member(peer.id)?.location.site);
+        timed.or_else(of_site).unwrap_or_default()
     }
 
     /// The members in the order in which to ask them: responsive and healthy ones first, and among those the

@@ -1,9 +1,14 @@
 //! What a call that asks only a majority does about members that may not answer, before its hedge is due.
 
+use std::time::Duration;
+
 use super::call::{Call, State, Target};
 use super::context::Context;
 use crate::types::trace::Resend;
 use crate::types::{Instant, Peer};
+
+/// Even a healthy member may be this much later than its distance.
+const JITTER: Duration = Duration::from_millis(3);
 
 impl Call {
     /// Asks a reserve for each awaited member that may well not answer. Under overload that would do more harm than good.
@@ -55,17 +60,38 @@ impl Call {
     /// While a site is away, the next member may be so distant that a hedge is bound to come too late. It is then asked at
     /// once, so that no read depends on each of three machines.
     pub(super) fn try_distant_reserve(&mut self, cx: &mut Context) {
-        let detector = &cx.peers.detector;
-        if !detector.is_any_site_away() || cx.is_overloaded(self.view()) {
-            return;
-        }
-        let is_trusted_reserve = |target: &Target| {
-            matches!(target.state, State::InReserve) && !detector.is_doubtful(target.peer.id)
-        };
-        let next = self.targets.iter().position(is_trusted_reserve);
-        if let Some(index) = next.filter(|&index| detector.is_distant(self.targets[index].peer.id)) {
+        if cx.peers.detector.is_any_site_away()
+            && let Some(index) = self.spare_reserve(cx)
+            && cx.peers.detector.is_distant(self.targets[index].peer.id)
+        {
             self.try_also(cx, index);
         }
+    }
+
+    /// Sees to it that a majority answers within `budget` even if one member stalls. If the next member is too distant to be asked
+    /// once the others are overdue, it is asked at once.
+    pub fn within(mut self, cx: &mut Context, budget: Duration) -> Self {
+        let distance = |peer: Peer| cx.peers.detector.distance(peer.id);
+        let farthest = self.awaited().map(distance).max().unwrap_or_default();
+        if !self.has_hedged_early
+            && let Some(index) = self.spare_reserve(cx)
+            && let Some(leeway) = budget.checked_sub(cx.distance_to(self.view(), self.targets[index].peer))
+        {
+            if leeway < farthest + JITTER {
+                self.try_also(cx, index);
+            } else {
+                self.last_chance = self.began + leeway;
+            }
+        }
+        self
+    }
+
+    /// The next reserve that is likely to answer, unless another request would add to an overload.
+    fn spare_reserve(&self, cx: &Context) -> Option<usize> {
+        let is_trusted_reserve = |target: &Target| {
+            matches!(target.state, State::InReserve) && !cx.peers.detector.is_doubtful(target.peer.id)
+        };
+        self.targets.iter().position(is_trusted_reserve).filter(|_| !cx.is_overloaded(self.view()))
     }
 
     fn try_also(&mut self, cx: &mut Context, index: usize) {
@@ -95,6 +121,16 @@ impl Call {
             }
             self.schedule_check(cx);
             cx.io.wake_at(self.next_check);
+        }
+        if cx.io.sleep_until(self.last_chance).is_ready() {
+            self.last_chance = Instant::NEVER;
+            if let Some(index) = self
+                .spare_reserve(cx)
+                .filter(|_| self.last_resend.is_none() && self.answers().count() < self.view().majority())
+            {
+                self.try_also(cx, index);
+                self.targets[index].asked_at = cx.io.now;
+            }
         }
         let doubts = cx.peers.detector.doubts_so_far();
         if self.doubts_seen.is_some_and(|seen| seen != doubts) {

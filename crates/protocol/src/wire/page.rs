@@ -91,6 +91,10 @@ impl Packer {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.heads.len() + self.values.len()
+    }
+
     pub fn finish(self, last_key: Option<Key>, omitted: Timestamp) -> PackedPage {
         PackedPage {
             heads: self.heads.into(),

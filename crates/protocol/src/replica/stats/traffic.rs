@@ -13,6 +13,8 @@ const WORK_PER_WRITE: u64 = 5;
 /// The anchor of a stamped write also manages its commit, and has readers wait for it.
 const WORK_PER_STAMP: u64 = 10;
 const ROWS_PER_WORK: u64 = 10;
+/// A donor's link runs out before its processor does, if the rows are large.
+const BYTES_PER_WORK: u64 = 1024;
 /// The rate is the mean of so many ticks, without the busiest and the idlest third. So a burst or a
 /// passing scan, which would be over before anything could move, counts for nothing.
 const TICKS_KEPT: usize = 18;
@@ -63,6 +65,10 @@ pub(crate) struct Traffic {
 impl Traffic {
     pub fn note_read(&mut self, first: &Key, rows: usize) {
         self.note(first, 1 + rows as u64 / ROWS_PER_WORK);
+    }
+
+    pub fn note_bytes_sent(&mut self, first: &Key, bytes: usize) {
+        self.note(first, bytes as u64 / BYTES_PER_WORK);
     }
 
     pub fn note_page(&mut self, covered: KeyRange) {

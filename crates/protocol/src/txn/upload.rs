@@ -18,6 +18,9 @@ use crate::wire::{CallId, Message, Prepare, Reply, Request, TxnPart, UploadId, V
 /// A query also keeps the member from dropping what it has.
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Five copies of this keep a donor's link busy for 26 ms, for which the key's readers would wait behind its lock.
+const LARGE_VALUE: usize = 64 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
     OnItsWay,
@@ -53,7 +56,8 @@ pub(crate) struct Uploads {
 impl Uploads {
     /// Begins whichever uploads `whole` needs, and ends those of an earlier plan. Ready once every view is known.
     pub fn plan(&mut self, cx: &mut Context, whole: &TxnPart) -> Poll<()> {
-        let is_large = Write::weigh(&whole.writes) >= cx.io.tuning.upload_bytes;
+        let is_large = Write::weigh(&whole.writes) >= cx.io.tuning.upload_bytes
+            || whole.writes.iter().flat_map(|write| &write.value).any(|value| value.len() >= LARGE_VALUE);
         let tiles = if is_large { ready!(touched_tiles(cx, whole)) } else { Vec::new() };
         let is_outdated = |upload: &mut Upload| {
             !whole.writes.iter().filter(|write| upload.scope.contains(&write.key)).eq(upload.writes.iter())

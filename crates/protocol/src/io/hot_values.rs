@@ -24,11 +24,28 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct HotValue {
     /// It has none while it is being downloaded.
     pub bytes: Option<Value>,
+    /// What has come of it meanwhile, by offset.
+    pub pieces: BTreeMap<u32, Value>,
     pub waiters: Vec<Caller>,
     /// The nodes that get it from this one, with their sites. Later askers are sent to them in turn.
     pub children: Vec<(Peer, Arc<str>)>,
     pub turns: usize,
     used_at: Instant,
+}
+
+impl HotValue {
+    /// The whole value, if its pieces leave no gap.
+    pub fn assemble(&self, length: usize) -> Option<Value> {
+        if self.pieces.values().map(Value::len).sum::<usize>() < length {
+            return None;
+        }
+        let mut whole = Vec::with_capacity(length);
+        for (&offset, piece) in &self.pieces {
+            let overlap = whole.len().checked_sub(offset as usize)?;
+            whole.extend_from_slice(piece.get(overlap..).unwrap_or_default());
+        }
+        (whole.len() >= length).then(|| whole.into())
+    }
 }
 
 /// Counts the recent reads of the commonest key among those that share it.
@@ -105,6 +122,7 @@ impl HotValues {
         let hot = self.values.entry(digest).or_default();
         let is_new = std::mem::replace(&mut hot.bytes, bytes).is_none();
         hot.used_at = now;
+        hot.pieces.clear();
         let waiters = std::mem::take(&mut hot.waiters);
         while is_new && let Some(oldest) = self.next_to_evict(tuning) {
             self.values.remove(&oldest);

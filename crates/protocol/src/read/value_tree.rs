@@ -49,8 +49,13 @@ pub(crate) fn on_value_query(cx: &mut Context, caller: Caller, query: ValueQuery
         hot.children.push((caller.peer, site));
     }
     match hot.bytes.clone() {
-        Some(value) => io.reply(caller, Reply::HotValue(value)),
-        None => hot.waiters.push(caller),
+        Some(value) => io.send_hot_value(caller, &value),
+        None => {
+            hot.waiters.push(caller);
+            for (offset, piece) in hot.pieces.clone() {
+                io.reply(caller, Reply::HotValue { offset, length: digest.length, piece });
+            }
+        }
     }
 }
 
@@ -96,11 +101,12 @@ impl ValueDownload {
                 continue;
             };
             match cx.io.take_reply(*call) {
-                Some((_, Reply::HotValue(value))) => {
-                    cx.flow.link_delay.note_bytes(value.len());
-                    cx.io.events.add(Event::ValuePassedOn, u64::from(*peer != root));
-                    // A copy, since it is a slice of a packet.
-                    return Poll::Ready(Some(Value::copy_from_slice(&value)));
+                Some((_, Reply::HotValue { offset, length, piece })) => {
+                    if let Some(value) = pass_on(cx, self.query.digest, offset, length, piece) {
+                        cx.io.events.add(Event::ValuePassedOn, u64::from(*peer != root));
+                        return Poll::Ready(Some(value));
+                    }
+                    continue;
                 }
                 Some((_, Reply::FollowInstead(child))) => {
                     self.ask(cx, child);
@@ -125,4 +131,22 @@ impl ValueDownload {
         self.asked = Some(Asked { peer, call, check, until });
         self.steps += 1;
     }
+}
+
+/// Keeps a piece, and sends it to the children. Returns the value once that is whole.
+fn pass_on(cx: &mut Context, digest: ValueDigest, offset: u32, length: u32, piece: Value) -> Option<Value> {
+    cx.flow.link_delay.note_bytes(piece.len());
+    let io = &mut cx.io;
+    let hot = io.hot_values.get(io.now, digest)?;
+    hot.pieces.insert(offset, piece.clone());
+    let whole = hot.assemble(length as usize);
+    let (readers, children): (Vec<_>, Vec<_>) =
+        hot.waiters.iter().partition(|waiter| waiter.peer.id == io.me.peer.id);
+    if whole.is_some() {
+        hot.waiters = readers;
+    }
+    for child in children {
+        io.reply(child, Reply::HotValue { offset, length, piece: piece.clone() });
+    }
+    whole
 }

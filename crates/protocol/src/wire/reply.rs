@@ -41,8 +41,12 @@ pub(crate) enum Reply {
     /// Answers a `Fetch` without the value: whatever was written to the key under a lock held here committed at or
     /// below this.
     NothingAbove(Timestamp),
-    /// Answers an `AskHotValue`, unless `FollowInstead` does.
-    HotValue(Value),
+    /// Some of these answer an `AskHotValue`, unless `FollowInstead` does. The length is that of the whole value.
+    HotValue {
+        offset: u32,
+        length: u32,
+        piece: Value,
+    },
     /// Answers a `Read`.
     Readout(Readout),
     /// The range has been written since the read began, so the reader must try again.
@@ -180,7 +184,7 @@ impl Reply {
     pub fn bytes_read(&self) -> usize {
         match self {
             Reply::Newest(newest) => newest.value_length(),
-            Reply::HotValue(value) => value.len(),
+            Reply::HotValue { piece, .. } => piece.len(),
             Reply::Readout(readout) => encoded_size(&readout.pages),
             Reply::SharedPage { page: Some(page), .. } => page.weight(),
             Reply::ChangePage(page) => page.weight(),

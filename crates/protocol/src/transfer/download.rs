@@ -108,6 +108,20 @@ impl Download {
         Ok(())
     }
 
+    fn patience(&self, cx: &Context) -> Duration {
+        let detector = &cx.peers.detector;
+        // The group may well be serving nobody until this member has caught up.
+        let is_needed = self.view.member(cx.io.me.peer.id).is_some()
+            && self.view.peers().filter(|peer| detector.is_doubtful(peer.id)).count() >= self.view.slack();
+        if is_needed && detector.has_missed_probes(self.source.peer.id) {
+            FIRST_PING_AFTER
+        } else if detector.suspects(self.source.peer.id) {
+            MAX_SILENCE_OF_A_SUSPECT
+        } else {
+            MAX_SILENCE
+        }
+    }
+
     fn keep_pinging(&mut self, cx: &mut Context) -> Result<(), Failed> {
         loop {
             let Some(ping) = &mut self.ping else {
@@ -119,11 +133,15 @@ impl Download {
                     Request::Ping { awaited: self.call.id(), marker: Some(self.marker), is_background };
                 self.ping = Some(Call::each(cx, &self.view, &self.key, [(self.source.peer, request)]));
                 self.ping_at = cx.io.now;
+                cx.peers.detector.note_waiting(
+                    cx.io.now,
+                    self.source.peer.id,
+                    self.asked_at.max(self.confirmed_at),
+                );
                 continue;
             };
             let Poll::Ready(polled) = ping.poll_count(cx, 1) else {
-                let is_suspect = cx.peers.detector.suspects(self.source.peer.id);
-                let patience = if is_suspect { MAX_SILENCE_OF_A_SUSPECT } else { MAX_SILENCE };
+                let patience = self.patience(cx);
                 return if cx.io.sleep_until(self.ping_at + patience).is_ready() {
                     Err(Failed)
                 } else {

@@ -18,7 +18,7 @@ use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::{Replica, Replicas};
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
-use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Space};
+use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
 use crate::wire::{BalanceHints, Invitation, Load, NodeDescriptor, Reason};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
@@ -28,9 +28,12 @@ const MOVE_TIMEOUT: u32 = 16;
 /// In probe intervals: how long after an overload a node takes no seats for balance. It differs from node to node,
 /// or the moves that an overloaded ring has put off would all begin together, and overload it again.
 const COOL_DOWN: Range<u64> = 10..70;
-/// In seconds of light work: what a move costs for its change of view, and for each second of copying.
-const PRICE_OF_CHANGE: f64 = 1.0;
+/// In seconds of light work: what a move costs for its change of view, which costs every other node a stale request, and for each
+/// second of copying.
+const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
+/// In probe intervals.
+const STAMPING_MEMORY: f64 = 8.0;
 /// Balance fills a disk up to this fraction of its limit. The rest is for growth and repairs.
 const DISK_FILLED: f64 = 0.8;
 /// Above this fraction, the node gives seats away whatever its share.
@@ -55,6 +58,9 @@ pub(crate) struct Balancer {
     /// work are paid from it, so that they never cost much more than the imbalance already has.
     overwork: f64,
     strained_until: Instant,
+    /// The stamps a second that this node gives as the sequencer. Each counts as one read, so that it sheds busy seats.
+    stamping: f64,
+    stamps_seen: u64,
 }
 
 impl Balancer {
@@ -64,6 +70,10 @@ impl Balancer {
             let ticks = COOL_DOWN.start + cx.io.me.peer.id.0 % (COOL_DOWN.end - COOL_DOWN.start);
             self.strained_until = cx.io.now + cx.io.tuning.probe_interval * ticks as u32;
         }
+        let stamps = cx.io.events.get(Event::StampGiven);
+        let rate = (stamps - std::mem::replace(&mut self.stamps_seen, stamps)) as f64
+            / cx.io.tuning.probe_interval.as_secs_f64();
+        self.stamping += (rate - self.stamping) / STAMPING_MEMORY;
         self.moves.retain(|planned| {
             let is_due = |(seat, arc): (&Replica, usize)| {
                 // A segment that has grown far beyond what was offered may be a tail, which a copy never catches up with.
@@ -241,7 +251,9 @@ impl Balancer {
 
     /// This node's load once the moves under way are over.
     fn prospect(&self, io: &Io, replicas: &Replicas) -> Load {
-        self.kept(io, replicas).map(|(seat, _)| seat.load()).sum::<Load>() + self.awaited(io, replicas)
+        self.kept(io, replicas).map(|(seat, _)| seat.load()).sum::<Load>()
+            + self.awaited(io, replicas)
+            + Load { bytes: 0, work: self.stamping as u64 }
     }
 
     /// What the disk has to hold if every seat arrives before any leaves.

@@ -90,8 +90,7 @@ impl Windows {
     /// This node's clients may be what overloads it, so they have a limit in every segment, whoever holds that. It is
     /// wider, so that it binds only once narrowing the window for all has not helped. They do not need its disk.
     pub fn for_own_clients(&self) -> f32 {
-        let window = Pressure::of_halvings(self.processor.halvings.max(self.link.halvings)).window();
-        (window * window).clamp(window, Pressure::OPEN_WINDOW)
+        Pressure::of_halvings(self.processor.halvings.max(self.link.halvings)).wide_window()
     }
 
     pub fn is_far_behind(&self) -> bool {

@@ -157,7 +157,12 @@ impl Context {
         };
         let mut members: SmallVec<[_; 5]> =
             view.peers().map(|peer| pressure(self.health_of(peer.id))).collect();
-        widened(members.select_nth_unstable(view.majority() - 1).1.window().min(own))
+        let of_majority = *members.select_nth_unstable(view.majority() - 1).1;
+        // Each writer of a hot segment needs the sequencer too, and no other node can stand in for that.
+        let is_stamped = is_write && self.peers.views.heat_at(&view.range.start).is_some();
+        let sequencer = self.io.appointments.sequencer().filter(|_| is_stamped);
+        let of_sequencer = sequencer.map(|it| self.health_of(it.peer.id).pressure).unwrap_or_default();
+        widened(of_majority.window().min(of_sequencer.wide_window()).min(own))
     }
 
     pub fn note_usual_load(&mut self) {

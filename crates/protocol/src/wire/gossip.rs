@@ -133,6 +133,12 @@ impl Pressure {
     pub fn window(self) -> f32 {
         Self::OPEN_WINDOW / (f32::from(self.0) / Self::STEPS).exp2()
     }
+
+    /// A limit that binds only once the window has become narrow.
+    pub fn wide_window(self) -> f32 {
+        let window = self.window();
+        (window * window).clamp(window, Self::OPEN_WINDOW)
+    }
 }
 
 /// What a node says of itself in every packet. Lower is healthier, and readers prefer the healthier replica.

@@ -45,6 +45,10 @@ impl Succession {
             }
             return;
         };
+        // Any packet from it ends the writes without stamps, which make every reader set fences.
+        if cx.io.appointments.usable_sequencer(cx.io.now).is_none() && best.sequencer != cx.io.me {
+            ring.ping(cx, best.sequencer.peer);
+        }
         if best.sequencer == cx.io.me {
             let (own, told) = (remoteness_in_office(cx, ring), best.remoteness);
             if own.sites != told.sites || own.is_clearly_below(told) || told.is_clearly_below(own) {

@@ -318,7 +318,6 @@ fn a_learner_soon_gives_up_sources_that_vanish() {
         ring.crash(others[0]);
         let call = ring.submit(others[1], 0, Request::of([get("k")]), 10 * SECOND);
         let took = time_until(&mut ring, |ring| ring.time_to_answer(call).is_some());
-        println!("TOOK {took:?}");
         assert!(took < SECOND * 3 / 2, "seed {seed}: {took:?}");
     }
 }

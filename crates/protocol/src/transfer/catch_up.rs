@@ -166,7 +166,16 @@ impl CatchUp {
                 }
                 Stage::Copying { sources, inheritance, steps, not_before } => {
                     while let Some(step) = steps.last_mut() {
-                        ready!(step.advance(cx, destination, inheritance))?;
+                        let result = ready!(step.advance(cx, destination, inheritance));
+                        let has_vanished =
+                            |source: &Sender| cx.peers.detector.has_missed_probes(source.peer.id);
+                        // Such a source will not be chosen again, so there is no need to back off.
+                        if result.is_err() && step.sources().iter().any(has_vanished) {
+                            let replica = destination.server.replicas.get(destination.key).ok_or(Failed)?;
+                            *self = Self::begin(cx, replica, std::mem::take(&mut self.unsteady));
+                            return self.advance(cx, destination, is_outdated);
+                        }
+                        result?;
                         steps.pop();
                     }
                     ready!(cx.io.sleep_until(*not_before));

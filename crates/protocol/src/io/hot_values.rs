@@ -100,12 +100,12 @@ impl HotValues {
         Some(hot)
     }
 
-    /// Has the value downloaded, unless that is under way, and then sent to `waiter`.
-    pub fn want(&mut self, digest: ValueDigest, key: &Key, replicas: Vec<Peer>, waiter: Caller) {
+    /// Has the value downloaded from `replicas`, unless it is here or on its way.
+    pub fn want(&mut self, digest: ValueDigest, key: &Key, replicas: Vec<Peer>) -> &mut HotValue {
         if !self.values.contains_key(&digest) {
             self.wanted.push((digest, key.clone(), replicas));
         }
-        self.values.entry(digest).or_default().waiters.push(waiter);
+        self.values.entry(digest).or_default()
     }
 
     /// Keeps the value or, without one, gives up on it. Returns those who have waited for it.

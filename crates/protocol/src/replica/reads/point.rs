@@ -10,7 +10,7 @@ use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
 use crate::types::{Bug, Key, Table, Timestamp, Value};
-use crate::wire::{Caller, Newest, Reply, Version, ViewRef};
+use crate::wire::{Caller, Message, Newest, Reply, TxnId, Version, ViewRef};
 
 impl Participant {
     pub(in crate::replica) fn on_fetch(
@@ -29,7 +29,24 @@ impl Participant {
             replica.stats.contention.note_waiting_fetch(io.now);
         }
         let awaited = ids(writers.iter());
+        if with_value && let Some(&writer) = awaited.last() {
+            self.name_pending_value(io, caller, writer, &key);
+        }
         self.answer_when_decided(io, replica, caller, PendingReply::Fetch { key, at, with_value }, awaited);
+    }
+
+    fn name_pending_value(&self, io: &mut Io, caller: Caller, writer: TxnId, key: &Key) {
+        let value = self.intents.of(writer).find_map(|intent| {
+            let writes = &intent.part.writes;
+            writes[writes.binary_search_by(|write| write.key.cmp(key)).ok()?].value.as_ref()
+        });
+        if let Some(value) = value
+            && io.hot_values.note_read(&io.tuning, key, value.len())
+        {
+            let digest = io.hot_values.digest_of(value);
+            io.settle_hot_value(digest, Some(value.clone()));
+            io.send(caller.peer, Message::HotValueAhead { key: key.clone(), digest });
+        }
     }
 
     /// For a fetch that has been turned away. If that is because its epoch has ended, it is served as if it had named the

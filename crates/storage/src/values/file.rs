@@ -11,6 +11,7 @@ use std::mem;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress};
@@ -30,6 +31,8 @@ const SKIPPED_AT_MOST: u32 = 16 << 10;
 const WRITTEN_AT_ONCE: usize = 256 << 10;
 /// A file trickles out, so that a sync of the WAL does not queue behind the whole of it.
 const SYNCED_AT_ONCE: u64 = 1 << 20;
+/// In one load. After half a second the node would take its disk to be behind.
+const RESTS_OF_A_COPY: Duration = Duration::from_millis(150);
 const COMPRESSION: CompressionMode = CompressionMode::FAST(2);
 
 pub struct ValueFiles {
@@ -66,9 +69,11 @@ impl ValueFiles {
         let are_close = |(one, _): &(Pointer, T), (next, _): &(Pointer, T)| {
             one.file == next.file && next.offset - one.offset <= one.size + SKIPPED_AT_MOST
         };
+        let mut rests = Rests(RESTS_OF_A_COPY);
         for run in pointers.chunk_by(are_close) {
             let (first, last) = (run[0].0, run[run.len() - 1].0);
-            let records = self.read_at(first.file, first.offset, last.offset - first.offset + last.size)?;
+            let records = rests
+                .after(|| self.read_at(first.file, first.offset, last.offset - first.offset + last.size))?;
             for &(pointer, tag) in run {
                 take(tag, self.value_in(&records[(pointer.offset - first.offset) as usize..], pointer)?);
             }

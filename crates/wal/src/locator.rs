@@ -4,19 +4,27 @@
 //! locator   XOR of all words of 8 bytes: u64  XOR of the numbers of those with an odd count of ones: u32
 //! ```
 
+use std::ops::BitXor;
+
 pub const LOCATOR_BYTES: usize = 12;
 const WORD_BYTES: usize = size_of::<u64>();
+const COLUMNS: usize = 16;
+const ROW_BYTES: usize = COLUMNS * WORD_BYTES;
 
 pub fn locator_of(bytes: &[u8]) -> [u8; LOCATOR_BYTES] {
-    let (words, rest) = bytes.as_chunks::<WORD_BYTES>();
-    let mut last = [0; WORD_BYTES];
+    let (rows, rest) = bytes.as_chunks::<ROW_BYTES>();
+    let mut last = [0; ROW_BYTES];
     last[..rest.len()].copy_from_slice(rest);
-    let (mut bits, mut place) = (0, 0_u32);
-    for (number, word) in (0..).zip(words.iter().chain([&last])) {
-        let word = u64::from_le_bytes(*word);
-        bits ^= word;
-        place ^= number * (word.count_ones() & 1);
+    // The high bits of a word's number are those of its row, and the low ones those of its column. So ones need only be counted
+    // in the XOR of each row and each column.
+    let (mut columns, mut place) = ([0; COLUMNS], 0_u32);
+    for (first, row) in (0..).step_by(COLUMNS).zip(rows.iter().chain([&last])) {
+        let words: [u64; COLUMNS] = std::array::from_fn(|at| u64::from_le_bytes(row.as_chunks().0[at]));
+        columns = std::array::from_fn(|at| columns[at] ^ words[at]);
+        place ^= first * (words.into_iter().fold(0_u64, BitXor::bitxor).count_ones() & 1);
     }
+    (0..).zip(columns).for_each(|(number, column): (u32, u64)| place ^= number * (column.count_ones() & 1));
+    let bits: u64 = columns.into_iter().fold(0, BitXor::bitxor);
     let mut locator = [0; LOCATOR_BYTES];
     locator[..WORD_BYTES].copy_from_slice(&bits.to_le_bytes());
     locator[WORD_BYTES..].copy_from_slice(&place.to_le_bytes());

@@ -1,5 +1,7 @@
 //! What one file of the WAL does to each table, in key order.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::store::Table;
@@ -50,6 +52,7 @@ impl<'a> TableChanges<'a> {
                 }
             }
         }
+        tables[Table::Intents as usize].drop_passing_rows();
         for table in &mut tables {
             table.rows.sort_by_key(|row| row.key);
         }
@@ -58,6 +61,20 @@ impl<'a> TableChanges<'a> {
             tables[table as usize].delete(span, order);
         }
         tables
+    }
+
+    /// Nearly all intents are created and then deleted, and need not be sorted. The rows must be in the WAL's order.
+    fn drop_passing_rows(&mut self) {
+        let (mut created, mut is_kept) = (HashMap::new(), vec![true; self.rows.len()]);
+        for (index, row) in self.rows.iter().enumerate() {
+            if row.action == Action::Create {
+                created.insert(row.key, index);
+            } else if let (Some(creation), Action::Delete) = (created.remove(row.key), row.action) {
+                (is_kept[creation], is_kept[index]) = (false, false);
+            }
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.rows.retain(|_| is_kept.next() == Some(true));
     }
 
     /// The first and the last change of each row.

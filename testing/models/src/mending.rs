@@ -2,6 +2,7 @@
 //!
 //! The key is put and then deleted. Those two writes are named by their timestamps, and a set of them by its bits. Damage
 //! takes a replica's versions and leaves its intents and watermarks. It may strike most replicas, which must then stall.
+//! Or it takes only the put, once that is history. Such a hole may be given up at any time.
 
 use stateright::{Model, Property};
 
@@ -34,6 +35,8 @@ pub enum Flaw {
     VersionsBeforeIntents,
     /// It keeps a resolved timestamp that none of its sources has reached.
     KeepResolved,
+    /// It gives up a hole in the newest versions as if that were history.
+    GiveUpNewest,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,6 +46,9 @@ struct Replica {
     resolved: u8,
     has_collected: bool,
     has_hole: bool,
+    has_lost_newest: bool,
+    /// It refuses reads from before the deletion, and so does whoever may have missed the put through it.
+    has_ended_history: bool,
 }
 
 /// The sets are of replicas.
@@ -73,6 +79,8 @@ pub enum Action {
     AntiEntropy { replica: usize, majority: u8, until: u8 },
     Collect(usize),
     Damage(usize),
+    DamageHistory(usize),
+    GiveUp(usize),
     ChooseSources { replica: usize, sources: u8 },
     FetchIntents(usize),
     FetchVersions(usize),
@@ -131,6 +139,8 @@ impl Mending {
                 members(majority)
                     .for_each(|it| state.replicas[replica].versions |= before[it].versions & wanted);
                 state.replicas[replica].resolved = until;
+                state.replicas[replica].has_ended_history |=
+                    members(majority).any(|it| before[it].has_ended_history);
             }
             Action::Collect(at) => {
                 let has_agreed = before.iter().any(|it| it.has_collected);
@@ -140,14 +150,22 @@ impl Mending {
                 )?;
                 (state.replicas[at].versions, state.replicas[at].has_collected) = (0, true);
             }
-            Action::Damage(at) => {
+            Action::Damage(at) | Action::DamageHistory(at) => {
                 demand(state.strikes < self.strikes)?;
                 state.strikes += 1;
-                (state.replicas[at].versions, state.replicas[at].has_hole) = (0, true);
+                let (replica, takes_all) = (&mut state.replicas[at], action == Action::Damage(at));
+                demand(takes_all || replica.versions == PUT | DELETE)?;
+                (replica.versions, replica.has_hole) = (if takes_all { 0 } else { DELETE }, true);
+                replica.has_lost_newest |= takes_all;
                 // The node restarts, which ends its own copying and that from it.
                 state.filling.take_if(|it| {
                     it.replica == at || (it.awaited_intents | it.awaited_versions) & 1 << at != 0
                 });
+            }
+            Action::GiveUp(at) => {
+                demand(before[at].has_hole && (!before[at].has_lost_newest || self.has(Flaw::GiveUpNewest)))?;
+                (state.replicas[at].has_hole, state.replicas[at].has_ended_history) = (false, true);
+                state.filling.take_if(|it| it.replica == at);
             }
             Action::ChooseSources { replica, sources } => {
                 let excuses =
@@ -182,6 +200,7 @@ impl Mending {
                 let wanted = above(if source == filling.most_complete { 0 } else { filling.resolved });
                 let replica = &mut state.replicas[filling.replica];
                 replica.versions |= before[source].versions & wanted;
+                replica.has_ended_history |= before[source].has_ended_history;
                 if replica.has_collected || before[source].has_collected {
                     (replica.versions, replica.has_collected) = (0, true);
                 }
@@ -189,7 +208,8 @@ impl Mending {
             Action::Finish => {
                 let filling =
                     state.filling.take().filter(|it| it.awaited_intents | it.awaited_versions == 0)?;
-                state.replicas[filling.replica].has_hole = false;
+                let replica = &mut state.replicas[filling.replica];
+                (replica.has_hole, replica.has_lost_newest) = (false, false);
             }
         }
         Some(())
@@ -207,7 +227,8 @@ impl Mending {
 
     fn has_what_it_has_resolved(&self, state: &State) -> bool {
         let mut voters = state.replicas.iter().filter(|it| self.votes(it));
-        voters.all(|it| it.has_collected || it.resolved == 0 || it.versions & above(it.resolved - 1) != 0)
+        let is_excused = |it: &Replica| it.has_collected || it.has_ended_history && it.resolved == PUT;
+        voters.all(|it| is_excused(it) || it.resolved == 0 || it.versions & above(it.resolved - 1) != 0)
     }
 }
 
@@ -223,8 +244,10 @@ impl Model for Mending {
         use Action::*;
         actions.extend([Commit, Finish]);
         for replica in 0..self.replicas {
-            actions
-                .extend([Lock, Collect, Damage, FetchIntents, FetchVersions].map(|action| action(replica)));
+            actions.extend(
+                [Lock, Collect, Damage, DamageHistory, GiveUp, FetchIntents, FetchVersions]
+                    .map(|action| action(replica)),
+            );
             actions.extend([PUT, DELETE].map(|write| Apply(replica, write)));
             for majority in self.sets_of(self.majority()) {
                 actions.extend([PUT, DELETE].map(|until| AntiEntropy { replica, majority, until }));

@@ -426,8 +426,15 @@ fn writers_of_one_segment_get_different_timestamps() {
 #[test]
 fn a_damaged_replica_gets_back_all_that_it_was_counted_on_for() {
     use mending::Flaw::*;
-    let flaws =
-        [VoteWithHole, CountItself, CountDamagedSource, SkipIntents, VersionsBeforeIntents, KeepResolved];
+    let flaws = [
+        VoteWithHole,
+        CountItself,
+        CountDamagedSource,
+        SkipIntents,
+        VersionsBeforeIntents,
+        KeepResolved,
+        GiveUpNewest,
+    ];
     check(&flaws, |flaw| exhaust(Mending { replicas: 3, strikes: 2, flaw }));
 }
 

@@ -20,7 +20,7 @@ pub fn budget(granted: Option<u64>) -> usize {
     [of_machine, of_cgroup].into_iter().flatten().fold(granted, u64::min) as usize
 }
 
-/// Copies, bulk writes and the allocator's slack come and go. The cache gives way to them, so that a quarter of the budget stays for
+/// Copies, bulk writes and the allocator's slack come and go. The cache gives way to them, so that a third of the budget stays for
 /// their next rise, and meanwhile for the page cache.
 pub async fn keep_within(budget: usize, cache: CacheLimit) {
     let Ok(mut system) = System::new() else { return };
@@ -29,7 +29,7 @@ pub async fn keep_within(budget: usize, cache: CacheLimit) {
         if cache.matters()
             && let Some(process) = this_process(&mut system)
         {
-            cache.note_spare_memory((budget / 4 * 3) as isize - process.memory() as isize);
+            cache.note_spare_memory((budget / 3 * 2) as isize - process.memory() as isize);
         }
     }
 }

@@ -32,9 +32,9 @@ impl Default for Sizes {
 }
 
 impl Sizes {
-    /// The cache takes half of what is left, since the allocator and the cache of blocks add to it.
+    /// The cache takes two fifths of what is left, since the allocator and the cache of blocks add to it.
     pub fn for_memory(bytes: usize) -> Self {
-        let cache = (bytes.saturating_sub(WORKING_MEMORY) / 2).max(bytes / 6);
+        let cache = (bytes.saturating_sub(WORKING_MEMORY) / 5 * 2).max(bytes / 6);
         Self { cache, wal_file: (bytes / 32).min(64 * MIB) }
     }
 

@@ -11,8 +11,10 @@ use crate::read::round::{Round, Routing, ViewQuery};
 use crate::types::{Sender, Timestamp};
 use crate::wire::{CallId, CutRequest, EnclosedRead, Message, Query, ReadMode, Reply};
 
-/// A round that asks more views than this is never forwarded.
+/// A round that asks more views than this is not forwarded.
 const MAX_FORWARDED_VIEWS: usize = 4;
+/// The same for a shared page, whose listing may have grown into several segments before it gets a cover.
+const MAX_FORWARDED_SHARED_VIEWS: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Cutting {
@@ -26,8 +28,11 @@ pub(super) struct Cutting {
 
 impl Cutting {
     pub fn begin(cx: &mut Context, sequencer: Sender, queries: Vec<ViewQuery>, is_shared: bool) -> Self {
-        let may_forward =
-            (is_shared || !cx.io.appointments.is_sequencer_busy) && queries.len() <= MAX_FORWARDED_VIEWS;
+        let may_forward = if is_shared {
+            queries.len() <= MAX_FORWARDED_SHARED_VIEWS
+        } else {
+            queries.len() <= MAX_FORWARDED_VIEWS && !cx.io.appointments.is_sequencer_busy
+        };
         let reads = Vec::from_iter(queries.iter().filter(|_| may_forward).map(|query| enclose(cx, query)));
         let forwarded = reads.iter().map(|read| read.call).collect();
         // The cut has to be above the clocks that the queries carry, and their own timestamp is.

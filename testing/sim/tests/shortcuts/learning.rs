@@ -45,6 +45,31 @@ pub fn one_manager_knows_nothing_of_the_commit(casting: Casting) -> Stage {
     stage
 }
 
+/// One manager has heard nothing since it accepted the put. The others lock and accept it a second time.
+pub fn a_put_comes_again_after_its_key_was_deleted(casting: Casting) -> Stage {
+    let (mut stage, Ends { stamping, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
+    let laggard = some_manager(&stage, casting);
+    stage.heat_up_z(stamping);
+    stage.lose(move |packet| {
+        packet.carries(RequestKind::Decide) && packet.to == laggard
+            || packet.carries(MessageKind::TxnFinished)
+    });
+    let prepares = stage.echo(|packet| packet.carries(RequestKind::Prepare));
+    let stamps = stage.echo(|packet| packet.carries(RequestKind::AcceptStamps));
+    stage.put(stamping, "z1");
+    stage.end(&prepares);
+    stage.end(&stamps);
+    stage.lose(move |packet| (packet.from, packet.to) == (stamping, laggard));
+    stage.delete(stamping, "z1");
+    for doubles in [prepares, stamps] {
+        stage.run_for(SECOND / 10);
+        stage.lift(doubles);
+    }
+    stage.run_for(SECOND / 10);
+    stage.ask(reader, Request::of([scan_z()]));
+    stage
+}
+
 #[test]
 fn a_reader_shows_a_commit_that_nobody_else_knows_of() {
     (0..TELLINGS).into_par_iter().for_each(|seed| {

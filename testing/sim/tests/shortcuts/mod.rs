@@ -53,6 +53,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::StampBelowPassedReader => passing::a_reader_with_a_fast_clock_passes,
         Bug::TrustOneAcceptance => learning::the_only_manager_that_has_accepted_dies,
         Bug::DropDoubtfulRow => learning::one_manager_knows_nothing_of_the_commit,
+        Bug::ShowAcceptedOverTombstone => learning::a_put_comes_again_after_its_key_was_deleted,
         Bug::PassBelowRecentStamps => passing::the_stamp_is_no_longer_recent,
         Bug::MixCuts => stamps::a_doubled_request_gets_a_later_cut,
         Bug::VoteAgainOnDuplicate => direct::a_duplicate_gets_a_second_timestamp,

@@ -65,10 +65,7 @@ impl Casting {
             ["k", "z"].into_iter().for_each(|key| stage.get(via, key));
         }
 
-        for _ in 0..4 {
-            stage.put(stamping, "z0");
-            stage.ask(stamping, Request::of([scan_z()]));
-        }
+        stage.heat_up_z(stamping);
         // Anti-entropy would carry the fast clock from group to group.
         stage.lose(|packet| packet.carries(RequestKind::Pull));
         stage.set_clock_ahead(fast, FAST_BY);
@@ -184,6 +181,14 @@ impl Stage {
         self.ask(via, Request::of([Step::Delete(Span::key(key))]));
     }
 
+    /// Has readers meet writers at the `z` end, so that this node takes stamps for its next writes there.
+    pub fn heat_up_z(&mut self, via: MachineId) {
+        for _ in 0..4 {
+            self.put(via, "z0");
+            self.ask(via, Request::of([scan_z()]));
+        }
+    }
+
     /// Restarts a spare with a clock that runs ahead of the others.
     pub fn set_clock_ahead(&mut self, spare: MachineId, by: Duration) {
         self.crash(spare);
@@ -227,8 +232,13 @@ impl Stage {
 
     /// Ends a rule, and sends on what it has held.
     pub fn lift(&mut self, rule: Rc<Rule>) {
-        self.rules.borrow_mut().retain(|other| !Rc::ptr_eq(other, &rule));
+        self.end(&rule);
         self.release(&rule.picks);
+    }
+
+    /// What the rule has held stays so until it is lifted.
+    pub fn end(&mut self, rule: &Rc<Rule>) {
+        self.rules.borrow_mut().retain(|other| !Rc::ptr_eq(other, rule));
     }
 
     fn enact(&mut self, fate: Fate, picks: impl Fn(&Envelope) -> bool + 'static) -> Rc<Rule> {

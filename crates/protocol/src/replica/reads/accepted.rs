@@ -11,7 +11,7 @@ use crate::io::Io;
 use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
-use crate::types::{Direction, Key};
+use crate::types::{Bug, Direction, Key};
 use crate::wire::{Decision, Query, ReadMode, Row, Slice, TxnId, View};
 
 /// The locks whose rows a reply shows as accepted: the number of the page, the writer and the key.
@@ -70,6 +70,7 @@ impl Participant {
         let row = decision.row(write).filter(|row| row.version.is_live())?;
         let stored_at = newest(io, key).map(|version| version.at).unwrap_or_default();
         let may_be_gone_up_to = replica.cursor().max(replica.watermarks.tombstone_gc_ts);
-        (row.version.at > stored_at.max(may_be_gone_up_to)).then_some(row)
+        let is_newest = row.version.at > stored_at.max(may_be_gone_up_to);
+        (is_newest || io.planted(Bug::ShowAcceptedOverTombstone)).then_some(row)
     }
 }

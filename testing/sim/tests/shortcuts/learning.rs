@@ -47,24 +47,24 @@ pub fn one_manager_knows_nothing_of_the_commit(casting: Casting) -> Stage {
 
 /// One manager has heard nothing since it accepted the put. The others lock and accept it a second time.
 pub fn a_put_comes_again_after_its_key_was_deleted(casting: Casting) -> Stage {
-    let (mut stage, Ends { stamping, slow: [reader, ..], .. }) = casting.two_ends(|_| {});
+    let (mut stage, Ends { stamping, slow: [reader, deleter, _], .. }) = casting.two_ends(|_| {});
     let laggard = some_manager(&stage, casting);
-    stage.heat_up_z(stamping);
-    stage.lose(move |packet| {
-        packet.carries(RequestKind::Decide) && packet.to == laggard
-            || packet.carries(MessageKind::TxnFinished)
-    });
-    let prepares = stage.echo(|packet| packet.carries(RequestKind::Prepare));
+    [deleter, stamping, deleter].into_iter().for_each(|via| stage.heat_up_z(via));
+    stage.lose(move |packet| packet.carries(RequestKind::Decide) && packet.to == laggard);
+    stage.lose(move |packet| (packet.from, packet.to) == (deleter, laggard));
+    let prepares = stage.echo(move |packet| packet.carries(RequestKind::Prepare) && packet.from == stamping);
     let stamps = stage.echo(|packet| packet.carries(RequestKind::AcceptStamps));
     stage.put(stamping, "z1");
-    stage.end(&prepares);
     stage.end(&stamps);
-    stage.lose(move |packet| (packet.from, packet.to) == (stamping, laggard));
-    stage.delete(stamping, "z1");
+    stage.run_for(SECOND / 100);
+    stage.lose(move |packet| packet.carries(MessageKind::TxnFinished) && packet.from == stamping);
+    stage.delete(deleter, "z1");
     for doubles in [prepares, stamps] {
         stage.run_for(SECOND / 10);
         stage.lift(doubles);
     }
+    // The recent stamps would let the reader pass the second locks, so it has to ask the replicas by itself.
+    stage.lose(|packet| packet.carries(MessageKind::RecentStamps));
     stage.run_for(SECOND / 10);
     stage.ask(reader, Request::of([scan_z()]));
     stage

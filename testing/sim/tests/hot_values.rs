@@ -88,3 +88,21 @@ fn its_readers_get_it_although_those_who_pass_it_on_vanish() {
         ring.judge().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
+
+/// Anybody can write two texts to which a fast hash gives one name. These are such a pair for XXH3.
+#[test]
+fn it_is_not_mistaken_for_one_that_was_made_to_have_its_name() {
+    let mut ring = ring(1);
+    let nodes = ring.running();
+    for (one, other) in [("paaa0", "9BWR1"), ("paaa1", "9BWR0")] {
+        let value = format!("{:32}{one:64}{other}{}", "", " ".repeat(VALUE_BYTES));
+        ring.call(nodes[0], Request::of([put("news", value)]), PROMISE);
+        for &via in nodes.iter().cycle().take(READS_PER_VERSION) {
+            ring.submit(via, 1, Request::of([get("news")]), PROMISE);
+            ring.run_for(SECOND / 200);
+        }
+    }
+    ring.run_for(SECOND);
+    assert!(ring.events().get(Event::ValueReused) > 0);
+    ring.judge().unwrap();
+}

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
+use ring::digest::{SHA256, digest};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::types::{Instant, Key, Peer, Tuning, Value};
 use crate::wire::{Caller, ValueDigest};
@@ -80,13 +81,16 @@ impl HotValues {
         counter.reads as usize * length.min(tuning.hot_value_bytes / MIN_READS) >= tuning.hot_value_bytes
     }
 
-    /// The store mostly hands out the same memory again, which then need not be hashed.
+    /// The hash must resist collisions, or a client could write a value that is read in another's place. It is slow, so a
+    /// kept value is not hashed again. The store mostly hands out the same memory, which need not even be compared.
     pub fn digest_of(&self, value: &Value) -> ValueDigest {
-        let is_same = |kept: &Value| kept.as_ptr_range() == value.as_ptr_range();
-        match self.values.iter().find(|(_, hot)| hot.bytes.as_ref().is_some_and(is_same)) {
-            Some((&digest, _)) => digest,
-            None => ValueDigest { hash: xxh3_128(value).to_le_bytes(), length: value.len() as u32 },
+        let mut kept = self.values.iter().filter_map(|(&digest, hot)| Some((digest, hot.bytes.as_ref()?)));
+        let in_same_memory = kept.clone().find(|(_, bytes)| bytes.as_ptr_range() == value.as_ptr_range());
+        if let Some((digest, _)) = in_same_memory.or_else(|| kept.find(|&(_, bytes)| bytes == value)) {
+            return digest;
         }
+        let hash = *digest(&SHA256, value).as_ref().first_chunk().expect("it has 32 bytes");
+        ValueDigest { hash, length: value.len() as u32 }
     }
 
     /// A name that two values can have, for the planted bugs.

@@ -321,3 +321,14 @@ fn a_learner_soon_gives_up_sources_that_vanish() {
         assert!(took < SECOND * 3 / 2, "seed {seed}: {took:?}");
     }
 }
+
+#[test]
+fn a_tail_leaves_a_weak_node_before_that_is_sick() {
+    let tuning = Tuning { light_work: 20, sick_after: 60 * SECOND, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), tuning);
+    let tail = ring.settle().group_of("tail/9").machines();
+    ring.cap_disk(tail[1], 20.0);
+    append_and_read(&mut ring, tail[0], 40 * SECOND);
+    assert_eq!(ring.events().get(Event::FellSick), 0);
+    assert!(!Topology::of(&ring).group_of("tail/9").machines().contains(&tail[1]));
+}

@@ -198,6 +198,7 @@ impl<'a, 'b> Group<'a, 'b> {
                 lacks_room,
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
                 self.was_out_of_reach(descriptor.peer.id),
+                descriptor.is_weak() && self.candidates.scale.has_tail(self.replica),
                 need,
                 self.lot(arc, descriptor.peer.id),
             )

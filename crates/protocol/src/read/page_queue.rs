@@ -116,7 +116,8 @@ impl PageQueue {
         neighbours.retain(|other| other.location.site == cx.io.location.site);
         let total_work: f64 = neighbours.iter().map(|other| other.load.work as f64).sum();
         let most_work = cx.io.tuning.light_work.max((1.5 * total_work / neighbours.len() as f64) as u64);
-        let is_light = |other: &NodeDescriptor| other.load.work <= most_work && !other.may_stop();
+        let is_light =
+            |other: &NodeDescriptor| other.load.work <= most_work && !other.may_stop() && !other.is_weak();
         let is_fit = |peer: Peer| {
             ring.contacts.get(peer.id).is_none_or(|other| other.peer == peer && is_light(other))
                 && !cx.avoids(peer.id)

@@ -140,7 +140,7 @@ fn remoteness_in_office(cx: &Context, ring: &Ring) -> Remoteness {
     if ring.descriptor.may_stop() || remoteness.sites == 0 || is_stopping || is_slow {
         return Remoteness::UNFIT;
     }
-    if has_hot_spot(cx, ring) { remoteness.when_busy() } else { remoteness }
+    if has_hot_spot(cx, ring) || ring.descriptor.is_weak() { remoteness.when_busy() } else { remoteness }
 }
 
 fn remoteness_of_site(cx: &Context) -> Remoteness {
@@ -168,6 +168,7 @@ fn stand_in(cx: &Context, ring: &Ring) -> Option<Sender> {
         other.location.site == cx.io.location.site
             && has_far_less_work(other, ring)
             && !other.may_stop()
+            && !other.is_weak()
             && cx.peers.detector.heard_within(cx.io.now, other.peer.id, MARGIN)
             && cx.health_of(other.peer.id) == Health::default()
     };

@@ -182,14 +182,14 @@ impl Balancer {
             (Motive::Bytes, weight.bytes > if awaits_repair { LARGE } else { 1.0 }),
         ];
         // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
-        // to get away from another tail.
+        // to get away from another tail, or from a weak node.
         let has_two_tails = kept().filter(|(seat, _)| scale.has_tail(seat)).count() > 1;
         let is_movable = |seat: &Replica| {
             let is_ready = |reconciler: &Reconciler| {
                 reconciler.is_calm(cx, &seat.view) && scale.is_ripe(&cx.io, seat, reconciler)
             };
             reconcilers.get(&seat.range.start).is_some_and(is_ready)
-                && (has_two_tails || !scale.has_tail(seat))
+                && (has_two_tails || me.is_weak() || !scale.has_tail(seat))
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));

@@ -67,7 +67,9 @@ impl<'a> Giver<'a> {
                 let scale = self.full_scale.for_node(recipient);
                 let after = scale.weigh(load + seat.load());
                 let ceiling = self.ceiling(motive, scale.weigh(load), after)?;
-                let is_possible = seat.stats.bytes < recipient.terms.room && fits(seat, arc, recipient);
+                let is_possible = seat.stats.bytes < recipient.terms.room
+                    && fits(seat, arc, recipient)
+                    && !(recipient.is_weak() && scale.has_tail(seat));
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
                 is_possible
                     .then(|| (fullness, Choice { motive, seat, recipient, ceiling: scale.load_of(ceiling) }))

@@ -127,7 +127,7 @@ impl Scale {
             .map(|(spot, _)| spot)
     }
 
-    pub(super) fn has_tail(&self, replica: &Replica) -> bool {
+    pub fn has_tail(&self, replica: &Replica) -> bool {
         self.hot_spot(replica).is_some_and(|spot| spot.first != spot.last)
     }
 

@@ -162,3 +162,25 @@ fn lookups_take_few_hops_however_skewed_the_keys() {
     assert_eq!(lookups.unanswered, 0, "{lookups}");
     assert!(lookups.warm_lookups_per_read < 0.01, "{lookups}");
 }
+
+/// As on a machine with far more nodes than cores.
+#[test]
+fn idle_nodes_whose_timers_are_often_late_take_seats() {
+    let mut trial = Trial::new(1, NODES, Workload::Skewed, Trial::tuning(NODES));
+    trial.load();
+    trial.idle(MINUTE);
+    let newcomers = [(); 3].map(|()| trial.ring.add_machine());
+    for _ in 0..15 {
+        for node in newcomers {
+            trial.ring.overload(node, Duration::from_millis(60), MINUTE / 24);
+        }
+        trial.idle(MINUTE / 15);
+    }
+    let bytes = |node| trial.ring.report(node).map_or(0, |report| report.bytes);
+    let mean = trial.ring.running().into_iter().map(bytes).sum::<u64>() / NODES as u64;
+    assert!(
+        newcomers.into_iter().all(|node| bytes(node) > mean * 2 / 5),
+        "{:?} of {mean}",
+        newcomers.map(bytes)
+    );
+}

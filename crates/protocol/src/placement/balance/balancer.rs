@@ -66,7 +66,10 @@ pub(crate) struct Balancer {
 impl Balancer {
     /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
     pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
-        if cx.health().is_overloaded() {
+        // On a crowded machine even idle nodes lag, and nothing would ever be moved to them.
+        let has_work =
+            replicas.load_of_seats(&cx.io).work > cx.io.tuning.light_work || cx.flow.open_requests.len() > 0;
+        if cx.health().is_overloaded() && has_work {
             let ticks = COOL_DOWN.start + cx.io.me.peer.id.0 % (COOL_DOWN.end - COOL_DOWN.start);
             self.strained_until = cx.io.now + cx.io.tuning.probe_interval * ticks as u32;
         }

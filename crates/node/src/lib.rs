@@ -1,7 +1,7 @@
 //! Drives the protocol with real sockets, timers and a disk.
 //!
 //! The protocol, the peers' connections and the client port all share one thread, so a request never
-//! hops between threads. A second one waits for the disk.
+//! hops between threads. A second one waits for the disk. Only a gateway has more.
 
 mod addresses;
 mod client_history;
@@ -26,6 +26,7 @@ mod seeds;
 mod settings;
 mod signals;
 mod start;
+mod threads;
 mod transport;
 mod usage;
 

@@ -13,7 +13,8 @@ use torc_storage::Syncer;
 use crate::gateway_store::GatewayStore;
 use crate::signals::Signals;
 use crate::start::start;
-use crate::{Error, Role, Settings, pace, reachability};
+use crate::threads::{PortThreads, new_runtime};
+use crate::{Error, Role, Settings, reachability};
 
 /// Lets the last answers to clients and the last packets to peers reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
@@ -59,13 +60,12 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
         _ => GatewayStore::default(),
     };
     loop {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        // Looking at the sockets is a system call, and is better left until the work in hand is done.
-        let runtime = pace::install(runtime.event_interval(1024).enable_all()).build()?;
+        let runtime = new_runtime()?;
+        let threads = if settings.is_gateway() { PortThreads::of_gateway()? } else { PortThreads::default() };
         let (outcome, syncer) =
-            runtime.block_on(serve(&settings, &gateway, &mut signals, &mut is_leaving))?;
+            runtime.block_on(serve(&settings, &gateway, &threads, &mut signals, &mut is_leaving))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
-        drop(runtime);
+        drop((runtime, threads));
         syncer.iter().for_each(Syncer::sync);
         gateway.sync();
         match outcome {
@@ -84,10 +84,11 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
 async fn serve(
     settings: &Settings,
     gateway: &GatewayStore,
+    threads: &PortThreads,
     signals: &mut Signals,
     is_leaving: &mut bool,
 ) -> Result<(Outcome, Option<Syncer>), Error> {
-    let (driver, node, syncer) = start(settings, gateway).await?;
+    let (driver, node, syncer) = start(settings, gateway, threads).await?;
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());

@@ -19,6 +19,7 @@ use crate::gateway_store::GatewayStore;
 use crate::listener::Listener;
 use crate::meters::Meters;
 use crate::seeds::Seeds;
+use crate::threads::PortThreads;
 use crate::transport::Transport;
 use crate::{Error, Role, Settings, client_port, drill_file, health_log, memory};
 
@@ -32,11 +33,12 @@ const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 pub async fn start(
     settings: &Settings,
     gateway: &GatewayStore,
+    threads: &PortThreads,
 ) -> Result<(Driver, Handle, Option<Syncer>), Error> {
     let addresses = &settings.addresses;
     let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
-    let peers = listen(addresses.listen)?;
-    let clients = listen(addresses.client)?;
+    let peers = threads.for_peers(|| listen(addresses.listen))?;
+    let clients = threads.for_clients(|| listen(addresses.client))?;
     let advertised = addresses.advertised(peers.address(), clients.address()).await?;
     let seeds = Seeds::resolve(addresses, advertised.peer).await?;
     let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data());
@@ -62,17 +64,15 @@ pub async fn start(
         }
         Role::Gateway { .. } => (None, false, Storage::of_gateway(gateway.clone())),
     };
-    let transport =
-        Transport::start(ConnectionGate::new(peers, Port::Peers, trust.clone()), advertised.peer, is_joining);
+    let peers = ConnectionGate::new(peers, Port::Peers, trust.clone());
+    let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
     let meters = Arc::new(Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone()));
     let (driver, node) = Driver::start(config, settings, storage, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
-    tokio::spawn(client_port::serve(
-        ConnectionGate::new(clients, Port::Clients, trust.clone()),
-        node.clone(),
-        settings.keeps_clients_when_sick,
-    ));
+    let clients = ConnectionGate::new(clients, Port::Clients, trust.clone());
+    let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick);
+    threads.for_clients(|| drop(tokio::spawn(serving)));
     tokio::spawn(seeds.follow(node.clone()));
     if let Some(file) = settings.drill_file.clone() {
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));

@@ -97,7 +97,7 @@ fn whoever_is_cut_off_refuses_at_once_but_only_a_lone_node_sends_its_clients_awa
     let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());
     let site = [0, 3, 6].map(MachineId);
     for (side, seconds, unfitness) in
-        [(&site[..1], 5, Some(Unfitness::Alone)), (&site[..], 5, None), (&[gateway], 9, None)]
+        [(&site[..1], 5, Some(Unfitness::Alone)), (&site[..], 14, None), (&[gateway], 14, None)]
     {
         cut_off(&mut ring, side.to_vec());
         ring.run_for(seconds * SECOND);

@@ -12,11 +12,11 @@ use crate::types::{Instant, Key, KeyRange, Peer};
 use crate::wire::View;
 
 const ROUND: Duration = Duration::from_millis(200);
+/// For a node that has lost all its peers at once. Its clients will surely do better elsewhere.
 const ROUNDS: u32 = 5;
-/// Its clients have nowhere else to go, so for them a late answer is better than none.
-const ROUNDS_OF_GATEWAY: u32 = 25;
-/// The rest of the ring may be starting too.
-const ROUNDS_AT_START: u32 = 50;
+/// In any other case the whole ring may be stalling or starting, and a late answer is better than none. A gateway's clients
+/// have nowhere else to go.
+const ROUNDS_IN_DOUBT: u32 = 50;
 /// How lately a peer must have been heard, while clients are waiting and while none is.
 const HEARD_WITHIN: Duration = Duration::from_millis(500);
 const HEARD_WHILE_IDLE_WITHIN: Duration = Duration::from_secs(3);
@@ -60,11 +60,12 @@ impl Reach {
             self.ask_around(cx, ring);
         }
 
-        let patience = match self.last_reached {
-            None => ROUNDS_AT_START,
-            Some(_) if cx.io.is_gateway => ROUNDS_OF_GATEWAY,
-            Some(_) => ROUNDS,
-        };
+        let members = self.last_view(cx).into_iter().flat_map(View::peers);
+        let hears_any = members
+            .chain(self.neighbours.iter().copied())
+            .any(|peer| cx.peers.detector.answers(cx.io.now, peer.id, HEARD_WITHIN));
+        let is_in_doubt = hears_any || self.last_reached.is_none() || cx.io.is_gateway;
+        let patience = if is_in_doubt && !cx.flow.is_cut_off { ROUNDS_IN_DOUBT } else { ROUNDS };
         let is_cut_off = self.failed_rounds > patience;
         let near =
             self.neighbours.iter().filter(|it| cx.peers.detector.answers(cx.io.now, it.id, ROUND * ROUNDS));

@@ -1,0 +1,71 @@
+# A gateway beside the application
+
+## The problem
+
+The ring rode out failures that an application with etcd's Go client did not. With three endpoints, 36% of its calls failed
+while one was paused, and 15% while one had lost its peers. All three were gone after a median of 16 hours. With auto-sync,
+`MemberList` led it to distant and departed nodes, and 28% of the calls were late.
+
+## What was chosen
+
+`torc gateway` is the ordinary node with one flag. The other option was a proxy that forwards calls to nodes. It was not built:
+it needs its own discovery, hedging and names for writes, adds a hop, and a write still waits for a paused coordinator.
+
+- **It never enrols.** Contacts already admit only enrolled nodes, and seats, witnesses, relays, founders and a recovery's
+  signers are all chosen among contacts. So one rule keeps it out of nearly everything. Three jobs are taken by oneself or given
+  to callers, and needed a condition each: the sequencer, a parent in a feed's tree, and the callers that a sealed node reports. The
+  simulator panics if a gateway is sent a request or a job.
+- **It is a new node in each run.** Nothing rests on its disk, so cloned machine images make no twins, and a rollback does no harm.
+- **Its rows are in memory**, and are copied to one small file. It keeps its era there, so that a restart cannot take it back to
+  the losing side of a recovery. It remembers 48 members where a node remembers 8, because nobody ever looks for a gateway.
+
+## Windows
+
+A replica's first narrowing allows each coordinator as few as four requests in a segment. A gateway may have 150 at the hot tail.
+A fixed weight was rejected on paper, since a flood through the gateway would have it too. The weight is now each segment's usual
+load at that gateway, learned only while the segment is calm. In the story of one busy second at 1,500 reads a second, a node
+refuses more than 1,000, and a gateway fewer than a quarter as many.
+
+## Threads
+
+THREADS
+
+## A node that is cut off
+
+It is cut off if it hears no majority of any segment that it knows, for one second if it hears nobody, and otherwise for ten. A trial read was rejected, since one
+lost segment would then close every node. A gateway always waits for ten, because its clients have nowhere to go. The nodes of a
+site that is cut off as a whole refuse, but keep their connections, for the same reason.
+
+| 900 calls of the Go client, three endpoints | failed | late |
+|---|--:|--:|
+| one endpoint loses its peers, before | 139 | 144 |
+| the same, now | 5 | 9 |
+| auto-sync on a healthy ring, now | 0 | 0 |
+
+`MemberList` asks each candidate's `/health` at its client port, at most every five seconds. Gossip alone cannot tell that a donor
+has forwarded only the peer port.
+
+## With stock clients
+
+Nine nodes at three sites, 20 to 60 ms apart, ran for 100 s with wrong suspicion. One was killed, one paused and one cut off, and
+then all nine were replaced, three of them by `kill -9`. Each client had one gateway as its only endpoint. This was one run on a
+crowded machine, before the ports had threads.
+
+| client | calls | failed | late |
+|---|--:|--:|--:|
+| etcd 3.4's Go client | 10,000 | 0 | 4 |
+| Python's aetcd | 6,000 | 0 | 2 |
+
+A watch had every change once, and a lease and a lock with a TTL of 10 s lasted throughout. In the audit, the keys of a gateway
+that was killed, paused or cut off in mid-commit were free after 0.53, 0.56 and 0.65 s.
+
+## Wrong guesses
+
+- A gateway gossiped like any node. In the audit it reached both sides of a partition, so `torc status` found all nodes running,
+  and did not call for a person. It now passes on no contacts, and the status follows them only if it begins there.
+- A lone node closed its connections after a second, so that watches would move. But a watch is promised to wait out the loss
+  of a majority, and a test said so.
+- One second was the rule for every node. When three of five paused for four seconds, the other two refused calls that had
+  been answered late before.
+- It left that state only at its next round. A client that called in the 200 ms after the peers' return was turned away.
+- One thread was expected to carry 20,000 operations a second.

@@ -141,6 +141,10 @@ async fn a_call_that_is_cancelled_during_a_long_outage_leaves_the_queue_afterwar
     // Longer than one transaction is given.
     sleep(Duration::from_secs(12)).await;
     queue.signal(1..5, Signal::SIGCONT);
+    // The node turns clients away until it has heard its peers again.
+    let health = format!("http://{}/health", queue.fleet[0].client);
+    eventually(async || reqwest::get(&health).await.unwrap().error_for_status().map_err(|it| it.to_string()))
+        .await;
     queue.unlock().await;
     queue.await_version(0).await;
 }

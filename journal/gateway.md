@@ -28,7 +28,12 @@ refuses more than 1,000, and a gateway fewer than a quarter as many.
 
 ## Threads
 
-THREADS
+One gateway on two cores was offered 20,000 operations a second of the mix, with TLS, on loopback and a quiet machine, in three
+runs of 15 s. On one thread it took 53 to 56 µs an operation before 9 nodes, and 80 to 93% were on time. Before 60 nodes it took 70 to
+82 µs, and 59 to 69% were on time. The rest were mostly refused by its own window.
+
+So each port of a gateway now has a thread. The protocol's thread is left with about 52% of the CPU time, the clients' has 35% and
+the peers' 12%. A quarter of the first goes into unpacking values.
 
 ## A node that is cut off
 

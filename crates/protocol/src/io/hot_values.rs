@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ring::digest::{SHA256, digest};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use crate::types::{Instant, Key, Peer, Tuning, Value};
+use crate::types::{Instant, Key, Peer, Tuning, Value, fingerprint};
 use crate::wire::{Caller, ValueDigest};
 
 const COUNTERS: usize = 256;
@@ -89,8 +88,7 @@ impl HotValues {
         if let Some((digest, _)) = in_same_memory.or_else(|| kept.find(|&(_, bytes)| bytes == value)) {
             return digest;
         }
-        let hash = *digest(&SHA256, value).as_ref().first_chunk().expect("it has 32 bytes");
-        ValueDigest { hash, length: value.len() as u32 }
+        ValueDigest { hash: fingerprint(value), length: value.len() as u32 }
     }
 
     /// A name that two values can have, for the planted bugs.

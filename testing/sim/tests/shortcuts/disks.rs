@@ -1,5 +1,6 @@
 //! Shortcuts in trusting a disk.
 
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::{Image, MachineId};
 
 use crate::shortcuts::stage::{Casting, SECOND, Stage};
@@ -50,4 +51,42 @@ pub fn backups_outlive_a_tombstone(casting: Casting) -> Stage {
     stage.run_for(5 * SECOND);
     stage.without(a, |stage| stage.get(b, "k"));
     stage
+}
+
+/// A puller names by hashes what it has. These two keys are made so that XXH3 cannot tell their entries apart.
+#[test]
+fn a_pull_that_was_interrupted_takes_no_key_for_another() {
+    let (mut stage, [a, _, c], _) = Casting::new(0, None).trio(|tuning| tuning.chunk_bytes = 16);
+    let keys =
+        [("paaa0", "9BWR1"), ("paaa1", "9BWR0")].map(|(one, other)| format!("{:24}{one:64}{other:300}", "k"));
+    let stored = |stage: &Stage| keys.each_ref().map(|key| stage.has_on_disk(c, key));
+    stage.lose(move |packet| {
+        packet.to == c && (packet.carries(RequestKind::Decide) || packet.carries(RequestKind::ApplyVersions))
+    });
+    stage.without(c, |stage| {
+        let writing = stage.begin_puts(a, [&keys[0], &keys[1]]);
+        stage.finish(writing);
+    });
+    let first_chunk = stage.hold(move |packet| {
+        packet.to == c
+            && packet
+                .packet
+                .sizes()
+                .iter()
+                .any(|&(kind, bytes)| kind == ReplyKind::Chunk.into() && bytes > 400)
+    });
+    stage.await_catch(&first_chunk);
+    let pulls = stage.lose(move |packet| packet.from == c && packet.carries(RequestKind::Pull));
+    stage.lift(first_chunk);
+    stage.run_for(SECOND);
+    // Its vote takes the chunk to the disk.
+    stage.without(a, |stage| stage.put(c, "other"));
+    stage.kill(c);
+    assert_eq!(stored(&stage), [true, false], "the story has missed its cue");
+    stage.start(c);
+    stage.lift(pulls);
+    stage.run_for(20 * SECOND);
+    stage.get(c, &keys[1]);
+    stage.judge().unwrap();
+    assert_eq!(stored(&stage), [true, true]);
 }

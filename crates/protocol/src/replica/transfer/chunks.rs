@@ -3,15 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::throttle::Throttle;
 use crate::io::Io;
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
-use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning};
+use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
 use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, Watermarks};
 
 /// What a chunk is made of.
@@ -170,7 +168,7 @@ fn missing_from_change_index(
             return ControlFlow::Break(());
         }
         visited += 1;
-        if !have.contains(&xxh3_64(entry.table_key))
+        if !have.contains(&u64::from_le_bytes(fingerprint(entry.table_key)))
             && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();

@@ -17,6 +17,7 @@ mod holds;
 mod hot_values;
 mod large_commits;
 mod late_appends;
+mod learning_readers;
 mod lease_moves;
 mod lease_segments;
 mod leases;

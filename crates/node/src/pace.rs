@@ -17,13 +17,37 @@ use tokio::runtime::Builder;
 const WHEN_BUSY: Ramp = Ramp { over: 0.08..0.48, to: Duration::from_millis(5) };
 /// It also grows with the time that the node waits for a core, over the time that it has one. Many nodes that
 /// are each a little busy can fill a machine, and then the wait is better spent gathering.
-const WHEN_CROWDED: Ramp = Ramp { over: 0.15..0.65, to: Duration::from_millis(10) };
+const WHEN_CROWDED: Ramp = Ramp { over: 0.15..0.9, to: Duration::from_millis(15) };
 /// But no further than this, by its share of a core: a nearly idle node has nothing to gather.
-const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: WHEN_CROWDED.to };
+const WORTH_GATHERING: Ramp = Ramp { over: 0.01..0.03, to: WHEN_CROWDED.to };
+/// A bottleneck gathers no longer than this, since every writer waits for it several times, and holds its locks meanwhile.
+const LONGEST_AT_BOTTLENECK: Duration = Duration::from_millis(2);
+const CROWDED_TURNS_PER_SYNC: u32 = 2;
 const MEASURED_OVER: Duration = Duration::from_millis(200);
 
 thread_local! {
     static LAST_REST: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
+    static IS_BOTTLENECK: Cell<bool> = const { Cell::new(false) };
+    static SYNC_GAP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub fn set_bottleneck(is_bottleneck: bool) {
+    IS_BOTTLENECK.set(is_bottleneck);
+}
+
+/// The least time from the start of one sync to that of the next. It is zero unless the machine is crowded.
+pub fn sync_gap() -> Duration {
+    SYNC_GAP.get()
+}
+
+/// The length of a turn, and the gap between syncs.
+fn choose(busy: f64, crowding: impl FnOnce() -> f64, is_bottleneck: bool) -> (Duration, Duration) {
+    if is_bottleneck {
+        return (WHEN_BUSY.at(busy).min(LONGEST_AT_BOTTLENECK), Duration::ZERO);
+    }
+    let worthwhile = WORTH_GATHERING.at(busy);
+    let crowded = if worthwhile.is_zero() { worthwhile } else { WHEN_CROWDED.at(crowding()).min(worthwhile) };
+    (WHEN_BUSY.at(busy).max(crowded), CROWDED_TURNS_PER_SYNC * crowded)
 }
 
 /// How long this thread's last rest was to be and when it was to end, if it has had one since the last call.
@@ -66,9 +90,10 @@ impl Pace {
         self.worked += now - self.woke;
         if now - self.measuring_since >= MEASURED_OVER {
             let busy = self.worked.div_duration_f64(now - self.measuring_since);
-            let worthwhile = WORTH_GATHERING.at(busy);
-            let crowding = if worthwhile.is_zero() { 0.0 } else { self.crowding.measure().unwrap_or(0.0) };
-            self.period = WHEN_BUSY.at(busy).max(WHEN_CROWDED.at(crowding).min(worthwhile));
+            let (period, sync_gap) =
+                choose(busy, || self.crowding.measure().unwrap_or(0.0), IS_BOTTLENECK.get());
+            self.period = period;
+            SYNC_GAP.set(sync_gap);
             (self.measuring_since, self.worked) = (now, Duration::ZERO);
         }
         let rest = self.period.saturating_sub(now - self.woke);
@@ -96,5 +121,24 @@ impl Crowding {
         let latest = ((waited - self.waited) / (ran - self.ran).max(1.0)).min(2.0);
         *self = Self { ran, waited, lately: (3.0 * self.lately + latest) / 4.0 };
         Some(self.lately)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn millis(busy: f64, crowding: f64, is_bottleneck: bool) -> (u128, u128) {
+        let (turn, sync_gap) = choose(busy, || crowding, is_bottleneck);
+        (turn.as_millis(), sync_gap.as_millis())
+    }
+
+    #[test]
+    fn only_a_crowded_node_with_work_waits_long_and_a_bottleneck_never_does() {
+        assert_eq!(millis(0.13, 0.1, false), (0, 0));
+        assert_eq!(millis(0.9, 0.1, false), (5, 0));
+        assert_eq!(millis(0.005, 2.0, false), (0, 0));
+        assert_eq!(millis(1.0 / 32.0, 2.0, false), (15, 30));
+        assert_eq!(millis(0.9, 2.0, true), (2, 0));
     }
 }

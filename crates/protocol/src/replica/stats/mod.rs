@@ -14,3 +14,9 @@ pub(crate) struct Stats {
     pub traffic: traffic::Traffic,
     pub(super) contention: contention::Contention,
 }
+
+impl Stats {
+    pub fn is_hot_anchor(&self, now: crate::types::Instant) -> bool {
+        self.contention.anchors_most_writers() && self.contention.heat(now).is_some()
+    }
+}

@@ -8,10 +8,10 @@ mod range;
 mod txn;
 mod write;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use torc_protocol::api::{Effect, Entry, MAX_KEY_BYTES, Operation, Outcome, Page, Transaction};
 use torc_protocol::keys::{End, KeyRange};
-use torc_protocol::reserved::{escape, unescape};
+use torc_protocol::reserved::{escape, unescape, unescaped};
 
 use crate::error::Invalid;
 use crate::pb;
@@ -122,9 +122,23 @@ pub fn key_range(key: &Bytes, range_end: &Bytes) -> Result<KeyRange, Invalid> {
     Ok(KeyRange { start: escape(key), end })
 }
 
-pub fn key_value(entry: Entry) -> pb::KeyValue {
+pub fn key_value(mut entry: Entry) -> pb::KeyValue {
+    with_key(unescape(std::mem::take(&mut entry.key)), entry)
+}
+
+/// The keys share one allocation. Each would otherwise take two, the second when it is encoded.
+fn key_values(entries: Vec<Entry>) -> Vec<pb::KeyValue> {
+    let mut keys = BytesMut::with_capacity(entries.iter().map(|entry| entry.key.len()).sum());
+    let translate = |entry: Entry| {
+        unescaped(&entry.key).into_iter().for_each(|part| keys.extend_from_slice(part));
+        with_key(keys.split().freeze(), entry)
+    };
+    entries.into_iter().map(translate).collect()
+}
+
+fn with_key(key: Bytes, entry: Entry) -> pb::KeyValue {
     pb::KeyValue {
-        key: unescape(entry.key),
+        key,
         create_revision: entry.created.0.cast_signed(),
         mod_revision: entry.modified.0.cast_signed(),
         version: entry.generation.cast_signed(),

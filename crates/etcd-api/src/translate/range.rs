@@ -8,7 +8,7 @@ use torc_protocol::api::{Detail, Operation, Page, Pinning, Read};
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::time::Timestamp;
 
-use super::{Effects, Step, key_range, key_value};
+use super::{Effects, Step, key_range, key_values};
 use crate::error::Invalid;
 use crate::pb;
 use crate::pb::range_request::{SortOrder, SortTarget};
@@ -39,7 +39,7 @@ impl Step for pb::RangeRequest {
 
     fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> pb::RangeResponse {
         let Page { entries, mut more, count } = effects.page();
-        let mut kvs: Vec<_> = entries.into_iter().map(key_value).collect();
+        let mut kvs = key_values(entries);
         if self.has_filter() {
             kvs.retain(|kv| self.admits(kv));
         }

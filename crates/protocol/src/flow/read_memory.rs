@@ -108,3 +108,31 @@ impl ReadMemory {
 fn is_large(io: &Io, holding: &HeldBytes) -> bool {
     holding.bytes > io.tuning.read_memory_bytes / LARGE_SHARE
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::io::Disk;
+    use crate::types::memory_store::Memory;
+    use crate::types::{Incarnation, MAX_VALUE_BYTES, NodeId, Peer, Sender, Timestamp, Tuning};
+
+    #[test]
+    fn a_turn_unpacks_only_a_few_of_the_largest_values_but_every_small_one() {
+        let me = Sender {
+            peer: Peer { id: NodeId(0), address: ([127, 0, 0, 1], 0).into() },
+            incarnation: Incarnation(1),
+        };
+        let (disk, rng) =
+            (Disk::new(Box::new(Memory::default()), None, me.incarnation), fastrand::Rng::with_seed(0));
+        let io = &mut Io::new(me, Tuning::default(), rng, disk, TaskId(0), Instant(0), Timestamp::ZERO);
+        let mut memory = ReadMemory::default();
+        for turn in [Instant(1), Instant(2)] {
+            io.now = turn;
+            assert_eq!(
+                (0..1000).filter(|_| memory.poll_unpacking(io, MAX_VALUE_BYTES).is_ready()).count(),
+                9
+            );
+            assert!(memory.poll_unpacking(io, 1000).is_ready());
+        }
+    }
+}

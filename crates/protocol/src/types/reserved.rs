@@ -42,10 +42,12 @@ pub fn escape_range(range: &KeyRange) -> KeyRange {
 
 /// The client's key that the ring stores under `key`.
 pub fn unescape(key: Key) -> Bytes {
-    match key.strip_prefix(ESCAPED_ZERO) {
-        Some(rest) => [&[0], rest].concat().into(),
-        None => key.into(),
-    }
+    if key.starts_with(ESCAPED_ZERO) { unescaped(&key).concat().into() } else { key.into() }
+}
+
+/// The same without a copy, in two parts.
+pub fn unescaped(key: &[u8]) -> [&[u8]; 2] {
+    key.strip_prefix(ESCAPED_ZERO).map_or([&[], key], |rest| [&[0], rest])
 }
 
 /// Those who wait for one of etcd's read-write locks create their keys in the folders `NAME/read` and `NAME/write`.

@@ -19,20 +19,31 @@ const WHEN_BUSY: Ramp = Ramp { over: 0.08..0.48, to: Duration::from_millis(5) };
 /// are each a little busy can fill a machine, and then the wait is better spent gathering.
 const WHEN_CROWDED: Ramp = Ramp { over: 0.15..0.9, to: Duration::from_millis(15) };
 /// But no further than this, by its share of a core: a nearly idle node has nothing to gather.
-const WORTH_GATHERING: Ramp = Ramp { over: 0.01..0.03, to: WHEN_CROWDED.to };
-/// A bottleneck gathers no longer than this, since every writer waits for it several times, and holds its locks meanwhile.
+const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: Duration::from_millis(10) };
+/// Each of hundreds of nodes on a machine has a small share at best. In a small ring, such a share is more likely one
+/// client that waits for each answer, and gathering would only slow it down.
+const WORTH_GATHERING_AMONG_MANY: Ramp = Ramp { over: 0.01..0.03, to: WHEN_CROWDED.to };
+const MANY_CONNECTIONS: usize = 64;
+/// A busy bottleneck gathers no longer than this, since every writer waits for it several times, and holds its locks meanwhile.
 const LONGEST_AT_BOTTLENECK: Duration = Duration::from_millis(2);
 const CROWDED_TURNS_PER_SYNC: u32 = 2;
 const MEASURED_OVER: Duration = Duration::from_millis(200);
 
 thread_local! {
     static LAST_REST: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
-    static IS_BOTTLENECK: Cell<bool> = const { Cell::new(false) };
+    static SITUATION: Cell<Situation> = Cell::default();
     static SYNC_GAP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-pub fn set_bottleneck(is_bottleneck: bool) {
-    IS_BOTTLENECK.set(is_bottleneck);
+/// What the driver knows of the node.
+#[derive(Clone, Copy, Default)]
+pub struct Situation {
+    pub is_bottleneck: bool,
+    pub connections: usize,
+}
+
+pub fn note(situation: Situation) {
+    SITUATION.set(situation);
 }
 
 /// The least time from the start of one sync to that of the next. It is zero unless the machine is crowded.
@@ -41,12 +52,17 @@ pub fn sync_gap() -> Duration {
 }
 
 /// The length of a turn, and the gap between syncs.
-fn choose(busy: f64, crowding: impl FnOnce() -> f64, is_bottleneck: bool) -> (Duration, Duration) {
-    if is_bottleneck {
-        return (WHEN_BUSY.at(busy).min(LONGEST_AT_BOTTLENECK), Duration::ZERO);
-    }
-    let worthwhile = WORTH_GATHERING.at(busy);
+fn choose(busy: f64, crowding: impl FnOnce() -> f64, situation: Situation) -> (Duration, Duration) {
+    let worthwhile = match situation {
+        // The bottlenecks are so much of a small ring that their haste would crowd the machine further.
+        Situation { connections: ..MANY_CONNECTIONS, .. } => WORTH_GATHERING.at(busy),
+        Situation { is_bottleneck: true, .. } => Duration::ZERO,
+        Situation { is_bottleneck: false, .. } => WORTH_GATHERING_AMONG_MANY.at(busy),
+    };
     let crowded = if worthwhile.is_zero() { worthwhile } else { WHEN_CROWDED.at(crowding()).min(worthwhile) };
+    if situation.is_bottleneck {
+        return (WHEN_BUSY.at(busy).min(LONGEST_AT_BOTTLENECK).max(crowded), Duration::ZERO);
+    }
     (WHEN_BUSY.at(busy).max(crowded), CROWDED_TURNS_PER_SYNC * crowded)
 }
 
@@ -90,8 +106,7 @@ impl Pace {
         self.worked += now - self.woke;
         if now - self.measuring_since >= MEASURED_OVER {
             let busy = self.worked.div_duration_f64(now - self.measuring_since);
-            let (period, sync_gap) =
-                choose(busy, || self.crowding.measure().unwrap_or(0.0), IS_BOTTLENECK.get());
+            let (period, sync_gap) = choose(busy, || self.crowding.measure().unwrap_or(0.0), SITUATION.get());
             self.period = period;
             SYNC_GAP.set(sync_gap);
             (self.measuring_since, self.worked) = (now, Duration::ZERO);
@@ -128,17 +143,19 @@ impl Crowding {
 mod tests {
     use super::*;
 
-    fn millis(busy: f64, crowding: f64, is_bottleneck: bool) -> (u128, u128) {
-        let (turn, sync_gap) = choose(busy, || crowding, is_bottleneck);
+    fn millis(busy: f64, crowding: f64, is_bottleneck: bool, connections: usize) -> (u128, u128) {
+        let (turn, sync_gap) = choose(busy, || crowding, Situation { is_bottleneck, connections });
         (turn.as_millis(), sync_gap.as_millis())
     }
 
     #[test]
-    fn only_a_crowded_node_with_work_waits_long_and_a_bottleneck_never_does() {
-        assert_eq!(millis(0.13, 0.1, false), (0, 0));
-        assert_eq!(millis(0.9, 0.1, false), (5, 0));
-        assert_eq!(millis(0.005, 2.0, false), (0, 0));
-        assert_eq!(millis(1.0 / 32.0, 2.0, false), (15, 30));
-        assert_eq!(millis(0.9, 2.0, true), (2, 0));
+    fn only_a_crowded_node_with_work_waits_long_and_no_bottleneck_of_a_large_ring_does() {
+        assert_eq!(millis(0.13, 0.1, false, 400), (0, 0));
+        assert_eq!(millis(0.9, 0.1, false, 400), (5, 0));
+        assert_eq!(millis(0.005, 2.0, false, 400), (0, 0));
+        assert_eq!(millis(1.0 / 32.0, 2.0, false, 400), (15, 30));
+        assert_eq!(millis(1.0 / 32.0, 2.0, false, 4), (1, 2));
+        assert_eq!(millis(0.9, 2.0, true, 400), (2, 0));
+        assert_eq!(millis(0.9, 2.0, true, 4), (10, 0));
     }
 }

@@ -1,0 +1,51 @@
+# The cost of an operation
+
+## The problem
+
+The mix cost about 220 µs of server CPU on a busy ring and 900 at a donor's rate of 213 a second. The aim was 110 and 350, a node at rest for 2 ms a second, and half of peak on 1,000 processes.
+**None of those was reached.** This says where the time goes, and what each step gave.
+
+## The profile
+
+These are of a build without LTO, after values had been [compressed](compression.md). The rings had four cores that compilers were using too, so turns were about 10 ms long.
+
+| µs an operation | 6 nodes at 12,000 a second | 16 nodes at 3,400 | 80 nodes at 1,000, on all cores |
+|---|--:|--:|--:|
+| sockets, in the kernel | 9 | 90 | 329 |
+| sleeping and waking | 2 | 22 | 394 |
+| connections, encoding and decoding | 20 | 99 | 271 |
+| the client port, of which `h2` is nearly half | 21 | 59 | 158 |
+| as a replica | 46 | 96 | 229 |
+| as a coordinator, with unpacking and maintenance | 37 | 73 | 143 |
+| the WAL and syncs | 12 | 83 | 253 |
+| all, with the rest | 170 | 652 | 2,473 |
+
+No function has a tenth of a busy ring. The same code costs several times as much on a thin one, where each turn begins with cold caches.
+
+`torc-lab skeleton` sends the same messages and makes the same syncs with no logic, client port or store. With turns of 5 ms it took 17 µs on 8 nodes at 27,200 a second, and 198 on 25 nodes at 5,325.
+There, a sync every 25 ms at most gave 131, and datagrams for whatever fits into 1,500 bytes gave 157 (one run each). So the machine alone takes over half of the aim of 350.
+
+## The steps
+
+The first two ran as three rings side by side, three times, on a machine so crowded that the busy rings were often late. Every answer was checked.
+
+| step | alone |
+|---|---|
+| Profile guidance (`scripts/build-guided`), both with thin LTO | 6 nodes at 9,000: 235, 267 and 239 µs became 213, 223 and 203. 14 nodes at 2,982: 596, 621 and 625 became 574, 529 and 541. |
+| One buffer for a page's keys, no timer for a body that has come, smaller futures, cheaper hashing | Nothing beyond the noise: 241, 256 and 222, and 684, 621 and 616. It stays, since it only removes work. |
+| Turns of up to 15 ms among many nodes, a sync in every other turn, and bottlenecks that hurry | 80 nodes on four cores, twice each in turn. At 1,800 a second 87.5 and 93.3% on time became 97.8 and 99.4%, for the same CPU. At 600 the CPU fell by 5 and 8%, and the median read rose from 5 ms to 13 and 17. |
+| Probes in the packets of heartbeats, and no ranking of witnesses that cannot change | Not measured alone. They were a tenth of a resting node's 20 packets a second, and 4% of its time. |
+
+A node that has a core to itself waits no longer than before, and its syncs are not paced.
+
+## What failed, and wrong guesses
+
+- **Bottlenecks that always hurry.** In a crowded ring of six, nearly every node is the sequencer or holds the tail. That ring took 235 µs at 9,000 a second, where an earlier run had 170 at 12,000. So they ignore crowding only in a large ring.
+- **Gathering from half a percent of a core.** Nodes at rest then napped after each packet, which only added wake-ups. It begins at one percent.
+- **A page that its replica encodes for the client** was not built. Combining, evaluating and encoding pages took 5 of the 170 µs, and unpacking their values, which has to stay at the coordinator, took 8.
+- **A first run of 1,000 processes** began at 8,500 a second after three seconds of warm-up, and almost nothing was on time. The likely cause is that each node had yet to look up its views and dial its peers.
+
+## What is left
+
+Datagrams were tried only in the skeleton, without encryption. Its 40 µs are about 6% of torc's cost at that rate, but they would also spare a large ring its half a million connections.
+A node at rest sends heartbeats to some 25 partners every two seconds, and each wakes its receiver for about 100 µs. To go below 2 ms they would have to be rarer, which delays the repair of quiet segments.

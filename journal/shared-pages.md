@@ -69,3 +69,11 @@ Serving pages and prepares in a later view was not built. A replica at the reade
 
 On 198 nodes with all of peak's pages, three nodes sent 62 to 77 Mbit/s of rows, in 340 to 700 replies a second. That is 12 to 23 KB a reply, so long pages of histories are as likely as categories; the keys were not traced.
 The balancer counted only rows, so it now counts each KiB of a reply as one read.
+
+## A collapse on 396 nodes
+
+`days calm --nodes 396 --links 100 --seconds 6 --warm-up 11` had 90.5% on time, and almost no edit or newest page. Nobody shared that page: each replica of the tail answered up to 1,900 reads a second.
+The likely loop was read from the code. A caller read for itself if it avoided every member, and members behind full links all call themselves slow. A story with five slow replicas shows it.
+A caller now prefers a slow member to none, and a page that needed a fence still counts as popular. That day takes half an hour and has not been repeated.
+
+Two other replicas at site c also sent about 90 Mbit/s of pages, at 36 to 40 KB a reply. The balancer had had only a few seconds of traffic to go by. Whether it relieves them in time is open.

@@ -332,3 +332,16 @@ fn a_tail_leaves_a_weak_node_before_that_is_sick() {
     assert_eq!(ring.events().get(Event::FellSick), 0);
     assert!(!Topology::of(&ring).group_of("tail/9").machines().contains(&tail[1]));
 }
+
+#[test]
+fn pages_stay_shared_although_all_their_replicas_are_slow() {
+    let mut ring = Scenario::calm(1, Layout::even(24, 5), Tuning::default());
+    let tail = ring.settle().group_of("tail/9").machines();
+    tail.iter().for_each(|&member| ring.cap_disk(member, 50.0));
+    append_and_read(&mut ring, tail[0], 8 * SECOND);
+    let before = ring.events();
+    assert!(before.get(Event::BecameSlow) >= 5);
+    append_and_read(&mut ring, tail[0], SECOND);
+    let shared = ring.events().get(Event::PageShared) - before.get(Event::PageShared);
+    assert!(shared > 400, "{shared} of 800");
+}

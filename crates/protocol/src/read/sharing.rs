@@ -19,6 +19,8 @@ use crate::wire::{CallId, Message, Reply, Request, ViewId};
 
 /// How long a caller waits once every member has declined.
 const PAUSE: Duration = Duration::from_millis(50);
+/// A member behind a full link is heard more often than this.
+const GONE_AFTER: Duration = Duration::from_secs(2);
 
 /// The transaction's read, if all that it does is to read one page as it is now.
 pub(crate) fn only_page(transaction: &Transaction) -> Option<&Read> {
@@ -102,8 +104,12 @@ impl SharedPageCall {
             cx.peers.popular_pages.note(now, &self.read);
         }
         let local = view.members.iter().filter(|member| member.location.site == cx.io.location.site);
-        let mut members = local.chain(cx.nearest_first(view, 0)).map(|member| member.peer);
-        let Some(replica) = members.find(|peer| !cx.avoids(peer.id) && !self.declined.contains(&peer.id))
+        let members = local.chain(cx.nearest_first(view, 0)).map(|member| member.peer);
+        let detector = &cx.peers.detector;
+        let is_gone = |node| detector.is_doubtful(node) && !detector.heard_within(now, node, GONE_AFTER);
+        // Callers who read for themselves make every member slow, so a slow one is still better than none.
+        let willing = members.filter(|peer| !is_gone(peer.id) && !self.declined.contains(&peer.id));
+        let Some(replica) = willing.min_by_key(|peer| (detector.is_doubtful(peer.id), cx.avoids(peer.id)))
         else {
             self.asks_again_at = now + PAUSE.max((now - self.began) / 2);
             return Poll::Ready(!std::mem::take(&mut self.declined).is_empty());
@@ -111,7 +117,7 @@ impl SharedPageCall {
         let request = Request::SharePage(self.read.clone());
         let message = Message::Request { call: self.id, segment: view.name_at(&key), request };
         cx.io.send(cx.peers.detector.locate(now, replica), message);
-        self.asked = Some((replica, SilenceCheck::after(cx, usual_wait(cx))));
+        self.asked = Some((replica, SilenceCheck::after(cx, usual_wait(cx).max(now - self.began))));
         self.asks_again_at = now + timeout(cx).max(now - self.began);
         Poll::Ready(true)
     }

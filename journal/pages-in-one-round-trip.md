@@ -22,7 +22,8 @@ that were not kept. The list travels only with a forwarded read.
 | yes | yes | yes | 26 | 28 | 49 |
 
 No rule gains anything for this page without the other two, since any one wait costs the second round trip. With 5,000 edits a second on 60
-nodes, all three gave 28, 28 and 50 ms, and 99.998% were on time.
+nodes, all three gave 28, 28 and 50 ms, and 99.998% were on time. On 102 nodes with 6,000 other pages they gave 28, 29 and 51 ms. Two runs on real
+processes, at a sixth of that rate or less, had no wrong answer, but their cores were too crowded for the times to mean anything.
 
 ## Choices
 

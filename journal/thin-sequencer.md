@@ -22,6 +22,24 @@ instance of its own, and the records on disk are as before.
   votes, then answers for the rest, and answers again when they come. Proposing the leftovers anew to whichever majority is quickest would
   never end if one of those is a newcomer, which was never sent the votes.
 
+## What it gains
+
+The proposals fell from 109 Mbit/s at peak, by calculation, to 7.6. The newest page's median did not change. **The aim of 25 Mbit/s is not met.**
+
+One run of `torc-sim days calm --nodes 102 --seconds 6 --warm-up 3 --links 1000 --mix read=1000,page=6000,recent=2000,edit=5000` gave these
+Mbit/s for the sequencer, without headers and before compression:
+
+| out | | in | |
+|---|--:|---|--:|
+| lists of stamps | 7.6 | requests for stamps | 5.2 |
+| answers to replicas' questions | 5.9 | those questions | 1.7 |
+| reads, and recent stamps | 2.3 | requests for cuts | 0.9 |
+| outcomes and cuts | 1.2 | the managers' answers | 0.5 |
+
+Its whole link carried 62 out and 77 in, since it still had seats and clients. It sent 19,800 packets a second, whose headers weigh about as much as
+these messages. The next gains lie there, and in the questions about the writers of categories, whose reads a busy sequencer does not forward.
+A run on 396 nodes needed more than the 10 GB that it was given.
+
 ## What it costs
 
 A coordinator that dies in the middle of one turn's packets can have a stamp and no votes at its managers. Readers of its keys then wait for

@@ -320,3 +320,30 @@ fn the_memory_of_a_checkpoint_does_not_grow_with_the_ranges_that_it_deletes() {
     assert!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stdout));
     assert_eq!(value_files(dir.path()), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn the_cache_gives_way_while_the_process_is_short_of_memory() {
+    const ROWS: u16 = 1000;
+    let dir = tempfile::tempdir().unwrap();
+    let sizes = Sizes { cache: 8 << 20, ..Sizes::default() };
+    let open = || DiskStore::open_with(Folder::claim(dir.path()).unwrap(), sizes).unwrap();
+    let keys = || (0..ROWS).map(u16::to_be_bytes);
+    let put = |key: [u8; 2]| Change::Put { table: Table::Current, key: key.into(), value: noise(1, 4000) };
+    open().write(keys().map(put).collect());
+    drop(open());
+
+    let mut store = open();
+    let mut rows_kept_with = |spare_memory: isize| {
+        store.cache_limit().note_spare_memory(spare_memory);
+        store.learn(Vec::new());
+        // The cache is trimmed only as it learns, here of absent rows.
+        keys().for_each(|key| {
+            assert!(store.get(Table::Current, &[&key[..], &spare_memory.to_be_bytes()].concat()).is_none())
+        });
+        keys().for_each(|key| assert!(store.get(Table::Current, &key).is_some()));
+        keys().filter(|key| store.try_get(Table::Current, key).is_ok()).count() as u16
+    };
+    assert_eq!(rows_kept_with(0), ROWS);
+    assert!(rows_kept_with(-1 << 30) < ROWS * 2 / 3);
+    assert_eq!(rows_kept_with(1 << 30), ROWS);
+}

@@ -22,4 +22,4 @@ The last row removes that too. Its last five seconds had one miss.
 
 **Not built.** Reads of a small hot key could share rounds through neighbours, as pages do. Sharing within one node gains little, since it has only 45 such reads a second.
 
-**Open.** A tree of 133 nodes is three levels deeper than those measured.
+**Open.** Another seed, over 25 s with a large article and then another, had 99.899%, so the target is just missed. Nearly all late reads are at site c. A tree of 133 nodes is three levels deeper than those measured.

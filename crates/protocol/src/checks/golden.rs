@@ -19,7 +19,8 @@ use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
-    Assignment, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, TxnRecordRow, Version,
+    Assignment, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, RowWriter, TxnRecordRow,
+    Version,
 };
 use crate::witness::Lineage;
 
@@ -96,8 +97,15 @@ fn packets_are_as_their_version_says() {
     let mut packer = Packer::new(1, Timestamp::ZERO);
     packer.push(b"key", VERSION, b"value", 100);
     let page = postcard::to_stdvec(&packer.finish(None, Timestamp::ZERO)).unwrap();
+    let mut rows = RowWriter::default();
+    rows.push(b"key", &VERSION.record(b"value"));
+    let rows = postcard::to_stdvec(&rows.finish()).unwrap();
     let shapes = Shapes::default().with::<Packet>().into_lines();
-    check("wire", WIRE.newest.into(), shapes.chain([format!("a page: {page:02x?}")]));
+    check(
+        "wire",
+        WIRE.newest.into(),
+        shapes.chain([format!("a page: {page:02x?}"), format!("a file of rows: {rows:02x?}")]),
+    );
 }
 
 #[test]

@@ -182,7 +182,7 @@ impl Filling {
         }
         let collected = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
         replica.save(io);
-        for row in &chunk.rows {
+        for row in &chunk.file.rows().ok_or(Failed)? {
             if !row.version.is_live() && row.version.at <= collected {
                 self.deleted = Some(row.key.clone());
             }

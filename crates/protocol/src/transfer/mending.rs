@@ -14,9 +14,7 @@ use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Filling, Hole, Replica, SourceChoice, choose_sources};
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Instant, Key, KeyRange, Sender, Space, Timestamp};
-use crate::wire::{
-    IntentKey, PullCursor, PullPosition, Reply, Request, Row, SourceStatus, TxnStateCursor, View,
-};
+use crate::wire::{IntentKey, PullCursor, PullPosition, Reply, Request, SourceStatus, TxnStateCursor, View};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const HOLES_AT_ONCE: usize = 256;
@@ -155,8 +153,8 @@ impl Copying {
                     }
                 }
                 Reply::Chunk(chunk) => {
-                    throttle.spend(&cx.io, cx.io.now, Row::size_of(&chunk.rows));
-                    *has_advanced |= !chunk.rows.is_empty();
+                    throttle.spend(&cx.io, cx.io.now, chunk.file.size());
+                    *has_advanced |= !chunk.file.is_empty();
                     self.filling.absorb(
                         &mut cx.io,
                         server,

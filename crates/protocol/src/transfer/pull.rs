@@ -41,7 +41,7 @@ pub(crate) struct Pull {
     /// The request that is out.
     download: Option<Download>,
     /// A chunk that waits until the rows which it will replace are in memory.
-    arrived: Option<Box<Chunk>>,
+    arrived: Option<Box<(Chunk, Vec<Row>)>>,
 }
 
 impl Pull {
@@ -94,7 +94,7 @@ impl Pull {
                 return Poll::Pending;
             }
             if let Some(chunk) = self.arrived.take() {
-                let touch = |store: &dyn Store| self.ingest.touch_keys(store, replica, &chunk.rows);
+                let touch = |store: &dyn Store| self.ingest.touch_keys(store, replica, &chunk.1);
                 if self.prefetch.poll(&mut cx.io.disk, 1, touch).is_some() {
                     self.arrived = Some(chunk);
                     return Poll::Pending;
@@ -138,19 +138,20 @@ impl Pull {
             self.is_interrupted = !matches!(answer, Ok(Reply::Chunk(_))) && self.ingest.is_half_way();
             match answer? {
                 Reply::Chunk(chunk) => {
-                    let bytes = Row::weigh(&chunk.rows) as u64;
+                    let (chunk, rows) = self.ingest.open(*chunk)?;
+                    let bytes = Row::weigh(&rows) as u64;
                     cx.io.events.add(Event::BytesCopied, bytes);
                     self.busy_until = cx.io.now;
-                    *has_advanced |= !chunk.rows.is_empty() || chunk.next.is_some();
+                    *has_advanced |= !chunk.file.is_empty() || chunk.next.is_some();
                     let is_slow = cx.io.now - asked_at > SLOW_CHUNK;
                     self.most_scale =
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
-                    self.has_spent_nothing = chunk.rows.is_empty();
-                    throttle.spend(&cx.io, asked_at, Row::size_of(&chunk.rows));
+                    self.has_spent_nothing = chunk.file.is_empty();
+                    throttle.spend(&cx.io, asked_at, chunk.file.size());
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
-                    self.arrived = Some(chunk);
+                    self.arrived = Some(Box::new((chunk, rows)));
                 }
                 Reply::ChangeIndexTruncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
                 _ => return Poll::Ready(Err(Failed)),

@@ -142,11 +142,6 @@ impl Row {
         Some(())
     }
 
-    /// What they take as they are, with their values compressed.
-    pub fn size_of(rows: &[Row]) -> u64 {
-        rows.iter().map(|row| size_of_row(&row.key, &row.value) as u64).sum()
-    }
-
     pub fn weigh(rows: &[Row]) -> usize {
         rows.iter().map(Row::weight).sum()
     }

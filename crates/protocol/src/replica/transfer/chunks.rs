@@ -10,11 +10,11 @@ use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
-use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, Row, Watermarks};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, RowWriter, Watermarks};
 
 /// What a chunk is made of.
 struct Found {
-    rows: Vec<Row>,
+    rows: RowWriter,
     /// Where to go on.
     next: Option<PullPosition>,
 }
@@ -57,10 +57,11 @@ pub(crate) fn next_chunk(
     let Some(Found { rows, next }) = rows_of_chunk(io.disk.store(), &io.tuning, replica, cursor) else {
         return Reply::ChangeIndexTruncated;
     };
-    uplink.spend(io, io.now, Row::size_of(&rows));
+    let file = rows.finish();
+    uplink.spend(io, io.now, file.size());
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk {
-        rows,
+        file,
         next,
         watermarks: cursor.watermarks_of(replica),
         clock: io.timestamp(),
@@ -153,7 +154,7 @@ fn missing_from_change_index(
     start: &[u8],
 ) -> Found {
     let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
-    let mut rows = Vec::new();
+    let mut rows = RowWriter::default();
     let mut bytes = 0;
     let change_index = Timeline {
         table: Table::ChangeIndex,
@@ -172,7 +173,7 @@ fn missing_from_change_index(
             && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();
-            rows.push(row);
+            rows.push(&row.key, &row.version.record(&row.value));
         }
         ControlFlow::Continue(())
     });
@@ -190,27 +191,26 @@ fn all_versions(
     first_at: Timestamp,
 ) -> Found {
     let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
-    let mut rows = Vec::new();
+    let mut rows = RowWriter::default();
     let mut visited = 0;
     let mut bytes = 0;
     let mut next = None;
     let mut first_versions = FirstVersions::new(store, &range);
     scan_ranges(store, cursor, replica, first, |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
-        let key = Key::copy_from_slice(key);
         let mut offer = |record: &[u8]| {
             let (version, value) = parse(record);
             let is_last_needed = version.at <= cursor.watermarks_of(replica).tombstone_gc_ts;
             if version.at <= up_to {
                 if cursor.is_full(tuning, visited, bytes) {
-                    next = Some(PullPosition::Keys(key.clone(), version.at));
+                    next = Some(PullPosition::Keys(Key::copy_from_slice(key), version.at));
                     return ControlFlow::Break(());
                 }
                 visited += 1;
-                bytes += version.weigh(&key, value);
+                bytes += version.weigh(key, value);
                 let is_wanted = cursor.only.is_empty() || version.at > cursor.after;
                 if is_wanted && (version.is_live() || !is_last_needed) {
-                    rows.push(versions::row_of(key.clone(), record));
+                    rows.push(key, record);
                 }
             }
             if is_last_needed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -221,7 +221,7 @@ fn all_versions(
         while flow.is_continue()
             && later > replica.watermarks.history_gc_ts
             && !first_versions.includes(later)
-            && let Some(record) = history::as_of(store, &key, later, later.previous().min(up_to))
+            && let Some(record) = history::as_of(store, key, later, later.previous().min(up_to))
         {
             flow = offer(&record);
             later = parse(&record).0.at;

@@ -14,8 +14,8 @@ use super::ingest::Ingest;
 use super::throttle::Throttle;
 use crate::io::{Disk, Io};
 use crate::replica::gc::GarbageCollector;
+use crate::replica::mvcc::history;
 use crate::replica::mvcc::layout::{parse, whole_buckets};
-use crate::replica::mvcc::{history, versions};
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::replica::txn_manager::TxnManager;
@@ -103,7 +103,7 @@ impl Node {
         let record = store.get(Table::Current, key)?;
         let newest = parse(&record).0.at;
         let record = if newest > at { history::as_of(store, key, newest, at)? } else { record };
-        Some(versions::row_of(key.clone(), &record))
+        Some(Row { key: key.clone(), version: parse(&record).0, value: Version::strip(record) })
     }
 
     fn keys_in(&self, table: Table) -> Vec<Key> {
@@ -204,7 +204,7 @@ impl Group {
             &mut Throttle::default(),
         ) {
             Reply::ChangeIndexTruncated => pull.begin_full_copy(),
-            Reply::Chunk(chunk) => match pull.absorb(io, server, key, *chunk) {
+            Reply::Chunk(chunk) => match pull.absorb(io, server, key, pull.open(*chunk).unwrap()) {
                 Ok(false) => {}
                 Ok(true) => {
                     copies[segment].given.extend(given);

@@ -255,6 +255,12 @@ pub struct LoadRequest {
     pub rows: usize,
 }
 
+impl LoadRequest {
+    pub fn is_export(&self) -> bool {
+        self.misses.iter().any(|miss| matches!(miss, Miss::Export { .. }))
+    }
+}
+
 /// The result of [`Store::tidy`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tidied {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
+use torc_protocol::packing::Packing;
 
 use crate::dice::Dice;
 use crate::healing::{self, Healing};
@@ -95,6 +96,8 @@ fn make_copies_slow(world: &mut World, copy_time: Duration) -> Result<(), String
         tuning.max_segment_bytes = usual.max_segment_bytes;
         tuning.light_work = usual.light_work;
         tuning.chunk_bytes = 2 * ROW_BYTES;
+        // The ballast would shrink to next to nothing.
+        tuning.packing = Packing::Never;
     });
     healing::insist(world, "a large write", |attempt| {
         let row = |row| put(&format!("{BALLAST}{row:02}"), format!("{attempt} {row:0ROW_BYTES$}"));

@@ -40,3 +40,23 @@ The simulator's lines have no TCP, so the controller was designed against a smal
 
 The timing of clients' replies, the guess whether a node has clients, and the two accounts that slowed moves for balance. The protocol keeps one number, which halves the
 ceiling while admission control finds the node overloaded, since a fast link can bring more than a processor or a disk can take.
+
+## What is not shown
+
+**No run has shown 99.9% on time during a repair.** These are single runs of `scripts/repair-days`, four at a time on a virtual machine of 32 cores, with 15 nodes at their share of peak and
+links of 100 Mbit/s. The bench reported of every one that it had fallen behind, and a day without a death had only 98.2%.
+
+| | MB a node | on time while copies ran | the fastest receiver's data, Mbit/s | whole after |
+|---|--:|--:|--:|--:|
+| `a4cb15ee`, a death | 275 | 90.8% | 41 | over 45 s |
+| the same with 13 segments a node | 283 | 92.7% | 39 | 38 s |
+| a death: CUBIC, BBR | 550 | 68.8, 63.5% | 87, 89 | 25, 24 s |
+| the same with queues of 40 ms | 550 | 61.7, 68.5% | 80, 70 | 27, 40 s |
+| with 50 Mbit/s between sites | 550 | 64.2% | 82 | 31 s |
+| with no cap on the links | 552 | 78.1% | 120 | 21 s |
+| three joins | 456 | 80.4% | 102 | |
+| a bad hour | 516 | 84.7% | 141 | 35 s |
+
+The first two rows had half the data, freshly loaded, so they cannot be compared with the others. But they leave open that copies which are twice as fast harm a ring more if it is short of processors.
+Most misses remain without any cap on the links. In a run of nine nodes on four cores, no queue exceeded 12 ms, and the misses fell in the two seconds in which the nodes waited for a core half of the time.
+We also found that admission control took a copy's long reads for a backlog of the disk, and mended that after these runs. Only separate machines can say what is left.

@@ -60,3 +60,6 @@ links of 100 Mbit/s. The bench reported of every one that it had fallen behind, 
 The first two rows had half the data, freshly loaded, so they cannot be compared with the others. But they leave open that copies which are twice as fast harm a ring more if it is short of processors.
 Most misses remain without any cap on the links. In a run of nine nodes on four cores, no queue exceeded 12 ms, and the misses fell in the two seconds in which the nodes waited for a core half of the time.
 We also found that admission control took a copy's long reads for a backlog of the disk, and mended that after these runs. Only separate machines can say what is left.
+
+After that mend, six nodes on four cores, at 500 operations a second, missed nothing before a death and two operations after its repair, but a quarter during the eight seconds of copying. The busiest link carried 63 to 91 of its 100 Mbit/s, and no queue
+exceeded 14 ms. The nodes' wait for a core rose from a tenth of the time to nearly half. So copies yield to the processor too late: only once admission control finds an overload. That is the next thing to change.

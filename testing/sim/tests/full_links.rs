@@ -21,8 +21,6 @@ fn site() -> Scenario {
         min_segment_bytes: 16 << 10,
         max_segment_bytes: 64 << 10,
         sample_bytes: 2 << 10,
-        // Otherwise the news would fill no link.
-        hot_value_bytes: usize::MAX,
         ..Tuning::default()
     };
     let mut ring = Scenario::calm(1, Layout::even(9, 5), tuning);
@@ -86,7 +84,18 @@ fn outsiders(ring: &Scenario, key: &str) -> Vec<MachineId> {
 
 #[test]
 fn a_rush_for_a_large_article_does_not_bring_the_ring_down() {
+    bear_a_rush(site());
+}
+
+/// Its readers do not pass this one on, so it fills the links of its replicas.
+#[test]
+fn nor_does_a_rush_for_one_that_is_not_taken_for_hot() {
     let mut ring = site();
+    ring.retune(|tuning| tuning.hot_value_bytes = usize::MAX);
+    bear_a_rush(ring);
+}
+
+fn bear_a_rush(mut ring: Scenario) {
     let (nodes, news_nodes, before) = (ring.running(), outsiders(&ring, "news"), ring.events());
     read_for(&mut ring, 2, &nodes, &[]);
     let during = read_for(&mut ring, 8, &nodes, &news_nodes);

@@ -25,5 +25,5 @@ timestamp, which a client cannot choose, so a collision cannot be searched for b
 
 ## What stays XXH3
 
-Checksums against damage, hints, the digests of views and votes, the digest of a count and that of `torc verify`. Chosen keys could mislead the last two only
-where replicas already differ in just those keys.
+Checksums against damage, hints and the digests of views. The digests of votes, of a count and of `torc verify` changed to SHA-256 as well, although no
+wrong answer was shown for them: chosen keys could have misled the last two where replicas already differ in just those keys.

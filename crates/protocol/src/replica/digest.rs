@@ -2,15 +2,13 @@
 
 use std::ops::ControlFlow;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::mvcc::history;
 use super::mvcc::layout::parse;
 use super::mvcc::versions::scan_current;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::digests::{Digest, KeyDigest, NoDigest};
-use crate::types::{Direction, End, Key, KeyRange, Store, Timestamp, Tuning};
+use crate::types::{Direction, End, Key, KeyRange, Store, Timestamp, Tuning, fingerprint};
 
 const CHUNKS_PER_DIGEST: usize = 4;
 /// Replicas differ in their tombstones and in the newest keys. A digest seldom ends for those, so most end at the same key.
@@ -59,7 +57,7 @@ pub(super) fn digest_of(
         visited += 1;
         visited_bytes += key.len() + newest.len();
         if let Some(record) = record {
-            let hash = xxh3_64_with_seed(record, xxh3_64_with_seed(key, 0));
+            let hash = u64::from_le_bytes(fingerprint([key, record].map(fingerprint::<16>).as_flattened()));
             digest.hash = digest.hash.wrapping_add(hash);
             digest.count += 1;
             let (version, value) = parse(record);

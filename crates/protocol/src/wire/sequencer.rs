@@ -4,13 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::call::CallId;
 use super::read::Slice;
 use super::txn::{Decision, KeyMeta, TxnId, Votes};
 use super::view::ViewRef;
-use crate::types::{Incarnation, Key, Peer, Sender, Timestamp};
+use crate::types::{Incarnation, Key, Peer, Sender, Timestamp, fingerprint};
 
 /// The run that new transactions should take their stamps from. Every packet repeats the best appointment that its
 /// sender knows. It is only a hint: any run stamps for whoever names it.
@@ -84,7 +83,7 @@ impl Votes {
 
     pub fn digest(&self, anchor: &Key) -> VotesDigest {
         let encoded = postcard::to_stdvec(&(anchor, self)).expect("votes can be encoded");
-        VotesDigest(xxh3_64(&encoded).to_le_bytes())
+        VotesDigest(fingerprint(&encoded))
     }
 }
 

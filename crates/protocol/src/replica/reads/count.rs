@@ -3,8 +3,6 @@
 
 use std::ops::ControlFlow;
 
-use xxhash_rust::xxh3::xxh3_128_with_seed;
-
 use super::changes::read_changes;
 use crate::io::Io;
 use crate::replica::mvcc::history::PastVersions;
@@ -12,7 +10,7 @@ use crate::replica::mvcc::layout::parse;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::keys::successor;
-use crate::types::{Bug, Direction, Heads, Key, KeyRange, Store, Table, Timestamp, Tuning};
+use crate::types::{Bug, Direction, Heads, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
 use crate::wire::{Caller, ChangePage, ChangeQuery, CountQuery, Counted, RecentKeys, Reply, Tally};
 
 /// A longer key counts as several rows.
@@ -115,7 +113,10 @@ pub(in crate::replica) fn count(store: &dyn Store, query: &CountQuery, most_rows
         };
         if is_counted {
             tally += Tally::of(key);
-            digest = digest.wrapping_add(xxh3_128_with_seed(key, at.0));
+            // Only the counts of a majority are compared.
+            if query.resolved_ts.is_none() {
+                digest = digest.wrapping_add(u128::from_le_bytes(fingerprint(key)));
+            }
         }
         key.len() / KEY_BYTES_PER_ROW + if newest.at > *at { ROWS_PER_LOOKUP } else { 1 }
     };

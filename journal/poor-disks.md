@@ -15,7 +15,8 @@ All figures below are from a machine whose cores and disk were crowded by other 
 | **The same with 5 ms allowed for jitter, up to 20 ms** | Taken. 93 syncs and 189 writes a second, a median edit of 162 ms, and 99.85% on time. |
 
 Those are of `torc-lab day poor-disks --nodes 9 --articles 40000 --seconds 60 --cold --churn 0`.
-With a node replaced in a day of 90 s, **the target of 99% has not been seen to hold**. The share followed how long nodes waited for a core: 75.1% at 29% of the time, 91.4% at 20%, and 98.4% at 15%. Beside the second, `a4cb15ee` had 88.8%. The bench fell behind in every run.
+With a node replaced in a day of 90 s, **the target of 99% has not been seen to hold**. The share followed how long nodes waited for a core: 75.1% at 29% of the time, 91.4% at 20%, and 98.4% at 15%. Beside the second, `a4cb15ee` had 88.8%. At 21%, a day with no cap on the disks had 92.6%, and 15 nodes on poor disks 91.7%.
+At 5% it was still 98.4%: two sites had 99.85%, and the farthest 95.4%, with the worst ten seconds during the repair. The newcomer's link was full at its peak, and so were one disk's reads. Which of the two did the harm is not known. The bench fell behind in every run.
 
 A gap only delays a client that waits for each sync before it asks for the next. So the node counts the requests in the second half of each pause, and mostly leaves pauses out while those are few.
 

@@ -30,10 +30,19 @@ refuses more than 1,000, and a gateway fewer than a quarter as many.
 
 One gateway on two cores was offered 20,000 operations a second of the mix, with TLS, on loopback and a quiet machine, in three
 runs of 15 s. On one thread it took 53 to 56 µs an operation before 9 nodes, and 80 to 93% were on time. Before 60 nodes it took 70 to
-82 µs, and 59 to 69% were on time. The rest were mostly refused by its own window.
+82 µs, and 59 to 69% were on time. Most of the rest were refused for a full window.
 
 So each port of a gateway now has a thread. The protocol's thread is left with about 52% of the CPU time, the clients' has 35% and
 the peers' 12%. A quarter of the first goes into unpacking values.
+
+| nodes | on time, one thread | on time, three threads | CPU an operation, three threads |
+|--:|---|---|---|
+| 9 | 79.6, 93.0, 80.1% | 94.7, 91.4, 92.5% | 65 to 66 µs |
+| 60 | 61.5, 68.7, 59.2% | 96.5, 96.3, 96.8% | 76 to 77 µs |
+
+The second build also has other changes, and its 60 nodes had 15 cores in place of 11. **The aim is still missed.** The gateway uses
+1.2 to 1.5 cores, yet 54 to 80% of the edits are refused for a full window. Whose window that is has not been found. The traffic begins
+at its full rate, so the hot tail may never be calm for long enough to have a usual load. All nodes also shared one disk.
 
 ## A node that is cut off
 

@@ -46,14 +46,15 @@ at its full rate, so the hot tail may never be calm for long enough to have a us
 
 ## A node that is cut off
 
-It is cut off if it hears no majority of any segment that it knows, for one second if it hears nobody, and otherwise for ten. A trial read was rejected, since one
+It is cut off if it hears no majority of any segment that it knows, for 0.6 s if it hears nobody, and otherwise for ten seconds. A trial read was rejected, since one
 lost segment would then close every node. A gateway always waits for ten, because its clients have nowhere to go. The nodes of a
 site that is cut off as a whole refuse, but keep their connections, for the same reason.
 
 | 900 calls of the Go client, three endpoints | failed | late |
 |---|--:|--:|
 | one endpoint loses its peers, before | 139 | 144 |
-| the same, now | 5 | 9 |
+| the same, with a verdict after 1 s | 5, 5 | 9, 15 |
+| the same, after 0.6 s | 1, 1, 4 | 7, 10, 7 |
 | auto-sync on a healthy ring, now | 0 | 0 |
 
 `MemberList` asks each candidate's `/health` at its client port, at most every five seconds. Gossip alone cannot tell that a donor
@@ -62,13 +63,14 @@ has forwarded only the peer port.
 ## With stock clients
 
 Nine nodes at three sites, 20 to 60 ms apart, ran for 100 s with wrong suspicion. One was killed, one paused and one cut off, and
-then all nine were replaced, three of them by `kill -9`. Each client had one gateway as its only endpoint. This was one run on a
-crowded machine, before the ports had threads.
+then all nine were replaced, three of them by `kill -9`. Each client had one gateway as its only endpoint. There were two runs on a
+crowded machine, the second with threads for the ports. In that, 34 of the 39 late calls came one or two seconds after the pause
+began. Whether the pause or the machine caused them is not known.
 
 | client | calls | failed | late |
 |---|--:|--:|--:|
-| etcd 3.4's Go client | 10,000 | 0 | 4 |
-| Python's aetcd | 6,000 | 0 | 2 |
+| etcd 3.4's Go client | 10,000 | 0, 0 | 4, 35 |
+| Python's aetcd | 6,000 | 0, 0 | 2, 4 |
 
 A watch had every change once, and a lease and a lock with a TTL of 10 s lasted throughout. In the audit, the keys of a gateway
 that was killed, paused or cut off in mid-commit were free after 0.53, 0.56 and 0.65 s.

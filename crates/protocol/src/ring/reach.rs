@@ -13,7 +13,7 @@ use crate::wire::View;
 
 const ROUND: Duration = Duration::from_millis(200);
 /// For a node that has lost all its peers at once. Its clients will surely do better elsewhere.
-const ROUNDS: u32 = 5;
+const ROUNDS: u32 = 3;
 /// In any other case the whole ring may be stalling or starting, and a late answer is better than none. A gateway's clients
 /// have nowhere else to go.
 const ROUNDS_IN_DOUBT: u32 = 50;

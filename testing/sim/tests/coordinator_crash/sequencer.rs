@@ -113,11 +113,27 @@ fn a_straggling_stamp_changes_neither_the_outcome_nor_the_timestamp() {
 /// and the coordinator must later find what the managers chose.
 #[test]
 fn a_reader_learns_the_outcome_from_the_sequencer_while_the_coordinator_is_silent() {
+    assert_eq!(recoveries_for_readers(5, SECOND / 10), 0);
+}
+
+#[test]
+fn readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over() {
+    for managers in 0..5 {
+        recoveries_for_readers(managers, PROMISE / 2);
+    }
+}
+
+/// The votes go to so many `managers`, and all readers must be answered within `limit` of the last one's call.
+fn recoveries_for_readers(mut managers: usize, limit: Duration) -> u64 {
     let (mut ring, coordinator, _, anchor) = ring_with_stamps();
     let before = ring.events();
     let mut is_cut_off = false;
     ring.intercept(move |packet| {
-        let was_cut_off = is_cut_off && !packet.carries(MessageKind::UnstampedVotes);
+        let mut was_cut_off = is_cut_off;
+        if packet.carries(MessageKind::UnstampedVotes) {
+            was_cut_off = managers == 0 && (is_cut_off || !packet.carries(MessageKind::Stamp));
+            managers = managers.saturating_sub(1);
+        }
         is_cut_off |= packet.carries(MessageKind::Stamp);
         if was_cut_off && packet.from == coordinator {
             Fate::Hold
@@ -133,15 +149,16 @@ fn a_reader_learns_the_outcome_from_the_sequencer_while_the_coordinator_is_silen
         ring.run_for(SECOND / 100);
         reads.push(ring.submit(reader, 2 + client, Request::of([get("z")]), PROMISE));
     }
-    ring.run_for(SECOND / 10);
+    ring.run_for(limit);
     assert!(reads.iter().all(|&read| matches!(ring.outcome(read), Some(Outcome::Answered(_)))));
-    assert_eq!(ring.events().get(Event::CommitRecovered), before.get(Event::CommitRecovered));
+    let recoveries = ring.events().get(Event::CommitRecovered) - before.get(Event::CommitRecovered);
     heal(&mut ring);
     ring.release(|_| true);
     ring.step_until(SECOND, |ring| ring.outcome(call).is_some());
     assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))));
     ring.crash(coordinator);
     resolves(&mut ring, true, 0).unwrap();
+    recoveries
 }
 
 /// The sequencer crashes in the middle of its first or second turn of the commit, alone or with the coordinator.

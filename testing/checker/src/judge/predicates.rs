@@ -121,7 +121,13 @@ impl Observer<'_, '_> {
         let mut at_least = 0;
         if read.limit.is_none() {
             at_least = keys.clone().filter(|key| self.fit(*key, |entry| entry.is_none()).is_none()).count();
-            dependencies.extend(keys.clone().map(|key| self.examined(key)));
+            // A count at either bound tells how it found every key that could have been in either state.
+            let is_at_a_bound = page.count == at_least || page.count == at_most;
+            let as_found =
+                |entry: Option<&Sketch>| is_at_a_bound && entry.is_some() == (page.count == at_most);
+            dependencies.extend(
+                keys.clone().map(|key| self.fit(key, as_found).unwrap_or_else(|| self.examined(key))),
+            );
         }
         if (at_least..=at_most).contains(&page.count) {
             return Ok(());

@@ -38,6 +38,27 @@ The first two ran as three rings side by side, three times, on a machine so crow
 
 A node that has a core to itself waits no longer than before, and its syncs are not paced.
 
+## On 32 quiet cores
+
+**A busy ring has become dearer and later.** `SETTLE=20 DURATION=12 scripts/cost 25 85000` ran three times in turn, with thin LTO, no profile guidance and no TLS. Every audit was clean.
+
+| | µs an operation | on time |
+|---|---|---|
+| `1fdf7a96` | 262, 265, 263 | 99.48, 96.13, 98.30% |
+| `49e22d8a` | 289, 286, 284 | 94.69, 88.77, 87.46% |
+
+By the profile, packed values are about 15 µs of the difference. The rest may be the new turns or any other change between the two, and was not traced. The machine is nearly full at that rate, so
+a little more cost makes many more late. The next trials should be `Packing::From(1024)`, which spares the pages of revisions, and the old turns.
+
+`49e22d8a` also ran once on 1,000 processes, for 10 s at each rate. From 45 s after the load, a node at rest took 6.9 ms a second.
+
+| a second | 2,000 | 4,000 | 8,000 | 10,000 | 20,000 | 42,500 |
+|---|--:|--:|--:|--:|--:|--:|
+| on time through 12 gateways | | 100% | | 94.6% | 46.3% | 12.1% |
+| at all nodes, just after that overload | 99.94% | 84.5% | 3.8% | | | |
+
+The generator got no figure for the gateways' CPU in that run.
+
 ## What failed, and wrong guesses
 
 - **Bottlenecks that always hurry.** In a crowded ring of six, nearly every node is the sequencer or holds the tail. That ring took 235 µs at 9,000 a second, where an earlier run had 170 at 12,000. So they ignore crowding only in a large ring.

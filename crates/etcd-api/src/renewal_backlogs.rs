@@ -13,7 +13,7 @@ use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
-use crate::keep_alive::keep_alive;
+use crate::keep_alive::{fresh_backlog, keep_alive};
 use crate::memory::Budget;
 use crate::pb::LeaseKeepAliveRequest;
 use crate::rights::Rights;
@@ -80,6 +80,7 @@ impl Backend for Ring {
 
 /// How often a backlog is reported if a client sends these at once, and pauses after every hundredth answer.
 async fn reports(ttl: u8, ids: Vec<i64>, pause: Duration) -> usize {
+    let _turn = fresh_backlog().await;
     let ring = Ring { ttl, rights: Rights::everything().into(), reports: Arc::default() };
     let (backend, account, expected) = (ring.clone(), Budget::default().open_account(), ids.len());
     let requests = stream::iter(ids).map(|id| Ok(LeaseKeepAliveRequest { id })).boxed();

@@ -68,3 +68,12 @@ pub(super) fn report(backend: &impl Backend) {
 pub(super) async fn give_way() {
     _ = tokio::time::timeout(BACKLOG_REPORTED_EVERY, REPORTED_AT.lock()).await;
 }
+
+/// Tests that share a process have clocks of their own, so they must take turns and begin afresh.
+#[cfg(test)]
+pub(crate) async fn fresh_backlog() -> tokio::sync::MutexGuard<'static, ()> {
+    static TURNS: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let turn = TURNS.lock().await;
+    *REPORTED_AT.lock().await = None;
+    turn
+}

@@ -18,6 +18,8 @@ use torc_leases::{Call, Error};
 use torc_protocol::api::{LeaseId, Refusal};
 
 pub(crate) use backlog::are_renewals_behind;
+#[cfg(test)]
+pub(crate) use backlog::fresh_backlog;
 use queue::{Queue, Request};
 use sharing::{Shared, SharedCommits};
 

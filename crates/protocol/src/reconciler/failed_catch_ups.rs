@@ -19,7 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(35);
 pub(crate) struct FailedCatchUps {
     own_progress: Option<Instant>,
     stalled_since: BTreeMap<NodeId, Instant>,
-    short_since: Option<Instant>,
+    /// When the group was last found short, and for how long it had been so by then.
+    shortage: Option<(Instant, Duration)>,
     /// Set once the group has stayed short, until it is whole and well spread. Being in reach then counts for more than a
     /// node's place.
     pub is_wary: bool,
@@ -54,19 +55,23 @@ impl FailedCatchUps {
     /// Without a majority of voters, a stall says nothing against any node.
     pub fn excuse_all(&mut self) {
         self.stalled_since.clear();
-        self.short_since = None;
+        self.shortage = None;
     }
 
-    /// While a site is away, a group stays short on purpose.
+    /// While a site is away, a group stays short on purpose. The time before still counts, since a site behind a lossy
+    /// line keeps seeming to go away.
     pub fn note_short_group(&mut self, now: Instant, is_site_away: bool) {
-        let since = self.short_since.take().filter(|_| !is_site_away).unwrap_or(now);
-        self.short_since = Some(since);
-        self.is_wary |= now - since >= PATIENCE;
+        let (noted_at, mut short_for) = self.shortage.unwrap_or((now, Duration::ZERO));
+        if !is_site_away {
+            short_for += now - noted_at;
+        }
+        self.shortage = Some((now, short_for));
+        self.is_wary |= short_for >= PATIENCE;
     }
 
     pub fn note_whole_group(&mut self, is_well_spread: bool) {
         self.replacements = 0;
-        self.short_since = None;
+        self.shortage = None;
         self.is_wary &= !is_well_spread;
     }
 

@@ -14,6 +14,9 @@ use crate::types::{NodeId, Peer};
 
 /// In probe intervals: how long a site stays away after most of its nodes are back.
 const LINGERS: u32 = 8;
+/// In probe intervals: this long after the first node is back, any that has been heard counts as back, even if it is
+/// doubtful. Behind a lossy line, most nodes are doubtful at any one time.
+const DOUBTS_COUNT_FOR: u32 = 20;
 /// In probe intervals: nodes that are still missing this long after the first is back are taken to be lost.
 const MAX_RETURN: u32 = 120;
 const PROBED_AT_ONCE: usize = 2;
@@ -39,10 +42,16 @@ impl Ring {
                 }
                 let since = self.outages.get(&site).map_or(now, |outage| outage.since);
                 self.outages.insert(site, Outage { since, all_missing_at: now, most_missing_at: now });
-            } else if 2 * trusted.len() < nodes.len()
-                && let Some(outage) = self.outages.get_mut(&site)
-            {
-                outage.most_missing_at = now;
+            } else if let Some(outage) = self.outages.get_mut(&site) {
+                let returning_for = now - outage.all_missing_at;
+                let is_back = |&&node: &&NodeId| {
+                    !detector.is_doubtful(node)
+                        || returning_for >= interval * DOUBTS_COUNT_FOR
+                            && detector.heard_within(now, node, returning_for)
+                };
+                if 2 * nodes.keys().filter(is_back).count() < nodes.len() {
+                    outage.most_missing_at = now;
+                }
             }
             if trusted.len() < nodes.len() && is_unheard_for(interval / 2) {
                 for peer in cx.io.rng.choose_multiple(trusted, PROBED_AT_ONCE) {

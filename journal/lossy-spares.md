@@ -22,3 +22,8 @@ to a lossy one again, for the sake of the spread. Six of those eleven groups wer
 A lossy spare that had got a full seat also used to keep it. That is [mended separately](stuck-members.md).
 
 The ring does not hide such a stall. The members' `stalled_secs` went on rising through a dozen changes of view, to 1,199 after twenty minutes, and `torc status` calls for a person at 900. The same holds if no spare is sound.
+
+**A lossy site seemed to be away.** Where only a spare that crowds a site is sound, 38 of 480 seeds took over 120 s to mend the group. The first guesses were wrong: letting idle nodes take seats made no difference, and the
+shorter wait for a silent source mostly moved the slow seeds about. In the traces, the lossy site fell silent for a second by chance, and then counted as away for a minute or more, since most of its nodes are always doubtful. The repair waited for it, and the
+time for which the group had been short began anew. Now a node that has been heard counts as back ten seconds after the first, and that time only pauses. Of the first 80 seeds, 7 failed before, 6 with the pause alone, 1 with heard nodes counting at
+once and no pause, and none with what was kept. Of all 480, 14 still take 120 to 200 s. They were not traced, but in other slow seeds a lossy holder was given its seat back. In 6 of 60 seeds, with or without this change, the mended group is short again for over 300 of the next 600 s.

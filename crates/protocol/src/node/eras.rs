@@ -65,7 +65,14 @@ impl Node {
             return !self.is_sealed();
         };
         match self.identity.ring_config {
-            None => return packet.era == Era::FIRST || self.join_era(packet),
+            None => {
+                // A sealed node lets this one in but answers no probe, so it will not become a contact.
+                let is_answer = packet.to.is_some() && matches!(packet.messages[..], [Message::EraShare(_)]);
+                if is_answer && !packet.is_from_gateway {
+                    self.eras.callers.insert(from.id, from);
+                }
+                return packet.era == Era::FIRST || self.join_era(packet);
+            }
             Some(ours) if !ours.agrees_with(ring) => return !self.is_sealed(),
             Some(_) => {}
         }

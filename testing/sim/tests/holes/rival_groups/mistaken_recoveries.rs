@@ -475,3 +475,19 @@ fn a_forgotten_node_of_a_recovery_that_was_undone_stops_nothing() {
     assert!(ring.machines().into_iter().all(|node| !ring.is_out(node)), "the ring has been stopped again");
     assert_eq!(read(ring, divided.outside[0], Span::new("a", "z")), ["before", "outside"]);
 }
+
+/// Sealed nodes answer no probes, and none of them happens to ask the newcomer.
+#[test]
+fn a_node_that_has_just_joined_sealed_ones_can_be_the_entrance() {
+    let Divided { mut ring, inside, outside } = lost_in_the_midst_of_writes(3);
+    inside.iter().for_each(|&node| ring.destroy(node));
+    outside.iter().for_each(|&node| ring.start(node));
+    let newcomer = ring.add_machine();
+    assert!(
+        ring.step_until(PROMISE, |ring| ring.report(newcomer).is_some_and(|it| it.ring_config.is_some()))
+    );
+    lose(&mut ring, move |it| it.to == newcomer && it.carries(MessageKind::EraShare));
+    ring.run_for(SECOND);
+    ring.recover_via(newcomer, LOSING_NOTHING);
+    assert_eq!(read(&mut ring, newcomer, Span::new("a", "z")), ["before", "outside"]);
+}

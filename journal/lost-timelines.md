@@ -20,3 +20,9 @@ now has the file checked, during a read, at a start and before an exit. More tha
 
 **What held.** On three real processes, 36 rounds zeroed, garbled, cut or removed up to three files of one node, and killed it up to four times while it started. Every round ended with equal replicas and the right values.
 The simulator's fault `damage` now strikes the timelines too. With the rebuilding of the indexes switched off, 13 of 300 seeds fail, and with it none.
+
+## An evicted replica was not counted
+
+Seeds 91000469 and 91003126 ended with a seat that stayed thin. The first guess, the reworked copies, was wrong. Three of five replicas had lost the same history, and one of them was evicted while it was down.
+Its thin successor could not catch up, so two sound copies were too few to mend from, and two damaged members too few to give the history up. The segment refused for as long as that history was kept, which a hold prolongs.
+Now each seat is counted by the disk that has its past, which may be a predecessor's. The test is `history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted`.

@@ -158,3 +158,27 @@ fn a_recovery_keeps_the_newest_versions_of_a_last_copy_that_has_lost_history() {
     assert_eq!(read(&mut ring, damaged, Span::new("k", "l")).len(), KEYS);
     assert_eq!(read_at(&mut ring, damaged, Some(revision)), None);
 }
+
+/// The thin member cannot catch up, so the past of its seat stays on the evicted disk.
+#[test]
+fn history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let [sound, _, damaged @ ..]: [MachineId; 5] = ring.settle().group_of("").machines().try_into().unwrap();
+    let spare = ring.add_machine();
+    write_keys(&mut ring, sound);
+    lose(&mut ring, move |packet| packet.from == spare && carries_any(packet, &[RequestKind::SourceStatus]));
+    ring.kill(damaged[0]);
+    let is_seated =
+        ring.step_until(60 * SECOND, |ring| Topology::of(ring).group_of("").thin_machines() == [spare]);
+    assert!(is_seated, "nobody has been evicted");
+    damaged.into_iter().for_each(|node| ring.damage_table(node, Table::History, 0.0..1.0));
+    heal(&mut ring);
+    damaged.into_iter().for_each(|node| ring.start(node));
+
+    let deadline = ring.now() + 30 * SECOND;
+    let answer = ring.insist(sound, deadline, |_| Request::of([range("k", "l")]));
+    assert!(answer.is_some(), "the group waits for history that too few have");
+    ring.settle();
+    assert_eq!(read(&mut ring, sound, Span::new("k", "l")).len(), KEYS);
+    ring.judge().unwrap();
+}

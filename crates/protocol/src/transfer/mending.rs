@@ -14,7 +14,9 @@ use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Filling, Hole, Replica, SourceChoice, choose_sources};
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Event, Instant, Key, KeyRange, Sender, Space, Timestamp};
-use crate::wire::{IntentKey, PullCursor, PullPosition, Reply, Request, SourceStatus, TxnStateCursor, View};
+use crate::wire::{
+    IntentKey, Member, PullCursor, PullPosition, Reply, Request, SourceStatus, TxnStateCursor, View,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const HOLES_AT_ONCE: usize = 256;
@@ -109,11 +111,16 @@ impl Mending {
 
 /// A roll call would excuse these members if they are founders or heirs, since an empty disk of those may never have voted.
 fn is_lost_by_most(hole: &KeyRange, view: &View, statuses: &[(Sender, SourceStatus)]) -> bool {
-    let has_lost = |(from, status): &&(Sender, SourceStatus)| {
-        status.has_hole_in(hole)
-            && view.member(from.peer.id).is_some_and(|it| Some(it.replica_id) == status.replica_id)
+    // The past of a seat whose member has not caught up is still with a predecessor.
+    let has_lost = |member: &&Member| {
+        let mut answers = member.stays().map_while(|stay| {
+            let (_, status) = statuses.iter().find(|(from, _)| from.peer.id == stay.peer.id)?;
+            Some((stay.replica_id, status))
+        });
+        let past = answers.find(|(replica_id, status)| status.replica_id == Some(*replica_id));
+        past.is_some_and(|(_, status)| status.has_hole_in(hole))
     };
-    statuses.iter().filter(has_lost).count() > view.slack()
+    view.members.iter().filter(has_lost).count() > view.slack()
 }
 
 /// What the statuses come to for the keys of one hole.

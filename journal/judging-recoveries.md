@@ -40,3 +40,9 @@ argument on paper had not: a healthy segment can drop a write that a client has 
 
 A recovery gives up the silent disks whatever they hold. Together with an old disk that no witness gives away, that exceeds the promise, so the
 faults begin no recovery while an old disk has yet to catch up. The healing does recover beside old disks, since nothing is silent then but what is destroyed.
+
+## A newcomer that nobody living knew
+
+In seed 91000175 a second disaster destroyed the last member, 0.6 s after a newcomer had joined through it and before that had met anybody else. No node could find the newcomer, so `torc recover` rightly asked for one more node.
+The simulated operator only repeated the command, 110 times. After such a refusal beyond the budget it now restarts, with living seeds, a node whose seeds and contacts are all dead, as it does with gateways. What is demanded of the ring is the same.
+The first guess, that a disaster just after the founding had left no record of the ring, was wrong.

@@ -26,3 +26,8 @@ The simulator's fault `damage` now strikes the timelines too. With the rebuildin
 Seeds 91000469 and 91003126 ended with a seat that stayed thin. The first guess, the reworked copies, was wrong. Three of five replicas had lost the same history, and one of them was evicted while it was down.
 Its thin successor could not catch up, so two sound copies were too few to mend from, and two damaged members too few to give the history up. The segment refused for as long as that history was kept, which a hold prolongs.
 Now each seat is counted by the disk that has its past, which may be a predecessor's. The test is `history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted`.
+
+## Open: a recovery gives up history that only one replica has lost
+
+In seed 92700020 one replica had not yet mended its history when a recovery came that lost no write, and a held revision was then refused as compacted. Installing a plan ends the history at every open hole, although the other copies may be sound.
+A fix needs the plan to know of such holes. The test is `a_recovery_that_loses_nothing_keeps_history_that_only_one_replica_has_lost`.

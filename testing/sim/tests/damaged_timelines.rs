@@ -11,7 +11,8 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::store::Table;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::{
-    LOSING_RECENT_WRITES, PROMISE, SECOND, carries_any, heal, lose, put, range, read, write,
+    LOSING_NOTHING, LOSING_RECENT_WRITES, Operator, PROMISE, SECOND, carries_any, heal, lose, put, range,
+    read, write,
 };
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -181,4 +182,22 @@ fn history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted
     ring.settle();
     assert_eq!(read(&mut ring, sound, Span::new("k", "l")).len(), KEYS);
     ring.judge().unwrap();
+}
+
+/// An open bug: a recovery ends the history at every hole that is still open, whatever the other copies have.
+#[test]
+#[should_panic(expected = "a held revision has been compacted")]
+fn a_recovery_that_loses_nothing_keeps_history_that_only_one_replica_has_lost() {
+    let (mut ring, members @ [damaged, sound, _], revision) = lose_history(1, &[Table::History]);
+    ring.hold(sound, revision);
+    lose(&mut ring, move |packet| {
+        packet.from == damaged && carries_any(packet, &[RequestKind::SourceStatus])
+    });
+    ring.start(damaged);
+    ring.run_for(2 * SECOND);
+    ring.recover(Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    heal(&mut ring);
+    ring.settle();
+    let is_kept = members.into_iter().all(|via| read_at(&mut ring, via, Some(revision)).is_some());
+    assert!(is_kept, "a held revision has been compacted");
 }

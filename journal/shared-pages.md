@@ -75,6 +75,10 @@ The balancer counted only rows, so it now counts each KiB of a reply as one read
 `days calm --nodes 396 --links 100 --seconds 6 --warm-up 11` had 90.5% on time, and almost no edit or newest page. Nobody shared that page: each replica of the tail answered up to 1,900 reads a second.
 The likely loop was read from the code. A caller read for itself if it avoided every member, and members behind full links all call themselves slow. A story with five slow replicas shows it, and so does
 `days calm --nodes 60 --links 25 --seconds 6 --warm-up 9 --mix recent=2000,edit=300`, which had 7% on time with that rule and 100% without it.
-A caller now prefers a slow member to none, and a page that needed a fence still counts as popular. That day takes half an hour and has not been repeated.
+A caller now prefers a slow member to none, and a page that needed a fence still counts as popular.
+
+The day was repeated once, at `04eeae79`. It had 96.2% on time: 92 to 95% in its first three seconds, in which the tail's seats seem to have moved and most edits were late, and 98.3 to 99.0% in the other three.
+Only 26, 63 and 65% of the newest pages were on time by site, mostly for `shared_page/peer_working`. The tail's replicas received 66 to 80 Mbit/s in about 17,000 packets a second, and two replicas of other pages sent 69 and 75.
+The sequencer had 47 each way, and the median node 16 and 17. So the collapse is gone, and the target is still missed. Eleven seconds of warm-up may be too few for the balancer.
 
 Two other replicas at site c also sent about 90 Mbit/s of pages, at 36 to 40 KB a reply. The balancer had had only a few seconds of traffic to go by. Whether it relieves them in time is open.

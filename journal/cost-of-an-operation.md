@@ -47,8 +47,22 @@ A node that has a core to itself waits no longer than before, and its syncs are 
 | `1fdf7a96` | 262, 265, 263 | 99.48, 96.13, 98.30% |
 | `49e22d8a` | 289, 286, 284 | 94.69, 88.77, 87.46% |
 
-By the profile, packed values are about 15 µs of the difference. The rest may be the new turns or any other change between the two, and was not traced. The machine is nearly full at that rate, so
-a little more cost makes many more late. The next trials should be `Packing::From(1024)`, which spares the pages of revisions, and the old turns.
+By the profile, packed values are about 15 µs of the difference. The machine is nearly full at that rate, so a little more cost makes many more late.
+
+A second trial gave `b6e5f4fe` a temporary switch for each suspect, with `SETTLE=12 DURATION=10` and one generator for all. Time allowed only two rounds of the variants, and every audit was clean.
+
+| | µs an operation | on time, % | median read, ms | median edit, ms |
+|---|---|---|---|---|
+| `1fdf7a96` | 274, 270, 268 | 96.6, 98.5, 98.1 | 30, 28, 28 | 109, 106, 100 |
+| `b6e5f4fe` | 290, 282 | 89.8, 93.7 | 38, 37 | 125, 123 |
+| the old turns, and no pacing of syncs by crowding | 283, 274 | 96.1, 95.3 | 29, 28 | 142, none |
+| `Packing::From(1024)` | 289, 274 | 84.0, 91.0 | 43, 39 | 125, 145 |
+| no pacing by the disk's delay, and XXH3 for SHA-256 | 288, 279 | 90.9, 98.2 | 37, 32 | 147, 98 |
+| all of those, with `Packing::Never` | 278, 272 | 93.2, 95.0 | 32, 33 | 111, 152 |
+
+No one change explains it, and no variant was adopted. The old turns saved 7 and 8 µs and gave reads their old speed. But edits were slower, and in one run too few succeeded to have a median.
+The unchanged build itself differed by 8 µs between the rounds. Smaller caches were a wrong guess, and were not tried: the default has grown from 320 to 512 MiB.
+The next trial should take the turns' three changes apart: the gentler ramp of crowding, the gap between syncs, and the bottlenecks' short turns.
 
 `49e22d8a` also ran once on 1,000 processes, for 10 s at each rate. From 45 s after the load, a node at rest took 6.9 ms a second.
 

@@ -56,10 +56,12 @@ enum Command {
     Verify(verify::Args),
     /// Invite machines, certify clients, and revoke either
     Authority(authority::Args),
-    /// Write the keys of a running ring to a file or a pipe, or follow its changes into a folder
+    /// Write the keys of a running ring to a folder, a file or a pipe, or follow its changes
     Backup(copy::backup::Args),
     /// Check a backup, and load it into a ring
     Restore(copy::restore::Args),
+    /// Write a backup out as JSON lines, without a ring
+    Dump(copy::dump::Args),
     /// Copy the keys of a running etcd into a ring
     Import(copy::import::Args),
     /// Delete a range of keys of any size, in batches
@@ -104,6 +106,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Authority(args) => block_on(authority::run(args))?,
         Command::Backup(args) => block_on(copy::backup::run(args))?,
         Command::Restore(args) => block_on(copy::restore::run(args))?,
+        Command::Dump(args) => block_on(copy::dump::run(args))?,
         Command::Import(args) => block_on(copy::import::run(args))?,
         Command::DeleteRange(args) => block_on(copy::delete_range::run(args))?,
         Command::Bench(args) => return torc_bench::run(args),

@@ -1,8 +1,8 @@
-//! A progress bar on a terminal, and a plain line now and then anywhere else.
+//! A progress bar on a terminal, and a plain line now and then anywhere else. Both show the time left.
 
 use std::time::{Duration, Instant};
 
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::Mutex;
 
 const LINE_EVERY: Duration = Duration::from_secs(5);
@@ -15,7 +15,7 @@ pub struct Progress {
 impl Progress {
     pub fn new(label: &'static str, steps: u64) -> Self {
         let style = ProgressStyle::with_template(
-            "{prefix:>8.bold} {bar:28.green} {percent:>3}% {elapsed:>4}  {wide_msg}",
+            "{prefix:>8.bold} {bar:28.green} {percent:>3}% {elapsed:>4}, {eta} left  {wide_msg}",
         );
         let bar = ProgressBar::new(steps)
             .with_style(style.expect("a valid template"))
@@ -67,7 +67,13 @@ impl Progress {
             };
             let line =
                 format!("{:>8} {share:4} {:>4}s  {}", bar.prefix(), bar.elapsed().as_secs(), bar.message());
-            eprintln!("{}", line.trim_end());
+            let is_under_way = bar.length().is_some_and(|length| (1..length).contains(&bar.position()));
+            let left = if is_under_way {
+                format!("  (about {} left)", HumanDuration(bar.eta()))
+            } else {
+                String::new()
+            };
+            eprintln!("{}{left}", line.trim_end());
         }
     }
 }

@@ -2,20 +2,26 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::archive::Summary;
 use super::full::{self, Snapshot};
 use super::output::{Output, stop_signal};
+use super::part::Part;
 use super::selection::{EVERY_KEY, Selection};
 use super::series::follow;
 use super::store::Store;
+use super::to_folder;
 use crate::caller::Caller;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file to make, which must not exist; or - for the standard output; or with --follow, a folder
+    /// A folder to fill or to go on with, written with a / at its end; a file, which must not exist; or - for the
+    /// standard output
     file: PathBuf,
+    /// Make only this share of a folder's files, such as 2/3. Other machines make the rest, from the same manifest
+    #[arg(long, value_name = "K/N", conflicts_with = "follow")]
+    part: Option<Part>,
     #[command(flatten)]
     keys: Selection,
     #[command(flatten)]
@@ -30,6 +36,13 @@ pub async fn run(args: Args) -> Result<()> {
         return follow::run(&args.following, &args.full, &args.file, &range).await;
     }
     let stopped = stop_signal()?;
+    if args.file.is_dir() || args.file.as_os_str().as_encoded_bytes().ends_with(b"/") {
+        return tokio::select! {
+            outcome = to_folder::run(&args.full, &args.file, &range, args.part.unwrap_or(Part::WHOLE)) => outcome,
+            how = stopped => bail!("{how}; the same command goes on from here"),
+        };
+    }
+    ensure!(args.part.is_none(), "--part needs a folder; write its name with a / at the end");
     let output = Output::create(&args.file)?;
     let copy = async {
         let (ring, topology) = Store::of_ring(&args.full.entrance).await?;

@@ -7,10 +7,9 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
-use std::iter;
 use std::pin::pin;
 use std::thread;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Error, Result, bail};
 use clap::value_parser;
@@ -22,15 +21,15 @@ use torc_bench::Progress;
 use torc_etcd_api::COMPACTED;
 use torc_node::HOLD_OF_FUTURE;
 use torc_protocol::api::{HOLD_LASTS, MAX_KEY_BYTES};
-use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
 use torc_topology::{Segment, Topology};
 
-use super::archive::{Origin, Summary, Writer};
+use super::archive::{Origin, Summary, Writer, divide};
 use super::pager::{Glance, glance, pages_at};
 use super::selection::describe;
 use super::store::{Store, is_compacted};
-use super::{Page, count_keys};
+use super::{Page, Tally, count_keys, pace};
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
@@ -54,12 +53,8 @@ pub struct Args {
     /// How many segments to read at once
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
     parallel: u8,
-    // Leaves more of the ring and the link to clients. It is off because a slower backup holds history for
-    // longer, which costs disk. Set it if a backup delays clients. The gain was not measured. No journal
-    // entry is about this flag; journal/backup.md is about what held history costs.
-    /// Read no faster than this, to spare the ring or a link [default: no limit]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
-    mib_per_second: Option<u32>,
+    #[command(flatten)]
+    pace: pace::Args,
     #[command(flatten)]
     pub entrance: Entrance,
 }
@@ -67,9 +62,9 @@ pub struct Args {
 /// A revision at which to read a range, and how to divide the work.
 pub struct Snapshot {
     pub origin: Origin,
-    range: KeyRange,
-    tiles: Vec<KeyRange>,
-    estimated_bytes: u64,
+    pub range: KeyRange,
+    pub borders: Vec<Key>,
+    pub estimated_bytes: u64,
 }
 
 impl Snapshot {
@@ -82,7 +77,8 @@ impl Snapshot {
         let segments = topology.iter().flat_map(|topology| &topology.segments);
         let segments =
             Vec::from_iter(segments.filter(|segment| segment.range.overlaps(&escape_range(range))));
-        let tiles = tiles(range, &segments);
+        let borders = borders(range, &segments);
+        let tiles = Vec::from_iter(divide(range, &borders));
         let chosen = choose_and_hold(caller, ring, range, &tiles).await;
         let chosen = chosen.with_context(|| format!("cannot establish a snapshot of {}", describe(range)))?;
         let origin = Origin {
@@ -91,11 +87,12 @@ impl Snapshot {
             unix_seconds: UNIX_EPOCH.elapsed()?.as_secs(),
         };
         let estimated_bytes = segments.iter().map(|segment| segment.bytes).sum();
-        Ok(Self { origin, range: range.clone(), tiles, estimated_bytes })
+        Ok(Self { origin, range: range.clone(), borders, estimated_bytes })
     }
 
     pub async fn copy(self, ring: &Store, args: &Args, file: File) -> Result<Summary> {
-        let Self { origin, range, tiles, estimated_bytes } = self;
+        let Self { origin, range, borders, estimated_bytes } = self;
+        let tiles = divide(&range, &borders).collect();
         let revision = origin.revision;
         let writer = Writer::begin(file, origin, &range, args.compression).context("cannot write")?;
         let progress = match estimated_bytes {
@@ -105,8 +102,7 @@ impl Snapshot {
         // Writing has a thread of its own, so that the hold is renewed however long a pipe or a disk stalls.
         let (pages, arrivals) = mpsc::channel(1);
         let (done, written) = oneshot::channel();
-        let pace = args.mib_per_second;
-        thread::spawn(move || done.send(write_out(writer, arrivals, progress, pace)));
+        thread::spawn(move || done.send(write_out(writer, arrivals, progress)));
 
         let read_and_write = async {
             let read = read_tiles(ring, tiles, revision, args, &pages).await;
@@ -198,7 +194,7 @@ async fn read_tiles(
     args: &Args,
     writer: &mpsc::Sender<Option<Page>>,
 ) -> Result<()> {
-    let left_out = Cell::new(0);
+    let (left_out, pace) = (Cell::new(0), args.pace.start());
     let read_tile = async |tile| {
         let mut pages = pin!(pages_at(ring, tile, revision));
         while let Some(mut page) = pages.try_next().await? {
@@ -206,7 +202,9 @@ async fn read_tiles(
                 left_out
                     .set(left_out.get() + page.pairs.extract_if(.., |entry| entry.lease != 0).count() as u64);
             }
-            writer.send(Some(page.into())).await?;
+            let page = Page::from(page);
+            pace.spend(Tally::of(&page.pairs).bytes).await;
+            writer.send(Some(page)).await?;
         }
         anyhow::Ok(())
     };
@@ -222,28 +220,20 @@ fn write_out(
     mut writer: Writer<File>,
     mut pages: mpsc::Receiver<Option<Page>>,
     progress: Progress,
-    mib_per_second: Option<u32>,
 ) -> Result<Summary> {
-    let began = Instant::now();
     while let Some(page) = pages.blocking_recv().context("the reading has stopped")? {
         writer.add(page)?;
         let tally = writer.summary.tally;
         progress.show(tally.bytes, tally.to_string());
-        if let Some(limit) = mib_per_second {
-            let due = Duration::from_secs(tally.bytes) / limit / (1 << 20);
-            thread::sleep(due.saturating_sub(began.elapsed()));
-        }
     }
     progress.finish(writer.summary.tally.to_string());
     writer.end()
 }
 
-/// Covers every key of `range` once, however out of date the segments are.
-fn tiles(range: &KeyRange, segments: &[&Segment]) -> Vec<KeyRange> {
+/// They divide `range`, however out of date the segments are.
+fn borders(range: &KeyRange, segments: &[&Segment]) -> Vec<Key> {
     let borders = segments.iter().map(|segment| segment.range.start.clone());
     let borders = borders.filter(|border| CLIENT_KEYS.contains(border)).map(|border| unescape(border).into());
     let borders = BTreeSet::from_iter(borders.filter(|border| range.is_divided_by(border)));
-    let starts = iter::once(range.start.clone()).chain(borders.clone());
-    let ends = borders.into_iter().map(End::Before).chain([range.end.clone()]);
-    starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect()
+    borders.into_iter().collect()
 }

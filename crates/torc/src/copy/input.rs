@@ -1,4 +1,4 @@
-//! Where a backup comes from: a file, or a pipe. A restore reads it more than once, so a pipe is copied as it is read.
+//! Where a backup comes from: a folder, a file or a pipe. A restore reads it more than once, so a pipe is copied as it is read.
 
 use std::env;
 use std::fs::File;
@@ -11,19 +11,63 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, stream};
 use tokio::sync::mpsc;
+use torc_bench::Progress;
 use torc_protocol::keys::KeyRange;
 
+use super::archive::{FolderReader, Manifest, Origin, Summary};
 use super::series::Overlay;
 use super::{Page, archive};
 
 const PAGES_AHEAD: usize = 2;
 
-pub type Reader = archive::Reader<BufReader<Box<dyn Read + Send>>>;
+pub enum Reader {
+    Stream(Box<archive::Reader<BufReader<Box<dyn Read + Send>>>>),
+    Folder(Box<FolderReader>),
+}
+
+impl Reader {
+    pub fn origin(&self) -> Option<Origin> {
+        match self {
+            Self::Stream(reader) => reader.origin,
+            Self::Folder(reader) => Some(reader.manifest.origin),
+        }
+    }
+
+    pub fn range(&self) -> &KeyRange {
+        match self {
+            Self::Stream(reader) => &reader.range,
+            Self::Folder(reader) => &reader.manifest.range,
+        }
+    }
+
+    pub fn summary(&self) -> Option<Summary> {
+        match self {
+            Self::Stream(reader) => reader.summary,
+            Self::Folder(reader) => reader.summary(),
+        }
+    }
+
+    fn position(&self) -> u64 {
+        match self {
+            Self::Stream(reader) => reader.position(),
+            Self::Folder(reader) => reader.position(),
+        }
+    }
+
+    pub fn next_page(&mut self, wanted: &KeyRange) -> Result<Option<Page>> {
+        match self {
+            Self::Stream(reader) => reader.next_page(wanted),
+            Self::Folder(reader) => reader.next_page(wanted),
+        }
+    }
+}
 
 pub struct Input {
     pub name: String,
     /// The length of a file. A pipe has none.
-    pub length: Option<u64>,
+    length: Option<u64>,
+    /// Only a folder has one.
+    pub manifest: Option<Manifest>,
     /// The file itself, or the copy of a pipe.
     file: File,
     /// Until it has been read for the first time.
@@ -42,15 +86,20 @@ impl Input {
             (name, file)
         };
         let metadata = file.metadata()?;
-        if metadata.is_file() || !is_read_again {
-            return Ok(Self { name, length: metadata.is_file().then_some(metadata.len()), file, pipe: None });
+        let manifest = metadata.is_dir().then(|| Manifest::read(path)).transpose()?;
+        if metadata.is_file() || metadata.is_dir() || !is_read_again {
+            let length = metadata.is_file().then_some(metadata.len());
+            return Ok(Self { name, length, manifest, file, pipe: None });
         }
         let copy = tempfile::tempfile().map_err(no_room_for_copy)?;
-        Ok(Self { name, length: None, file: copy, pipe: Some(file) })
+        Ok(Self { name, length: None, manifest, file: copy, pipe: Some(file) })
     }
 
     /// Starts from the beginning. The reader before must have come to the end.
     pub fn reader(&mut self) -> Result<Reader> {
+        if let Some(manifest) = &self.manifest {
+            return Ok(Reader::Folder(FolderReader::new(manifest.clone()).into()));
+        }
         let mut file = self.file.try_clone()?;
         if file.metadata()?.is_file() {
             file.rewind()?;
@@ -59,7 +108,23 @@ impl Input {
             Some(pipe) => Box::new(Tee { pipe, copy: file }),
             None => Box::new(file),
         };
-        Reader::begin(BufReader::new(source))
+        Ok(Reader::Stream(archive::Reader::begin(BufReader::new(source))?.into()))
+    }
+
+    /// Reads to the end, and gives the number of keys that are `wanted`. Of a folder it reads only the files with those.
+    pub fn check(&self, reader: &mut Reader, wanted: &KeyRange) -> Result<u64> {
+        let length = match &self.manifest {
+            Some(manifest) => Some(manifest.files(wanted)?.iter().map(|file| file.length).sum()),
+            None => self.length,
+        };
+        let progress = length.map_or_else(|| Progress::without_end("check"), |it| Progress::new("check", it));
+        let mut keys = 0;
+        while let Some(page) = reader.next_page(wanted)? {
+            keys += page.pairs.len() as u64;
+            progress.show(reader.position(), String::new());
+        }
+        progress.finish(String::new());
+        Ok(keys)
     }
 }
 

@@ -22,7 +22,7 @@ const STOPPED: &str = "stopped, perhaps with a part of the keys restored; \
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file made by `torc backup`, a folder made by `torc backup --follow`, or - for the standard input
+    /// A file or a folder made by `torc backup`, or - for the standard input
     file: PathBuf,
     // Finds a damaged backup before it is needed. It is off because it restores nothing. Turn it on to test
     // each backup that you keep. The gain was not measured. See journal/restores-of-damaged-folders.md.
@@ -96,26 +96,22 @@ pub async fn run(args: Args) -> Result<()> {
         !args.must_ask() || !(args.streaming || args.file.as_os_str() == "-"),
         "with --streaming or the standard input, --overwrite cannot ask; use --dry-run first, and then --yes"
     );
-    ensure!(
-        args.file.is_dir() || !args.moment.is_given(),
-        "a single backup has only one moment; to choose one, restore a folder made by `torc backup --follow`"
-    );
-    let past = args.file.is_dir().then(|| Past::find(&args.file, &args.moment)).transpose()?;
+    let past = Past::if_followed(&args.file, &args.moment)?;
     let file = past.as_ref().map_or_else(|| args.file.clone(), Past::full_backup);
     let mut input = Input::open(&file, !args.check && !args.streaming)?;
     let refused = format!("{} is refused, and nothing was written", input.name);
     let mut reader = input.reader().context(refused.clone())?;
-    let wanted = selected.unwrap_or_else(|| reader.range.clone());
+    let wanted = selected.unwrap_or_else(|| reader.range().clone());
     // Outside its range a backup has no keys, and an overwrite must not take that for their absence.
     ensure!(
-        reader.range.covers(&wanted),
+        reader.range().covers(&wanted),
         "the backup has only {}, so it cannot restore {}",
-        describe(&reader.range),
+        describe(reader.range()),
         describe(&wanted)
     );
     if args.check {
         let outcome = check(&input, reader, &wanted).context(refused).and_then(|_| match &past {
-            Some(past) => past.read_changes(&wanted, None),
+            Some(past) => past.read_changes(&wanted, None).map(|what| println!("{what}")),
             None => Ok(()),
         });
         if past.is_some() && !args.moment.is_given() {
@@ -126,7 +122,7 @@ pub async fn run(args: Args) -> Result<()> {
 
     let loader = Loader::connect(&args.target, args.mode()).await?;
     let glance = loader.check(&wanted, ADVICE).await?;
-    let origin = reader.origin;
+    let origin = reader.origin();
     let mut keys = None;
     if !args.streaming {
         keys = Some(check(&input, reader, &wanted).context(refused)?);
@@ -135,8 +131,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut changes = None;
     if let Some(past) = past {
         let overlay = changes.insert(Arc::new(Overlay::new()?));
-        past.read_changes(&wanted, Some(overlay))
-            .context("the changes are refused, and nothing was written")?;
+        let what = past.read_changes(&wanted, Some(overlay));
+        println!("{}", what.context("the changes are refused, and nothing was written")?);
         keys = None;
     }
     if args.overwrite && origin.is_some_and(|origin| origin.ring != glance.ring) {
@@ -164,20 +160,19 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Reads the backup to its end, says what it is, and gives the number of its keys that are `wanted`.
 fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<u64> {
-    let progress =
-        input.length.map_or_else(|| Progress::without_end("check"), |it| Progress::new("check", it));
-    let mut keys = 0;
-    while let Some(page) = reader.next_page(wanted)? {
-        keys += page.pairs.len() as u64;
-        progress.show(reader.position(), String::new());
+    let keys = input.check(&mut reader, wanted)?;
+    let Summary { revision, tally } = reader.summary().context("it has no end")?;
+    if input.manifest.is_some() && wanted != reader.range() {
+        println!(
+            "The files in {} that have those keys are whole: {tally} as of revision {revision}.",
+            input.name
+        );
+    } else {
+        println!("The backup in {} is whole: {tally} as of revision {revision}.", input.name);
     }
-    progress.finish(String::new());
-
-    let Summary { revision, tally } = reader.summary.context("it has no end")?;
-    println!("The backup in {} is whole: {tally} as of revision {revision}.", input.name);
-    if let Some(origin) = reader.origin {
+    if let Some(origin) = reader.origin() {
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(origin.unix_seconds));
-        println!("It is of {}, and was taken at {time}.", describe(&reader.range));
+        println!("It is of {}, and was taken at {time}.", describe(reader.range()));
     }
     Ok(keys)
 }

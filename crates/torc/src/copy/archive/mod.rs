@@ -16,7 +16,9 @@
 
 mod coverage;
 mod edits;
+mod folder_reader;
 mod frames;
+mod manifest;
 mod packed;
 mod reader;
 #[cfg(test)]
@@ -25,6 +27,8 @@ mod writer;
 
 use bytes::Bytes;
 pub use edits::{ClockReading, Edit, EditReader, EditWriter, EditsSummary};
+pub use folder_reader::FolderReader;
+pub use manifest::{Manifest, RangeFile, divide};
 use packed::Packed;
 pub use reader::Reader;
 use serde::{Deserialize, Serialize};
@@ -76,6 +80,13 @@ enum Record {
     Clock(Vec<ClockReading>),
     EditsEnd {
         until: i64,
+    },
+    Manifest {
+        origin: Origin,
+        term: u64,
+        range: Bounds,
+        keeps_leased: bool,
+        borders: Vec<Bytes>,
     },
 }
 

@@ -31,6 +31,7 @@ impl<R: BufRead> Reader<R> {
             _ => match decode(&frames.read()?)? {
                 Record::Begin { origin, range } => (Some(origin), range.into()),
                 Record::EditsBegin { .. } => bail!("it has only changes; restore the folder that it is in"),
+                Record::Manifest { .. } => bail!("it is only a manifest; restore the folder that it is in"),
                 _ => bail!("it does not begin as a backup does"),
             },
         };

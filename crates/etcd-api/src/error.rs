@@ -44,6 +44,8 @@ pub enum Invalid {
     Sort,
     #[error("torc: unknown compare target or operator")]
     Compare,
+    #[error("torc: the operand of add, min or max must be a decimal integer of 64 bits")]
+    Operand,
     #[error(
         "torc: torc-request-id must be LEASE/LABEL or LEASE/LABEL/SEQUENCE, with decimal numbers and a label of up to 128 bytes"
     )]
@@ -103,6 +105,10 @@ pub fn refused_for(refusal: Refusal, cause: Option<Cause>) -> Status {
         }
         Refusal::KeyNotFound => return in_vain(Status::invalid_argument(KEY_NOT_FOUND)),
         Refusal::LeaseNotFound => return in_vain(Status::not_found("etcdserver: requested lease not found")),
+        Refusal::NotANumber | Refusal::Overflow | Refusal::AppendTooLong | Refusal::NumberTaken => {
+            let cause = "an atomic operation does not suit what is stored";
+            return advise(Status::failed_precondition(format!("torc: {refusal}")), cause, Retry::Never);
+        }
         Refusal::TooLarge => {
             let [answer, commit, outcome] =
                 [MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_VALUE_BYTES].map(|it| it >> 20);

@@ -1,6 +1,7 @@
 //! Which keys a client may read and write. Every call that names keys is judged here before it runs.
 
 use torc_protocol::api::{Operation, Transaction};
+use torc_protocol::atomic::{Atomic, numbered_keys};
 use torc_protocol::keys::{End, KeyRange};
 use torc_protocol::reserved::escape_range;
 
@@ -42,7 +43,12 @@ impl Rights {
         let is_writable = |key: &[u8]| self.writable.iter().any(|allowed| allowed.contains(key));
         let is_allowed = |operation: &Operation| match operation {
             Operation::Read(read) => self.may_read(&read.range),
-            Operation::Put { key, .. } | Operation::Update { key, .. } => is_writable(key),
+            Operation::Atomic { key, atomic: Atomic::PutNext(_) } => {
+                is_writable(key) && self.may_write(&numbered_keys(key))
+            }
+            Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
+                is_writable(key)
+            }
             Operation::Delete { range } => self.may_write(range),
             Operation::Nested(nested) => self.allow(nested),
             Operation::ReadAndPinFirst(..) | Operation::Record { .. } => false,

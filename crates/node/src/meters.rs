@@ -153,6 +153,7 @@ impl Kind {
             Operation::Nested(inner) => Kind::of(inner),
             Operation::Put { .. }
             | Operation::Update { .. }
+            | Operation::Atomic { .. }
             | Operation::Delete { .. }
             | Operation::Record { .. } => Kind::Write,
         });

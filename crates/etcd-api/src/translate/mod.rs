@@ -2,6 +2,7 @@
 //!
 //! A request means the same alone as inside a `Txn`, so each is translated once, as a [`Step`].
 
+mod atomic;
 mod compare;
 mod overlap;
 mod range;

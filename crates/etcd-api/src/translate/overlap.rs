@@ -2,7 +2,7 @@
 //!
 //! The ring could run such a branch. The rule is kept, gaps included, so that torc refuses exactly what
 //! etcd refuses: a delete without an upper bound is not noticed, nor is a nested delete of a key that an
-//! earlier nested transaction put.
+//! earlier nested transaction put. Atomic operations, which etcd lacks, are exempt.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -47,7 +47,9 @@ impl<'a> Writes<'a> {
             }
         }
         for request in requests() {
-            if let Request::RequestPut(put) = request {
+            if let Request::RequestPut(put) = request
+                && !put.is_atomic()
+            {
                 writes.put(&put.key)?;
             }
         }

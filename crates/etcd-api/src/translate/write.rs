@@ -1,6 +1,6 @@
 //! `Put` and `DeleteRange`. `prev_kv` is a read just before the write, in the same transaction.
 
-use torc_protocol::api::{LeaseId, MAX_VALUE_BYTES, Operation, Read};
+use torc_protocol::api::{Effect, LeaseId, MAX_VALUE_BYTES, Operation, Read};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
 
@@ -20,16 +20,22 @@ impl Step for pb::PutRequest {
         }
         let value = (!self.ignore_value).then(|| self.value.clone());
         let lease = (!self.ignore_lease).then_some(LeaseId(self.lease));
-        branch.push(match (value, lease) {
-            (Some(value), Some(LeaseId::NONE)) => Operation::Put { key, value },
-            (value, lease) => Operation::Update { key, value, lease },
+        branch.push(match (self.atomic()?, value, lease) {
+            (Some(atomic), ..) => Operation::Atomic { key, atomic },
+            (None, Some(value), Some(LeaseId::NONE)) => Operation::Put { key, value },
+            (None, value, lease) => Operation::Update { key, value, lease },
         });
         Ok(())
     }
 
     fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> pb::PutResponse {
-        let prev_kv = if self.prev_kv { effects.page().entries.pop().map(key_value) } else { None };
-        effects.next();
+        let previous = self.prev_kv.then(|| effects.page());
+        // The response has no other field for an atomic operation's result.
+        let shown = match effects.next() {
+            Effect::Read(written) => previous.or(Some(written)),
+            _ => previous,
+        };
+        let prev_kv = shown.and_then(|mut page| page.entries.pop()).map(key_value);
         pb::PutResponse { header: Some(header), prev_kv }
     }
 }
@@ -40,7 +46,9 @@ impl pb::PutRequest {
         match self {
             Self { ignore_value: true, value, .. } if !value.is_empty() => Err(Invalid::IgnoredValue),
             Self { value, .. } if value.len() > MAX_VALUE_BYTES => Err(Invalid::ValueTooLarge),
-            Self { ignore_lease: true, lease, .. } if *lease != 0 => Err(Invalid::IgnoredLease),
+            Self { ignore_lease: true, lease, .. } if *lease != 0 && !self.is_atomic() => {
+                Err(Invalid::IgnoredLease)
+            }
             _ => Ok(()),
         }
     }

@@ -1,6 +1,9 @@
 //! A client's request, from its admission to its answer.
 
 mod admission_queue;
+mod atomic;
+#[cfg(test)]
+mod atomic_tests;
 mod client_request;
 mod column;
 mod compaction;

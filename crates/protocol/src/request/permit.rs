@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::flow::MAX_STAY;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
+use crate::types::atomic::Atomic;
 use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
 use crate::wire::{Message, Reply, Request, TxnId, View};
 
@@ -151,7 +152,9 @@ fn queue_timeout(cx: &Context) -> Duration {
 fn puts<'a>(io: &Io, transaction: &'a Transaction) -> impl Iterator<Item = (&'a Key, usize)> + use<'a> {
     let overhead = io.tuning.bulk_write_bytes / BULK_PUTS;
     transaction.then.iter().filter_map(move |operation| match operation {
-        Operation::Put { key, value } | Operation::Update { key, value: Some(value), .. } => {
+        Operation::Put { key, value }
+        | Operation::Update { key, value: Some(value), .. }
+        | Operation::Atomic { key, atomic: Atomic::Append(value) | Atomic::PutNext(value) } => {
             Some((key, overhead + key.len() + value.len()))
         }
         _ => None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::atomic::{Atomic, MAX_APPENDED_BYTES};
 use super::keys::{Direction, Key, KeyRange, Value};
 use super::time::Timestamp;
 
@@ -65,7 +66,9 @@ impl Transaction {
         let operations = self.then.iter().filter_map(|operation| match operation {
             Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => Some(read.range.clone()),
             Operation::Delete { range } => Some(range.clone()),
-            Operation::Put { key, .. } | Operation::Update { key, .. } => Some(KeyRange::single(key)),
+            Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
+                Some(KeyRange::single(key))
+            }
             Operation::Nested(_) | Operation::Record { .. } => None,
         });
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
@@ -78,7 +81,9 @@ impl Transaction {
                 Some(read.range.front(read.direction))
             }
             Operation::Delete { range } => Some(range.start.clone()),
-            Operation::Put { key, .. } | Operation::Update { key, .. } => Some(key.clone()),
+            Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
+                Some(key.clone())
+            }
             Operation::Nested(nested) => nested.fronts().next(),
             Operation::Record { .. } => None,
         })
@@ -92,6 +97,7 @@ impl Transaction {
             Operation::ReadAndPinFirst(..)
             | Operation::Put { .. }
             | Operation::Update { .. }
+            | Operation::Atomic { .. }
             | Operation::Delete { .. }
             | Operation::Record { .. } => true,
         })
@@ -147,6 +153,12 @@ pub enum Operation {
         key: Key,
         value: Option<Value>,
         lease: Option<LeaseId>,
+    },
+    /// Writes a value that depends on the stored one. The key keeps its lease. The effect is an [`Effect::Read`] of the entry
+    /// as written, which for [`Atomic::PutNext`] is the numbered one, without its value.
+    Atomic {
+        key: Key,
+        atomic: Atomic,
     },
     Delete {
         range: KeyRange,
@@ -282,4 +294,12 @@ pub enum Refusal {
     Unavailable,
     #[error("the ring could not confirm the write in time; it may or may not take effect")]
     OutcomeUnknown,
+    #[error("the stored value is not a decimal integer of 64 bits; nothing was changed")]
+    NotANumber,
+    #[error("the sum would overflow 64 bits, or number a key below 1; nothing was changed")]
+    Overflow,
+    #[error("the append would make the value longer than {MAX_APPENDED_BYTES} bytes; nothing was changed")]
+    AppendTooLong,
+    #[error("the key with the counter's next number exists already; nothing was changed")]
+    NumberTaken,
 }

@@ -1,0 +1,140 @@
+use super::atomic::apply;
+use super::evaluate::{Evaluation, evaluate, fact_about};
+use crate::read::Facts;
+use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys};
+use crate::types::{
+    Answer, Detail, Effect, Key, KeyRange, LeaseId, MAX_ANSWER_BYTES, Operation, Page, Read, Refusal,
+    Timestamp, Transaction, Value,
+};
+use crate::wire::Version;
+
+const STORED: Version = Version {
+    at: Timestamp(5),
+    created: Timestamp(2),
+    generation: 3,
+    lease: LeaseId::NONE,
+    is_packed: false,
+};
+
+fn facts<const N: usize>(rows: [(&[u8], Option<&str>); N]) -> Facts {
+    let fact = |(key, value): (&[u8], Option<&str>)| {
+        let (need, mut seen) = fact_about(&Key::copy_from_slice(key), value.map(|_| STORED));
+        seen.rows.iter_mut().for_each(|row| row.value = value.unwrap().to_owned().into());
+        (need.with_values().unwrap(), seen)
+    };
+    rows.into_iter().map(fact).collect()
+}
+
+fn on_n(atomics: impl IntoIterator<Item = Atomic>) -> Transaction {
+    let then = atomics.into_iter().map(|atomic| Operation::Atomic { key: "n".into(), atomic }).collect();
+    Transaction { then, ..Transaction::default() }
+}
+
+fn written(evaluation: &Evaluation) -> Vec<String> {
+    let text = |bytes: &[u8]| bytes.escape_ascii().to_string();
+    let writes = evaluation.writes.iter();
+    writes.map(|write| format!("{}={}", text(&write.key), text(write.value.as_ref().unwrap()))).collect()
+}
+
+#[test]
+fn each_operation_gives_its_value_or_its_refusal() {
+    let (full, padded) = ("x".repeat(MAX_APPENDED_BYTES), format!("{:065}", 1));
+    for (before, atomic, expected) in [
+        (None, Atomic::Add(-4), Ok("-4")),
+        (Some(" +007\r\n"), Atomic::Add(3), Ok("10")),
+        (Some("9223372036854775806"), Atomic::Add(1), Ok("9223372036854775807")),
+        (Some("9223372036854775807"), Atomic::Add(1), Err(Refusal::Overflow)),
+        (Some("-1"), Atomic::Add(i64::MIN), Err(Refusal::Overflow)),
+        (Some("9223372036854775808"), Atomic::Add(-1), Err(Refusal::NotANumber)),
+        (Some(""), Atomic::Add(1), Err(Refusal::NotANumber)),
+        (Some("1.5"), Atomic::Max(1), Err(Refusal::NotANumber)),
+        (Some(&padded), Atomic::Min(1), Err(Refusal::NotANumber)),
+        (None, Atomic::Min(7), Ok("7")),
+        (None, Atomic::Max(-7), Ok("-7")),
+        (Some("9"), Atomic::Min(10), Ok("9")),
+        (Some("9"), Atomic::Max(10), Ok("10")),
+        (None, Atomic::Append("a".into()), Ok("a")),
+        (Some(&full[1..]), Atomic::Append("x".into()), Ok(&full)),
+        (Some(&full), Atomic::Append("x".into()), Err(Refusal::AppendTooLong)),
+    ] {
+        let expected = expected.map(|value| Value::from(value.to_owned()));
+        assert_eq!(apply(&atomic, before.map(str::as_bytes)), expected, "{atomic:?} on {before:?}");
+    }
+}
+
+#[test]
+fn each_operation_sees_the_one_before_and_tells_its_own_result() {
+    let facts = facts([(b"n", Some("1"))]);
+    let evaluation = evaluate(&on_n([Atomic::Add(10), Atomic::Min(5), Atomic::Append("0".into())]), &facts);
+    assert_eq!(written(&evaluation), ["n=50"]);
+    let effects = evaluation.result.unwrap().take_committed_at(Timestamp(9)).effects;
+    for (effect, value) in effects.iter().zip(["11", "5", "50"]) {
+        let Effect::Read(Page { entries, .. }) = effect else { panic!("{effect:?}") };
+        assert_eq!(entries[0].value, value);
+        assert_eq!((entries[0].created, entries[0].modified), (STORED.created, Timestamp(9)));
+    }
+}
+
+#[test]
+fn a_key_keeps_its_lease_unless_that_has_ended() {
+    let lease = LeaseId(7);
+    for (row, expected) in [(Some(""), Ok(lease)), (None, Err(Refusal::LeaseNotFound))] {
+        let mut facts = facts([(b"n", Some("1")), (&lease.key(), row)]);
+        facts.values_mut().next_back().unwrap().rows[0].version.lease = lease;
+        let Evaluation { result, writes, .. } = evaluate(&on_n([Atomic::Add(1)]), &facts);
+        assert_eq!(result.map(|_| writes[0].lease), expected);
+    }
+}
+
+#[test]
+fn numbered_keys_are_presumed_absent_once_the_counter_is_known() {
+    let transaction = on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())));
+    let unread = Facts::new();
+    let evaluation = evaluate(&transaction, &unread);
+    assert!(evaluation.likely_absent.is_empty());
+    assert!(evaluation.missing.iter().all(|need| need.range.start == "n"), "{:?}", evaluation.missing);
+
+    let mut facts = facts([(b"n", Some("8"))]);
+    let keys = evaluate(&transaction, &facts).likely_absent;
+    assert!(keys.len() == 2 && keys.iter().all(|key| numbered_keys(b"n").contains(key)), "{keys:?}");
+    facts.extend(keys.iter().map(|key| fact_about(key, None)));
+    let evaluation = evaluate(&transaction, &facts);
+    assert_eq!(written(&evaluation), ["n=10", "n/0000000000000000009=a", "n/0000000000000000010=b"]);
+    assert_eq!(evaluation.used.len(), 3, "the locks must check what was presumed");
+}
+
+#[test]
+fn a_numbered_key_that_is_also_read_is_not_presumed_absent() {
+    let mut transaction = on_n([Atomic::PutNext("a".into())]);
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&numbered_key(b"n", 1))) };
+    transaction.then.insert(0, Operation::Read(read));
+    assert!(evaluate(&transaction, &facts([(b"n", None)])).likely_absent.is_empty());
+}
+
+#[test]
+fn a_counter_that_was_set_back_overwrites_nothing() {
+    let transaction = on_n([Atomic::PutNext("a".into())]);
+    let taken = facts([(b"n", None), (&numbered_key(b"n", 1), Some("old"))]);
+    assert_eq!(evaluate(&transaction, &taken).result.unwrap_err(), Refusal::NumberTaken);
+    assert_eq!(evaluate(&transaction, &facts([(b"n", Some("-1"))])).result.unwrap_err(), Refusal::Overflow);
+}
+
+#[test]
+fn a_named_request_that_is_refused_writes_only_its_receipt() {
+    let transaction = on_n([Atomic::Add(1), Atomic::Add(i64::MAX)]);
+    let named = Operation::Record { key: "receipt".into(), label: Value::new(), transaction };
+    let facts = facts([(b"n", None), (b"receipt", None)]);
+    let writes = evaluate(&named.into(), &facts).writes;
+    let [receipt] = &writes[..] else { panic!("{writes:?}") };
+    assert_eq!(
+        Answer::recorded(receipt.value.as_ref().unwrap(), Timestamp(9)).unwrap_err(),
+        Refusal::Overflow
+    );
+}
+
+#[test]
+fn the_results_of_appends_count_towards_the_answers_limit() {
+    let facts = facts([(b"n", Some(&"x".repeat(MAX_APPENDED_BYTES)))]);
+    let appends = vec![Atomic::Append(Value::new()); MAX_ANSWER_BYTES / MAX_APPENDED_BYTES];
+    assert_eq!(evaluate(&on_n(appends), &facts).result.err(), Some(Refusal::TooLarge));
+}

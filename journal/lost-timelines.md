@@ -27,7 +27,19 @@ Seeds 91000469 and 91003126 ended with a seat that stayed thin. The first guess,
 Its thin successor could not catch up, so two sound copies were too few to mend from, and two damaged members too few to give the history up. The segment refused for as long as that history was kept, which a hold prolongs.
 Now each seat is counted by the disk that has its past, which may be a predecessor's. The test is `history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted`.
 
-## Open: a recovery gives up history that only one replica has lost
+## A recovery gave up history that only one replica had lost
 
-In seed 92700020 one replica had not yet mended its history when a recovery came that lost no write, and a held revision was then refused as compacted. Installing a plan ends the history at every open hole, although the other copies may be sound.
-A fix needs the plan to know of such holes. The test is `a_recovery_that_loses_nothing_keeps_history_that_only_one_replica_has_lost`.
+In seeds 92700020, 93003011 and 93005124 one replica had not yet mended its history when a recovery came that lost no write, and a held revision was then refused as compacted. Installing a plan ended the history at every
+open hole. It did so because the merge waits for every copy, and mending waited for a majority that had merged.
+
+| option | why it was or was not taken |
+|---|---|
+| Leave the damaged copy out of the plan if the others suffice | They do not when three of five sign, and one more death before the merge would then lose writes. |
+| Merge the copy with its holes, and mend it afterwards | Whoever pulls from it takes over its resolved timestamp, and so would inherit the holes. |
+| **Keep the holes, and let the replica judge the copies that are to be merged** | Taken. It fills a hole if the plan's quorum holds without the damaged copies, and gives the history up otherwise. The merge waits for that. |
+| **Fill a hole in the history from any one copy that has resolved it** | Taken too, in and between eras. It is all that helps when three of five sign. It also keeps history that most replicas have lost. |
+
+Mending from a quorum lowers the replica's resolved timestamp. A plan took the highest of those as the base of its thin members, which then nobody would reach. So a plan with a damaged copy takes the lowest.
+
+The second rule also mends seed 93005147, in which holes in the history and one dead member left too few sound copies of a key. If no sound copy has resolved that history, the group still waits: for the absent member,
+for the history to expire, or for `torc recover`. Giving up after some seconds of silence was considered. But damage shows at a start, and so after a power cut, when members return minutes apart.

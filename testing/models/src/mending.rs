@@ -2,7 +2,8 @@
 //!
 //! The key is put and then deleted. Those two writes are named by their timestamps, and a set of them by its bits. Damage
 //! takes a replica's versions and leaves its intents and watermarks. It may strike most replicas, which must then stall.
-//! Or it takes only the put, once that is history. Such a hole may be given up at any time.
+//! Or it takes only the put, once that is history. Such a hole may be given up at any time, or be filled from one replica that
+//! has resolved the deletion.
 
 use stateright::{Model, Property};
 
@@ -37,6 +38,8 @@ pub enum Flaw {
     KeepResolved,
     /// It gives up a hole in the newest versions as if that were history.
     GiveUpNewest,
+    /// It takes its history from one replica, however little that has resolved.
+    UnresolvedHistory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +85,7 @@ pub enum Action {
     DamageHistory(usize),
     GiveUp(usize),
     ChooseSources { replica: usize, sources: u8 },
+    ChooseOne { replica: usize, source: usize },
     FetchIntents(usize),
     FetchVersions(usize),
     Finish,
@@ -188,6 +192,18 @@ impl Mending {
                     awaited_versions: sources,
                 });
             }
+            Action::ChooseOne { replica, source } => {
+                let Replica { resolved, has_hole, .. } = before[source];
+                demand(before[replica].has_hole && !before[replica].has_lost_newest && !has_hole)?;
+                demand(resolved == DELETE || self.has(Flaw::UnresolvedHistory))?;
+                state.filling = Some(Filling {
+                    replica,
+                    most_complete: source,
+                    resolved,
+                    awaited_intents: 0,
+                    awaited_versions: 1 << source,
+                });
+            }
             Action::FetchIntents(source) => {
                 let filling = state.filling.as_mut().filter(|it| it.awaited_intents & 1 << source != 0)?;
                 filling.awaited_intents &= !(1 << source);
@@ -227,8 +243,9 @@ impl Mending {
 
     fn has_what_it_has_resolved(&self, state: &State) -> bool {
         let mut voters = state.replicas.iter().filter(|it| self.votes(it));
-        let is_excused = |it: &Replica| it.has_collected || it.has_ended_history && it.resolved == PUT;
-        voters.all(|it| is_excused(it) || it.resolved == 0 || it.versions & above(it.resolved - 1) != 0)
+        let has =
+            |it: &Replica| it.versions | above(it.resolved) | if it.has_ended_history { PUT } else { 0 };
+        voters.all(|it| it.has_collected || has(it) == PUT | DELETE)
     }
 }
 
@@ -249,6 +266,7 @@ impl Model for Mending {
                     .map(|action| action(replica)),
             );
             actions.extend([PUT, DELETE].map(|write| Apply(replica, write)));
+            actions.extend((0..self.replicas).map(|source| ChooseOne { replica, source }));
             for majority in self.sets_of(self.majority()) {
                 actions.extend([PUT, DELETE].map(|until| AntiEntropy { replica, majority, until }));
                 actions.push(ChooseSources { replica, sources: majority });

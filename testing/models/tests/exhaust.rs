@@ -434,6 +434,7 @@ fn a_damaged_replica_gets_back_all_that_it_was_counted_on_for() {
         VersionsBeforeIntents,
         KeepResolved,
         GiveUpNewest,
+        UnresolvedHistory,
     ];
     check(&flaws, |flaw| exhaust(Mending { replicas: 3, strikes: 2, flaw }));
 }

@@ -6,6 +6,7 @@ use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::RequestKind;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
+use torc_protocol::era::RecoveryOutcome;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::store::Table;
@@ -105,30 +106,47 @@ fn has_history(ring: &mut Scenario, via: MachineId, revision: Revision) -> [bool
     [read_at(ring, via, Some(revision)).is_some(), is_followed]
 }
 
+/// Whether the replicas have resolved the history that is damaged, so that any one of them is known to have it all.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Past {
+    Resolved,
+    Unresolved,
+}
+
+/// Returns a revision after which every key has been written again. Anti-entropy stays stopped for `lagging`.
+fn write_history(ring: &mut Scenario, via: MachineId, lagging: Vec<MachineId>) -> Revision {
+    lose(ring, move |packet| lagging.contains(&packet.from) && packet.carries(RequestKind::Pull));
+    write_keys(ring, via);
+    let revision = read_at(ring, via, None).unwrap();
+    write_keys(ring, via);
+    ring.run_for(15 * SECOND);
+    revision
+}
+
 /// So many members lose the versions that all keys had at the returned revision, and are left down.
-fn lose_history(victims: usize, tables: &[Table]) -> (Scenario, [MachineId; 3], Revision) {
+fn lose_history(victims: usize, tables: &[Table], past: Past) -> (Scenario, [MachineId; 3], Revision) {
     let (mut ring, members) = trio();
-    write_keys(&mut ring, members[0]);
-    let revision = read_at(&mut ring, members[0], None).unwrap();
-    write_keys(&mut ring, members[0]);
+    let lagging = if past == Past::Unresolved { members.to_vec() } else { Vec::new() };
+    let revision = write_history(&mut ring, members[0], lagging);
     for &node in &members[..victims] {
         tables.iter().for_each(|&table| ring.damage_table(node, table, 0.1..1.0));
     }
+    heal(&mut ring);
     (ring, members, revision)
 }
 
 #[test]
-fn history_that_a_minority_has_lost_is_fetched_and_that_which_most_have_lost_is_refused() {
+fn history_is_refused_only_if_most_have_lost_it_and_nobody_else_has_resolved_it() {
     for tables in [&[Table::History][..], &[Table::History, Table::ChangeIndex]] {
-        for victims in 1..=3 {
-            let (mut ring, members, revision) = lose_history(victims, tables);
+        for (victims, past) in (1..=3).flat_map(|it| [(it, Past::Resolved), (it, Past::Unresolved)]) {
+            let (mut ring, members, revision) = lose_history(victims, tables, past);
             members[..victims].iter().for_each(|&node| ring.start(node));
             assert_nothing_is_lost(&mut ring, members);
             for via in members {
                 assert_eq!(
                     has_history(&mut ring, via, revision),
-                    [victims == 1; 2],
-                    "{victims} lost {tables:?}"
+                    [victims == 1 || victims == 2 && past == Past::Resolved; 2],
+                    "{victims} lost {tables:?}, {past:?}"
                 );
             }
             let present = read_at(&mut ring, members[0], None).unwrap();
@@ -140,7 +158,7 @@ fn history_that_a_minority_has_lost_is_fetched_and_that_which_most_have_lost_is_
 
 #[test]
 fn lost_history_that_too_few_can_supply_is_given_up_once_it_is_no_longer_kept() {
-    let (mut ring, [damaged, _, gone], revision) = lose_history(1, &[Table::History]);
+    let (mut ring, [damaged, _, gone], revision) = lose_history(1, &[Table::History], Past::Unresolved);
     ring.destroy(gone);
     ring.start(damaged);
     ring.run_for(Tuning::default().history + 10 * SECOND);
@@ -150,7 +168,7 @@ fn lost_history_that_too_few_can_supply_is_given_up_once_it_is_no_longer_kept() 
 
 #[test]
 fn a_recovery_keeps_the_newest_versions_of_a_last_copy_that_has_lost_history() {
-    let (mut ring, [damaged, gone @ ..], revision) = lose_history(1, &[Table::History]);
+    let (mut ring, [damaged, gone @ ..], revision) = lose_history(1, &[Table::History], Past::Resolved);
     gone.into_iter().for_each(|node| ring.destroy(node));
     ring.start(damaged);
     gone.into_iter().for_each(|_| _ = ring.add_machine());
@@ -166,8 +184,11 @@ fn history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     let [sound, _, damaged @ ..]: [MachineId; 5] = ring.settle().group_of("").machines().try_into().unwrap();
     let spare = ring.add_machine();
+    lose(&mut ring, move |packet| {
+        packet.from == spare && packet.carries(RequestKind::SourceStatus)
+            || !damaged.contains(&packet.from) && packet.carries(RequestKind::Pull)
+    });
     write_keys(&mut ring, sound);
-    lose(&mut ring, move |packet| packet.from == spare && carries_any(packet, &[RequestKind::SourceStatus]));
     ring.kill(damaged[0]);
     let is_seated =
         ring.step_until(60 * SECOND, |ring| Topology::of(ring).group_of("").thin_machines() == [spare]);
@@ -184,20 +205,93 @@ fn history_that_most_have_lost_is_given_up_although_one_of_them_has_been_evicted
     ring.judge().unwrap();
 }
 
-/// An open bug: a recovery ends the history at every hole that is still open, whatever the other copies have.
-#[test]
-#[should_panic(expected = "a held revision has been compacted")]
-fn a_recovery_that_loses_nothing_keeps_history_that_only_one_replica_has_lost() {
-    let (mut ring, members @ [damaged, sound, _], revision) = lose_history(1, &[Table::History]);
-    ring.hold(sound, revision);
-    lose(&mut ring, move |packet| {
-        packet.from == damaged && carries_any(packet, &[RequestKind::SourceStatus])
-    });
+/// Starts the damaged member, and keeps it from mending anything until it has installed the plan of a recovery.
+fn recover_before_it_mends(ring: &mut Scenario, damaged: MachineId, entrance: MachineId) {
+    lose(ring, move |packet| packet.from == damaged && packet.carries(RequestKind::SourceStatus));
     ring.start(damaged);
     ring.run_for(2 * SECOND);
-    ring.recover(Operator { even_if_healthy: true, ..LOSING_NOTHING });
-    heal(&mut ring);
+    let old_era = ring.era_of(damaged);
+    let command = ring.begin_recovery(entrance, Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    assert!(ring.step_until(PROMISE, |ring| ring.era_of(damaged) != old_era), "no plan is installed");
+    assert_eq!(ring.events().get(Event::HolesMended), 0);
+    heal(ring);
+    ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some());
+    let outcome = &ring.transcript(command).outcome;
+    assert!(matches!(outcome, Some(RecoveryOutcome::Recovered { .. })), "it has ended with {outcome:?}");
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_keeps_history_that_only_one_replica_has_lost() {
+    let (mut ring, members @ [damaged, sound, _], revision) =
+        lose_history(1, &[Table::History], Past::Resolved);
+    ring.hold(sound, revision);
+    recover_before_it_mends(&mut ring, damaged, sound);
     ring.settle();
     let is_kept = members.into_iter().all(|via| read_at(&mut ring, via, Some(revision)).is_some());
     assert!(is_kept, "a held revision has been compacted");
+    ring.assert_equal_copies();
+    ring.judge().unwrap();
+}
+
+/// Where the past is unresolved, only the damaged member has resolved it, and so could give a thin newcomer a high base.
+#[test]
+fn a_recovery_after_a_power_cut_keeps_damaged_history_if_the_other_signers_are_sure_to_have_it() {
+    for (dark, past, is_kept) in
+        [(2, Past::Resolved, true), (1, Past::Unresolved, true), (2, Past::Unresolved, false)]
+    {
+        let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+        let members @ [damaged, sound, ..]: [MachineId; 5] =
+            ring.settle().group_of("").machines().try_into().unwrap();
+        (0..dark).for_each(|_| _ = ring.add_machine());
+        let lagging = if past == Past::Unresolved { members[1..].to_vec() } else { Vec::new() };
+        let revision = write_history(&mut ring, sound, lagging);
+        ring.machines().into_iter().for_each(|node| ring.crash(node));
+        ring.damage_table(damaged, Table::History, 0.1..1.0);
+        members[5 - dark..].iter().for_each(|&node| ring.destroy(node));
+        ring.machines().into_iter().for_each(|node| ring.start(node));
+        recover_before_it_mends(&mut ring, damaged, sound);
+        ring.settle();
+        assert_eq!(read(&mut ring, damaged, Span::new("k", "l")).len(), KEYS);
+        for via in ring.machines() {
+            let oldest = ring.node(via).unwrap().history_gc_ts(&KeyRange::new("k", "l"));
+            assert!(!is_kept || oldest.0 < revision.cast_unsigned(), "{via:?}, {dark} dark, {past:?}");
+        }
+        assert_eq!(has_history(&mut ring, damaged, revision), [is_kept; 2], "{dark} dark, {past:?}");
+        ring.assert_equal_copies();
+        ring.judge().unwrap();
+    }
+}
+
+/// Two of five members lose the same history while a third is down.
+fn damage_two_beside_an_absent_member(past: Past) -> (Scenario, [MachineId; 5], Revision) {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let members @ [sound, _, absent, damaged @ ..]: [MachineId; 5] =
+        ring.settle().group_of("").machines().try_into().unwrap();
+    let lagging = if past == Past::Unresolved { members.to_vec() } else { Vec::new() };
+    let revision = write_history(&mut ring, sound, lagging);
+    ring.kill(absent);
+    damaged.into_iter().for_each(|node| ring.damage_table(node, Table::History, 0.0..1.0));
+    heal(&mut ring);
+    damaged.into_iter().for_each(|node| ring.start(node));
+    (ring, members, revision)
+}
+
+#[test]
+fn resolved_history_is_mended_without_a_sound_majority() {
+    let (mut ring, [sound, .., damaged], revision) = damage_two_beside_an_absent_member(Past::Resolved);
+    assert_eq!(read(&mut ring, sound, Span::new("k", "l")).len(), KEYS);
+    assert_eq!(has_history(&mut ring, damaged, revision), [true; 2]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn history_that_only_an_absent_member_may_have_is_waited_for() {
+    let (mut ring, [sound, _, absent, _, damaged], revision) =
+        damage_two_beside_an_absent_member(Past::Unresolved);
+    ring.run_for(30 * SECOND);
+    assert_eq!(read_at(&mut ring, sound, None), None);
+    ring.start(absent);
+    ring.settle();
+    assert_eq!(has_history(&mut ring, damaged, revision), [true; 2]);
+    ring.judge().unwrap();
 }

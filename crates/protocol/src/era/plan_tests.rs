@@ -107,6 +107,7 @@ impl Disks {
             has_stake: true,
             is_whole: true,
             is_thin: false,
+            lacks_history: false,
             replica_id: Some(member(node).replica_id),
             caught_up_in: Some(RUN),
             resolved_ts: Timestamp(50),

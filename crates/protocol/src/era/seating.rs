@@ -6,7 +6,7 @@ use super::past::{Past, kept_to};
 use super::signer::{Signer, Signers};
 use crate::membership::Shortfall;
 use crate::types::{Incarnation, Location, NodeId, Peer, ReplicaId, Timestamp};
-use crate::wire::{Heir, Member, Origin, Predecessor, Thin};
+use crate::wire::{Heir, Member, Origin, Predecessor, Thin, View};
 
 pub(super) struct Seating<'a> {
     signers: &'a Signers<'a>,
@@ -145,9 +145,20 @@ fn make_thin(members: &mut [Member], past: &Past) {
             && let Some((holder, holder_location)) = former.find(|(peer, _)| is_free(peer.id))
         {
             // The holder is not waited for.
-            let (base, evicted_at) = (kept_to(&past.sources), Timestamp::ZERO);
+            let (base, evicted_at) = (thin_base(past, view), Timestamp::ZERO);
             members[arc].thin = Some(Thin { base, holder, holder_location, evicted_at });
             room -= 1;
         }
     }
+}
+
+/// A timestamp that some copy will have resolved when they are merged. One that mends its history may fall back to another's.
+fn thin_base(past: &Past, view: &View) -> Timestamp {
+    let highest = kept_to(&past.sources);
+    if past.loss.is_some() || !past.sources.iter().any(|it| it.holding.lacks_history) {
+        return highest;
+    }
+    let full = past.sources.iter().filter(|it| !it.holding.is_thin);
+    let lowest = full.map(|it| it.holding.resolved_ts).min().unwrap_or_default();
+    view.bases().map(|(_, base)| base).fold(lowest, Ord::max).min(highest)
 }

@@ -6,7 +6,7 @@ use super::ceiling::log_first_time;
 use super::outliving::Suspicion;
 use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
-use super::state::{Contents, Replica};
+use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
 use crate::types::{Bug, Direction, KeyRange, Timestamp};
 use crate::wire::{Assignment, Epoch, Holding, IntentName, View};
@@ -26,6 +26,7 @@ impl Server {
             has_stake: replica.has_stake(io.me),
             is_whole: replica.contents == Contents::Whole,
             is_thin: replica.is_thin(),
+            lacks_history: replica.holes.iter().any(Hole::is_in_history),
             replica_id: replica.replica_id,
             caught_up_in: replica.caught_up_in,
             resolved_ts: replica.watermarks.resolved_ts,
@@ -151,14 +152,12 @@ fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
         contents: old.contents,
         watermarks: old.watermarks,
         thin_cursor: old.thin_cursor,
-        // Damage may have been found since the plan was made.
+        // Nobody merges this copy until it has filled them, or given their history up.
         holes: old.holes.clone(),
         newest_at: old.newest_at,
         newest_key: old.newest_key.clone(),
         ..new
     };
-    // The plan counts this copy as whole in those keys.
-    kept.end_history_in(|_| true);
     if !is_source {
         kept.watermarks.txn_gc_ts = Timestamp::ZERO;
     }

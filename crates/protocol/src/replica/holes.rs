@@ -29,14 +29,6 @@ impl Replica {
         self.holes.iter().filter(|hole| !hole.is_in_history()).map(|hole| &hole.keys)
     }
 
-    /// Closes some holes in the history by taking their versions for collected. Returns whether there were any.
-    pub(super) fn end_history_in(&mut self, is_chosen: impl Fn(&Hole) -> bool) -> bool {
-        let closed = self.holes.extract_if(.., |hole| hole.is_in_history() && is_chosen(hole));
-        let until = closed.map(|hole| hole.until).max();
-        self.watermarks.history_gc_ts = self.watermarks.history_gc_ts.max(until.unwrap_or_default());
-        until.is_some()
-    }
-
     /// Replaces the rows of the holes in its range.
     pub(super) fn hole_records(&self) -> Vec<Change> {
         let row_at = |key: &Key| [PREFIX, key].concat();
@@ -73,14 +65,14 @@ impl Replicas {
         io.disk.forget_lost_rows();
     }
 
-    /// Gives up the lost history that `is_chosen` picks. Returns whether there was any.
+    /// Closes some holes in the history by taking their versions for collected. Returns whether there were any.
     pub fn give_up_history(&mut self, io: &mut Io, key: &Key, is_chosen: impl Fn(&Hole) -> bool) -> bool {
         let Some(replica) = self.get_mut(key) else { return false };
-        let has_ended = replica.end_history_in(is_chosen);
-        if has_ended {
-            io.disk.write([replica.record()].into_iter().chain(replica.hole_records()).collect());
-        }
-        has_ended
+        let closed = replica.holes.extract_if(.., |hole| hole.is_in_history() && is_chosen(hole));
+        let Some(until) = closed.map(|hole| hole.until).max() else { return false };
+        replica.watermarks.history_gc_ts = replica.watermarks.history_gc_ts.max(until);
+        io.disk.write([replica.record()].into_iter().chain(replica.hole_records()).collect());
+        true
     }
 }
 
@@ -119,6 +111,8 @@ pub(crate) struct Filling {
     /// That of the most complete source, which alone supplies the versions up to there. Any other may have a key that has
     /// since been deleted.
     pub resolved_ts: Timestamp,
+    /// Whether that source may lack some of the lost versions.
+    pub needs_intents: bool,
     /// The key whose further versions lie below a deletion that this replica has collected.
     deleted: Option<Key>,
 }
@@ -129,7 +123,7 @@ impl Filling {
         io: &mut Io,
         server: &mut Server,
         key: &Key,
-        holes: Vec<KeyRange>,
+        holes: Vec<Hole>,
         (resolved_ts, collected): (Timestamp, Timestamp),
     ) -> Result<Self, Failed> {
         let replica = server.replicas.get_mut(key).ok_or(Failed)?;
@@ -137,11 +131,15 @@ impl Filling {
             _ = replica.poll_wipe(io);
             return Err(Failed);
         }
-        // The sources may have a later write only as an intent, which must then still be applied here.
-        let cursor = replica.thin_cursor.as_mut().unwrap_or(&mut replica.watermarks.resolved_ts);
-        *cursor = resolved_ts.max(replica.watermarks.tombstone_gc_ts).min(*cursor);
-        replica.save(io);
-        Ok(Self { holes, resolved_ts, deleted: None })
+        let needs_intents = holes.iter().any(|hole| hole.until > resolved_ts);
+        if needs_intents {
+            // The sources may have a later write only as an intent, which must then still be applied here.
+            let cursor = replica.thin_cursor.as_mut().unwrap_or(&mut replica.watermarks.resolved_ts);
+            *cursor = resolved_ts.max(replica.watermarks.tombstone_gc_ts).min(*cursor);
+            replica.save(io);
+        }
+        let holes = holes.into_iter().map(|hole| hole.keys).collect();
+        Ok(Self { holes, resolved_ts, needs_intents, deleted: None })
     }
 
     /// This replica may have applied such a write, let go of its own intent, and then lost the version.

@@ -1,7 +1,4 @@
 //! Fills some of the holes that damage has left in a replica.
-//!
-//! For a hole's keys the replica is a learner with an empty disk, and so is every other that has lost some of them. The
-//! sources are chosen by the same rule as for a catch-up.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -9,17 +6,15 @@ use std::time::Duration;
 use super::catch_up::{ask_for_statuses, statuses_in};
 use super::destination::Destination;
 use super::download::Download;
+use super::hole_sources::{HoleSources, Supply};
 use crate::membership::view_name;
 use crate::quorum::{Call, Context};
-use crate::replica::{Failed, Filling, Hole, Replica, SourceChoice, choose_sources};
+use crate::replica::{Failed, Filling, Hole, Replica};
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Event, Instant, Key, KeyRange, Sender, Space, Timestamp};
-use crate::wire::{
-    IntentKey, Member, PullCursor, PullPosition, Reply, Request, SourceStatus, TxnStateCursor, View,
-};
+use crate::types::{Bug, Event, Instant, Key, Sender, Space, Timestamp};
+use crate::wire::{IntentKey, PullCursor, PullPosition, Reply, Request, SourceStatus, TxnStateCursor};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
-const HOLES_AT_ONCE: usize = 256;
 const CHUNK_SCALE: u8 = 2;
 
 #[derive(Debug)]
@@ -45,6 +40,16 @@ enum Step {
     Versions(PullPosition),
 }
 
+impl Step {
+    fn first_intents() -> Self {
+        Self::Intents(IntentKey::default())
+    }
+
+    fn first_versions() -> Self {
+        Self::Versions(PullPosition::Keys(Key::new(), Timestamp::MAX))
+    }
+}
+
 impl Mending {
     pub fn begin(cx: &mut Context, replica: &Replica) -> Self {
         Self::Asking { call: Box::new(ask_for_statuses(cx, replica)), asked_at: cx.io.now }
@@ -61,40 +66,19 @@ impl Mending {
             }
             let is_patient = cx.io.sleep_until(asked_at + TIMEOUT / 2).is_pending();
             let needed = if cx.io.planted(Bug::MendFromOne) { 1 } else { call.view().majority() };
-            let (statuses, oldest_kept) = (statuses_in(call), cx.io.oldest_kept());
-            let is_past_mending = |hole: &Hole| {
-                hole.until <= oldest_kept || is_lost_by_most(&hole.keys, call.view(), &statuses)
-            };
+            let sources = HoleSources::new(call.view(), statuses_in(call), needed, is_patient);
             let replicas = &mut destination.server.replicas;
-            if replicas.give_up_history(&mut cx.io, destination.key, is_past_mending) {
+            let replica = replicas.get(destination.key).ok_or(Failed)?;
+            let (supply, oldest) =
+                (sources.supply(replica), cx.io.oldest_kept().max(replica.oldest_readable()));
+            let is_given_up =
+                |hole: &Hole| hole.until <= oldest || supply.is_none() && sources.is_past_mending(hole);
+            if replicas.give_up_history(&mut cx.io, destination.key, is_given_up) {
                 cx.io.log(Transition::HistoryLost { view: view_name(call.view()) });
                 return Poll::Ready(Ok(()));
             }
-            let holes = replicas.get(destination.key).ok_or(Failed)?.holes.iter().map(|hole| &hole.keys);
-            // Some hole overlaps those of too many others, until they have filled theirs.
-            let sources_for =
-                |hole| match choose_sources(call.view(), as_for(hole, &statuses), needed, is_patient) {
-                    SourceChoice::Found(sources) if !is_lost_by_most(hole, call.view(), &statuses) => {
-                        Some(sources)
-                    }
-                    _ => None,
-                };
-            let Some((first, sources)) = holes.clone().find_map(|hole| Some((hole, sources_for(hole)?)))
-            else {
-                return Poll::Pending;
-            };
-            let mut copies = Vec::from_iter(sources.iter().filter(|(_, status)| status.whole));
+            let Some(Supply { holes, mut copies }) = supply else { return Poll::Pending };
             copies.sort_by_key(|(_, status)| status.watermarks.resolved_ts);
-            let is_sound_there = |hole: &KeyRange| !copies.iter().any(|(_, status)| status.has_hole_in(hole));
-            // A roll call needs every sound copy, and those differ from hole to hole.
-            let shares_sources =
-                |hole: &&KeyRange| *hole == first || !sources.is_roll_call() && is_sound_there(hole);
-            let holes = holes
-                .skip_while(|hole| *hole != first)
-                .filter(shares_sources)
-                .take(HOLES_AT_ONCE)
-                .cloned()
-                .collect();
             let highest = |of: fn(&SourceStatus) -> Timestamp| {
                 copies.iter().map(|(_, it)| of(it)).max().unwrap_or_default()
             };
@@ -102,34 +86,12 @@ impl Mending {
                 (highest(|it| it.watermarks.resolved_ts), highest(|it| it.watermarks.tombstone_gc_ts));
             let filling = Filling::begin(&mut cx.io, destination.server, destination.key, holes, reach)?;
             let sources = Vec::from_iter(copies.iter().map(|(source, _)| *source));
-            let (most_complete, step) = (sources.last().copied(), Step::Intents(IntentKey::default()));
+            let most_complete = sources.last().copied();
+            let step = if filling.needs_intents { Step::first_intents() } else { Step::first_versions() };
             *self =
                 Self::Copying(Box::new(Copying { filling, sources, most_complete, step, download: None }));
         }
     }
-}
-
-/// A roll call would excuse these members if they are founders or heirs, since an empty disk of those may never have voted.
-fn is_lost_by_most(hole: &KeyRange, view: &View, statuses: &[(Sender, SourceStatus)]) -> bool {
-    // The past of a seat whose member has not caught up is still with a predecessor.
-    let has_lost = |member: &&Member| {
-        let mut answers = member.stays().map_while(|stay| {
-            let (_, status) = statuses.iter().find(|(from, _)| from.peer.id == stay.peer.id)?;
-            Some((stay.replica_id, status))
-        });
-        let past = answers.find(|(replica_id, status)| status.replica_id == Some(*replica_id));
-        past.is_some_and(|(_, status)| status.has_hole_in(hole))
-    };
-    view.members.iter().filter(has_lost).count() > view.slack()
-}
-
-/// What the statuses come to for the keys of one hole.
-fn as_for(hole: &KeyRange, statuses: &[(Sender, SourceStatus)]) -> Vec<(Sender, SourceStatus)> {
-    let narrow = |status: &SourceStatus| match status.has_hole_in(hole) {
-        true => SourceStatus { is_trusted: false, replica_id: None, whole: false, ..status.clone() },
-        false => status.clone(),
-    };
-    statuses.iter().map(|(from, status)| (*from, narrow(status))).collect()
 }
 
 impl Copying {
@@ -153,7 +115,7 @@ impl Copying {
                 Reply::TxnStatePage(mut page) => {
                     self.step = match page.next.take() {
                         Some(TxnStateCursor::Intents(next)) => Step::Intents(next),
-                        _ => Step::Versions(PullPosition::Keys(Key::new(), Timestamp::MAX)),
+                        _ => Step::first_versions(),
                     };
                     if !cx.io.planted(Bug::MendWithoutIntents) {
                         self.filling.inherit(&mut cx.io, server, key, *page)?;
@@ -169,7 +131,7 @@ impl Copying {
                         &chunk,
                         Some(source) == self.most_complete,
                     )?;
-                    self.step = chunk.next.map_or(Step::Intents(IntentKey::default()), Step::Versions);
+                    self.step = chunk.next.map_or_else(Step::first_intents, Step::Versions);
                     if matches!(self.step, Step::Intents(_)) {
                         self.sources.pop();
                     }

@@ -5,6 +5,7 @@ mod catch_up;
 mod destination;
 mod download;
 mod handoff;
+mod hole_sources;
 mod mending;
 mod pull;
 mod txn_state;

@@ -160,6 +160,8 @@ pub(crate) struct Holding {
     pub has_stake: bool,
     pub is_whole: bool,
     pub is_thin: bool,
+    /// Whether it has yet to mend damaged history, which may lower its resolved timestamp.
+    pub lacks_history: bool,
     pub replica_id: Option<ReplicaId>,
     pub caught_up_in: Option<Incarnation>,
     pub resolved_ts: Timestamp,

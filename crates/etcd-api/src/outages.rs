@@ -310,6 +310,7 @@ async fn a_backlog_of_renewals_of_one_lease_does_not_pile_up_in_the_ring() {
 
 #[tokio::test(start_paused = true)]
 async fn renewals_that_fall_behind_have_grants_refused_and_then_expiry_put_off() {
+    let _turn = crate::keep_alive::fresh_backlog().await;
     let ring = Ring::new(Rights::everything());
     // The grant itself is never shed. It times out like every write here, unless it is refused first.
     let calm = Ring::new(Rights::everything());

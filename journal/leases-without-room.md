@@ -7,6 +7,20 @@ promise 46. It was found by reading, and shown by `leases_outlast_a_time_in_whic
 |---|---|
 | Let renewals use the last room | That is kept for restarts. |
 | Put each member's room into its heartbeats, and stop counting without a majority | A node that has lost its seat counts on for three minutes and hears no heartbeats, and full disks give their seats away. |
-| **Report it as a backlog** | Taken. A node does so when a renewal finds no room. A replica that finds none to close a lease ends no other until its report has been written. |
+| Report it as a backlog | Taken first, and not enough. A node does so when a renewal finds no room. A replica that found none to close a lease also ended no other until its report was written; that part is gone. |
+| Write a probe row at every scan | Ten commits a second in an idle ring, for each segment with a short lease. |
+| A replica that has refused a renewal refuses closings for a while | It forgets at a restart, and its successor never knew. |
+| **Ask the members at every scan** | Taken. |
 
-**What stays.** A lease that first comes due between the return of room and the next report can still end.
+**The wrong guess.** A report needs room itself, so it raced with the closing of a lease that came due just as room returned, and it died with its node.
+`a_lease_that_comes_due_just_as_room_returns_has_its_whole_time` showed that.
+
+**The design.** Beside each scan's reading of the leases' own rows, the scanner asks a majority of the renewals' segment whether they have room. Without a majority's yes, the scan counts
+as an outage. So a lease ends only on evidence that it could have been renewed, and a lost message only puts its end off. That costs three small requests for each scan that
+finds an open lease, and no write. The question covers the time since the last one, since a long lease is scanned only every 15 or 60 s
+(`a_renewal_that_finds_no_room_between_two_scans_keeps_its_lease`). Only a disk's last stage says no. A quota and the earlier stages take renewals, so leases end on time there and give their room back.
+
+That test failed the first version, in which only the refusing node remembered a refusal: full disks give their seats away. So a learner inherits the time of the last refusal from its sources.
+
+**What stays.** That time is kept in memory, by the ring's clock. It matters only for a lack of room that begins and ends between two scans, and a jump of the ring's time in the same
+interval could hide it. The node's report is kept for that case.

@@ -54,7 +54,7 @@ pub(crate) struct Countdown {
 }
 
 impl Countdown {
-    /// Notes that the lease's own row could not be read. Its outage may end at any time up to the read after the next
+    /// Notes that the lease could not have been renewed. Its outage may end at any time up to the read after the next
     /// scan, so the time up to the scan after that does not count either.
     pub fn note_outage(&mut self, grace: Duration) {
         self.remaining = self.after_outage(grace);

@@ -15,7 +15,6 @@ use futures_util::{FutureExt, StreamExt};
 use torc_protocol::api::{LeaseId, Refusal};
 
 use crate::call::Call;
-use crate::countdown::OUTAGE;
 use crate::ending::Size;
 use crate::host::Host;
 use crate::rows::Renewal;
@@ -52,7 +51,6 @@ struct State {
     pending: BTreeSet<LeaseId>,
     waiting: [BTreeMap<Rank, Vec<Renewal>>; 4],
     arrivals: u64,
-    lacks_room: bool,
 }
 
 pub(crate) struct Due {
@@ -95,21 +93,6 @@ impl Due {
         join_all(Vec::from_iter(lanes)).await;
     }
 
-    /// Whether a lease could not be closed for lack of room, and so could not be renewed either. That counts as a backlog,
-    /// until the report of it has found room.
-    pub async fn has_lacked_room(&self, host: &impl Host) -> bool {
-        let lacks_room = self.state().lacks_room;
-        if lacks_room {
-            let report = Call::new(host, OUTAGE).report_backlog().await;
-            self.state().lacks_room = report == Err(Refusal::NoRoom);
-        }
-        lacks_room
-    }
-
-    fn note_room(&self, closing: Result<(), Refusal>) {
-        self.state().lacks_room |= closing == Err(Refusal::NoRoom);
-    }
-
     /// After a failure the lease comes due again.
     async fn try_next(&self, host: &impl Host, lane: Lane) {
         let next = self.state().waiting[lane as usize].pop_last();
@@ -118,14 +101,14 @@ impl Due {
         let call = Call::new(host, timeout);
         if lane == Lane::Crowd {
             // Those that are left come due again, as closed leases or as ones that have been tried.
-            self.note_room(call.expire_together(&renewals).await);
+            _ = call.expire_together(&renewals).await;
             return renewals.iter().for_each(|renewal| _ = self.state().pending.remove(&renewal.id));
         }
         let renewal = renewals[0];
         let result = match lane {
             // It was closed in the lane from which it came.
             Lane::Large => call.delete_keys(renewal.id, size).await.map(drop),
-            _ => call.expire(renewal, size).await.inspect_err(|&refusal| self.note_room(Err(refusal))),
+            _ => call.expire(renewal, size).await,
         };
         match result {
             Err(Refusal::TooLarge) if lane != Lane::Large => {

@@ -157,6 +157,60 @@ fn leases_outlast_a_time_in_which_most_disks_are_too_full_to_renew_them() {
     assert_eq!(survivors(None, three_disks_fill_up), 10);
 }
 
+/// Grants a lease with a key. After `calm`, so many of its members have no room for `lack`, and no other node takes a seat.
+fn lack_of_room(seconds: u64, full: usize, calm: Duration, lack: Duration, renews: bool) -> Scenario {
+    let mut ring = ring_with(1, None);
+    let members = Topology::of(&ring).group_of("key").machines();
+    let begins = ring.now() + calm;
+    done(&mut ring, Request::Grant { lease: 1, seconds });
+    done(&mut ring, attach("key", 1));
+    let until_then = begins - ring.now();
+    ring.run_for(until_then);
+    for id in ring.machines() {
+        let space = if members[..full].contains(&id) { Space::Exhausted } else { Space::Scarce };
+        ring.set_room(id, Room { spare: 0, space });
+    }
+    if renews {
+        assert_eq!(call(&mut ring, Request::Renew { lease: 1 }), Reply::Refused);
+    }
+    let left = begins + lack - ring.now();
+    ring.run_for(left);
+    ring
+}
+
+fn has_its_time_once_room_returns(mut ring: Scenario, owed: Duration, lateness: Duration) {
+    ring.machines().into_iter().for_each(|id| ring.set_room(id, Room::UNLIMITED));
+    ring.run_for(owed - SECOND / 5);
+    assert_eq!(entries(&mut ring).len(), 1, "the time without room has counted");
+    ring.run_for(lateness);
+    assert_eq!(entries(&mut ring), [], "the lease is late");
+}
+
+/// Nobody reports a backlog, as when the node that had the renewal has died.
+#[test]
+fn a_lease_that_comes_due_just_as_room_returns_has_its_whole_time() {
+    (4..=24).into_par_iter().for_each(|quarters| {
+        let ring = lack_of_room(5, 3, SECOND, quarters * SECOND / 4, quarters % 2 == 0);
+        has_its_time_once_room_returns(ring, 5 * SECOND, 4 * SECOND);
+    });
+}
+
+#[test]
+fn a_renewal_that_finds_no_room_between_two_scans_keeps_its_lease() {
+    (1790..1800).into_par_iter().for_each(|calm| {
+        let ring = lack_of_room(1800, 3, calm * SECOND, SECOND, true);
+        has_its_time_once_room_returns(ring, 60 * SECOND, 60 * SECOND);
+    });
+}
+
+/// Or a full ring would not get its room back.
+#[test]
+fn a_lease_ends_on_time_on_full_disks_while_a_majority_would_renew_it() {
+    for full in 0..=2 {
+        assert_eq!(entries(&mut lack_of_room(5, full, SECOND, 6 * SECOND, false)), [], "{full} disks");
+    }
+}
+
 #[test]
 fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
     let mut ring = ring_with(1, None);

@@ -17,6 +17,7 @@ mod permit;
 mod plain_model_tests;
 mod planner;
 mod range_count;
+mod room_check;
 mod shared_page;
 mod stale_read;
 

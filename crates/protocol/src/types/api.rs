@@ -56,6 +56,18 @@ impl Transaction {
             .filter(|read| read.at == Some(Read::POSSIBLY_STALE) && read.range.only_key().is_some())
     }
 
+    /// Reads and writes nothing. It succeeds if, in each segment of `range`, a majority has room for renewals of leases and
+    /// has refused none in the last `span`.
+    pub fn room_check(range: KeyRange, span: Duration) -> Self {
+        let limit = Some(span.as_millis() as usize);
+        Operation::Read(Read { at: Some(Read::ROOM_CHECK), limit, ..Read::of(range) }).into()
+    }
+
+    pub(crate) fn as_room_check(&self) -> Option<(&KeyRange, Duration)> {
+        let read = self.only_read().filter(|read| read.at == Some(Read::ROOM_CHECK))?;
+        Some((&read.range, Duration::from_millis(read.limit? as u64)))
+    }
+
     /// If so, it needs one replica and no majority.
     pub fn is_stale_read(&self) -> bool {
         self.stale_read().is_some()
@@ -205,6 +217,8 @@ impl Read {
     pub const PRESENT_UNLESS_COMPACTED: Timestamp = Timestamp(u64::MAX);
     /// As `at` in a transaction that only reads one key, this means whichever timestamp the nearest replica has got to.
     pub const POSSIBLY_STALE: Timestamp = Timestamp(u64::MAX - 1);
+    /// As `at`, this marks a [`Transaction::room_check`], whose `limit` is its span in milliseconds.
+    const ROOM_CHECK: Timestamp = Timestamp(u64::MAX - 2);
 
     pub fn is_of_present(&self) -> bool {
         matches!(self.at, None | Some(Self::PRESENT_UNLESS_COMPACTED))

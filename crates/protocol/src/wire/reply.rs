@@ -128,6 +128,8 @@ pub(crate) enum Reply {
     ResidueTaken,
     /// A member of the segment holds as many bytes as its owner allows.
     NoRoom,
+    /// Answers `Room`, unless `NoRoom` does.
+    HasRoom,
     Permit {
         is_granted: bool,
     },

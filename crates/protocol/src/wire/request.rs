@@ -135,6 +135,10 @@ pub(crate) enum Request {
         /// The answer, and so the marker, takes the lane for copies.
         is_background: bool,
     },
+
+    // Leases.
+    /// Asks whether the member has room for renewals, and has refused none in the last `span`.
+    Room { span: Duration },
 }
 
 impl Request {

@@ -70,10 +70,11 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
         _ => Some(ReplicaId(node)),
     };
     let status = SourceStatus {
+        exhausted_at: Timestamp::ZERO,
         holes: Box::default(),
         is_trusted: matches!(answer, Voter | Replaced | AnotherSeat),
         voted_in: Epoch(if matches!(answer, Superseded) { 1 } else { 2 }),
-        voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() },
+        voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() }.into(),
         caught_up_this_run: matches!(answer, Voter | Replaced | AnotherSeat),
         replica_id,
         whole: replica_id.is_some(),

@@ -300,6 +300,11 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
             unless_cut_off("They go on by themselves when those are back. If they are gone for good, run `torc recover`."),
         ),
         (
+            "Restarted members do not hear the running witnesses of",
+            ranges(&|segment| is_whole_but_stuck(segment) && segment.has_unheard_witnesses),
+            (NeedsPerson, "Look at the network between them."),
+        ),
+        (
             "Most disks are too old, or are copies, for",
             ranges(&|segment| is_whole_but_stuck(segment) && segment.is_outdated),
             (NeedsPerson, "Start their nodes on their latest disks, or see what `torc recover` offers."),
@@ -515,6 +520,33 @@ mod tests {
         };
         assert_eq!([2, 6, 60].map(|secs| severity(secs, &[])), [Well, Mending, NeedsPerson]);
         assert_eq!(severity(60, &[4]), Mending);
+    }
+
+    #[test]
+    fn a_partition_after_a_power_cut_needs_a_person_although_both_sides_answer() {
+        let restarted = SeatReport { voting: false, healthy: 0, ..seat("", "", 1, [1, 2, 3]) };
+        let between_members = |secs| {
+            let member = |number, silent_secs: [u64; 3]| {
+                node(number, [SeatReport { silent_secs: silent_secs.into(), ..restarted.clone() }])
+            };
+            let nodes =
+                [member(1, [0, 0, secs]), member(2, [0, 0, secs]), member(3, [secs, secs, 0]), node(4, [])];
+            topology(nodes).verdict().severity
+        };
+        assert_eq!([0, 6, 10].map(between_members), [Mending, Mending, NeedsPerson]);
+
+        let before_a_witness = |stalled_secs| {
+            let witness = node(4, []);
+            let seat = SeatReport {
+                witnesses: Some(WitnessVerdict::Awaited),
+                awaited_witnesses: vec![(witness.peer, witness.location.clone())],
+                stalled_secs,
+                ..restarted.clone()
+            };
+            let members = [1, 2, 3].map(|number| node(number, [seat.clone()]));
+            topology(Vec::from_iter(members.into_iter().chain([witness]))).verdict().severity
+        };
+        assert_eq!([2, 10].map(before_a_witness), [Mending, NeedsPerson]);
     }
 
     /// Judges a ring of a single segment, of which only some nodes answer.

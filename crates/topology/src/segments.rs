@@ -22,7 +22,8 @@ pub struct Segment {
     pub stalled_secs: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
-    /// The longest that one voter has not heard from another, in whole seconds.
+    /// The longest that one voter has not heard from another, in whole seconds. Without a majority, every member that
+    /// answers counts as a voter here.
     pub silent_secs: u64,
     /// The former members whose seats the present ones have taken over.
     pub relieved: Vec<Peer>,
@@ -40,6 +41,8 @@ pub struct Segment {
     pub is_refuted: bool,
     /// The witnesses that its restarted members are waiting for, and that do not answer.
     pub missing_witnesses: Vec<Peer>,
+    /// Whether they have been waiting for a while for witnesses that do answer.
+    pub has_unheard_witnesses: bool,
     /// The members that hold this very view. The others may be behind, or in a rival group.
     pub adherents: Vec<NodeId>,
     /// What those say of rival groups, if they have met any.
@@ -271,15 +274,23 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
         Some((peer.id, seats.find(|seat| is_of_view(seat) && seat.members == view.members)?))
     };
     let adherents = Vec::from_iter(view.members.iter().filter_map(|(peer, _)| own_seat(peer)));
-    let between_voters = adherents.iter().filter(|(_, seat)| seat.voting).flat_map(|(_, seat)| {
+    // After a power cut nobody votes, and they have to hear each other before they can.
+    let serves = 2 * members.iter().filter(|member| member.status.votes()).count() > members.len();
+    let counts =
+        |status: ReplicaStatus| if serves { status.votes() } else { status != ReplicaStatus::Unreachable };
+    let silences = adherents.iter().filter(|(_, seat)| seat.voting || !serves).flat_map(|(_, seat)| {
         seat.silent_secs
             .iter()
             .zip(&members)
-            .filter(|(_, member)| member.status.votes())
+            .filter(|(_, member)| counts(member.status))
             .map(|(&secs, _)| secs)
     });
+    let has_long_awaited = |seat: &&SeatReport| {
+        seat.witnesses == Some(WitnessVerdict::Awaited) && seat.stalled_secs >= PASSING_SILENCE
+    };
     Segment {
-        silent_secs: between_voters.max().unwrap_or(0),
+        has_unheard_witnesses: missing_witnesses.is_empty() && accounts.iter().any(has_long_awaited),
+        silent_secs: silences.max().unwrap_or(0),
         disputes: adherents.iter().filter_map(|(_, seat)| seat.dispute.clone()).collect(),
         adherents: adherents.iter().map(|&(node, _)| node).collect(),
         is_refuted: accounts.iter().any(|seat| seat.witnesses == Some(WitnessVerdict::Objection)),

@@ -5,6 +5,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::refusals::RefusalReason;
 use torc_protocol::report::Unfitness;
+use torc_protocol::report::WitnessVerdict;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -132,4 +133,24 @@ fn a_narrowed_window_costs_a_gateway_far_less_of_its_usual_load_than_it_would_a_
     };
     let [at_gateway, at_node] = [true, false].map(refused_via);
     assert!(at_node > 1000 && at_gateway < at_node / 4, "{at_gateway} were refused, and {at_node} at a node");
+}
+
+/// `torc status` at a gateway may reach both sides, and then has only this to go by.
+#[test]
+fn members_report_a_partition_that_keeps_them_waiting_after_a_power_cut() {
+    for cuts_off_member in [true, false] {
+        let mut ring = Scenario::calm(1, Layout::even(6, 5), Tuning::default());
+        let members = ring.settle().group_of("k").machines();
+        let lone = ring.running().into_iter().rfind(|it| members.contains(it) == cuts_off_member).unwrap();
+        ring.running().into_iter().for_each(|id| ring.crash(id));
+        lose(&mut ring, move |it| (it.from == lone) != (it.to == lone));
+        ring.machines().into_iter().for_each(|id| ring.start(id));
+        ring.run_for(20 * SECOND);
+        let seats = Vec::from_iter(members.iter().flat_map(|&id| ring.report(id).unwrap().seats));
+        let shows_it = seats.iter().any(|seat| match cuts_off_member {
+            true => seat.silent_secs.iter().any(|&secs| secs >= 10),
+            false => seat.witnesses == Some(WitnessVerdict::Awaited) && seat.stalled_secs >= 10,
+        });
+        assert!(shows_it && seats.iter().all(|seat| !seat.voting), "{seats:?}");
+    }
 }

@@ -52,7 +52,8 @@ pub async fn assert_refuses(fleet: &Fleet) {
 async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
     let mut fleet = Fleet::found(8).await;
     Receipts::collect(&fleet).await;
-    assert!(matches!(recover(&fleet, ""), (true, said) if said.contains("nothing to recover")));
+    let (succeeded, said) = recover(&fleet, "");
+    assert!(succeeded && said.contains("nothing to recover"), "{said}");
     let members = fleet.members();
     fleet.kill(members[..3].iter().copied()).await;
 
@@ -152,7 +153,8 @@ async fn a_mistaken_recovery_is_undone_by_stopping_its_nodes_and_starting_those_
     fleet.await_meeting().await;
     assert_refuses(&fleet).await;
     assert!(fleet.status()["concerns"].to_string().contains("has gone on without these nodes"));
-    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("a second ring")));
+    let (succeeded, said) = recover(&fleet, "recover");
+    assert!(!succeeded && said.contains("a second ring"), "{said}");
     eventually(async || {
         let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
         assert!(!said.contains("LOST"), "{said}");
@@ -210,7 +212,8 @@ async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_conf
     let members = fleet.members();
     fleet.kill(members).await;
 
-    assert!(matches!(recover(&fleet, "recover"), (false, said) if said.contains("--found-anew")));
+    let (succeeded, said) = recover(&fleet, "recover");
+    assert!(!succeeded && said.contains("--found-anew"), "{said}");
     let (succeeded, said) = recover_with(&fleet, &["--found-anew", "--yes"], "");
     assert!(
         !succeeded && said.contains("nothing was changed") && said.contains("--not-a-partition"),

@@ -133,7 +133,7 @@ impl Backend for Ring {
         sleep(STEP).await;
         let (at, value, lease) = (self.now(), Default::default(), Default::default());
         let entry = Entry { key: range.start, value, created: at, modified: at, generation: 0, lease };
-        Ok(Arc::new(ChangeBatch::new(after, at, vec![KeyChange { entry, previous: None }])))
+        Ok(Arc::new(ChangeBatch::new(after, at, vec![KeyChange { entry, previous: None, end: None }])))
     }
 
     async fn compact(&self, _: Timestamp, _: Duration) -> Executed {

@@ -49,7 +49,7 @@ impl Rights {
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
                 is_writable(key)
             }
-            Operation::Delete { range } => self.may_write(range),
+            Operation::Delete { range } | Operation::DropRange { range, .. } => self.may_write(range),
             Operation::Nested(nested) => self.allow(nested),
             Operation::ReadAndPinFirst(..) | Operation::Record { .. } => false,
         };

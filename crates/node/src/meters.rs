@@ -155,6 +155,7 @@ impl Kind {
             | Operation::Update { .. }
             | Operation::Atomic { .. }
             | Operation::Delete { .. }
+            | Operation::DropRange { .. }
             | Operation::Record { .. } => Kind::Write,
         });
         kinds.max().unwrap_or(Kind::Read)

@@ -24,6 +24,8 @@ pub enum Kind {
     Put,
     Delete,
     DeleteRange,
+    /// Drops some cells, or the older part of the listing.
+    Drop,
     /// A range in either direction, often with a limit.
     Scan,
     Count,
@@ -76,6 +78,7 @@ pub struct Workload {
     values_written: u64,
     appended: u64,
     is_crowd: bool,
+    may_drop: bool,
 }
 
 impl Workload {
@@ -89,12 +92,18 @@ impl Workload {
             values_written: 0,
             appended: 0,
             is_crowd: false,
+            may_drop: false,
         }
     }
 
     /// In a crowd, most requests append to the listing or ask for one and the same page of it.
     pub fn set_crowd(&mut self, is_crowd: bool) {
         self.is_crowd = is_crowd;
+    }
+
+    /// Lets it make a [`Step::Drop`] now and then, which etcd does not have.
+    pub fn allow_drops(&mut self) {
+        self.may_drop = true;
     }
 
     pub fn next(&mut self, client: usize) -> (Kind, Request) {
@@ -105,7 +114,14 @@ impl Workload {
         let weights = if follows_crowd { &Kind::WEIGHTS_IN_A_CROWD[..] } else { &Kind::WEIGHTS };
         let (kind, _) =
             *weights.choose_weighted(&mut self.rng, |(_, weight)| *weight).expect("positive weights");
+        let kind = if self.may_drop && self.rng.random_ratio(1, 30) { Kind::Drop } else { kind };
         let step = match kind {
+            Kind::Drop if self.rng.random() => Step::Drop(self.some_cells(8)),
+            Kind::Drop => {
+                let (start, kept) =
+                    (self.listing().start, self.rng.random_range(0..=self.appended % LISTING_LENGTH) + 1);
+                Step::Drop(Span::new(&start, format!("{start}{kept:02}")))
+            }
             Kind::Edit => return (kind, self.edit()),
             Kind::Mixed => return (kind, self.mixed()),
             Kind::MultiRead => {

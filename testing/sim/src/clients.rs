@@ -23,6 +23,7 @@ pub struct Load {
     pub short_timeouts: f64,
     /// Whether they mostly write one listing and read its newest page, so that this comes to be shared.
     pub is_crowd: bool,
+    pub drops_ranges: bool,
 }
 
 impl Load {
@@ -51,6 +52,9 @@ impl Clients {
         (0..load.clients).for_each(|client| _ = idle.plan(Duration::ZERO, client));
         let mut workload = Workload::new(dice.seed(), "", load.cells);
         workload.set_crowd(load.is_crowd);
+        if load.drops_ranges {
+            workload.allow_drops();
+        }
         Self {
             load,
             workload,

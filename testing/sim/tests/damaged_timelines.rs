@@ -98,7 +98,7 @@ fn read_at(ring: &mut Scenario, via: MachineId, revision: Option<Revision>) -> O
 
 /// Whether the revision can be read, and whether it can be followed.
 fn has_history(ring: &mut Scenario, via: MachineId, revision: Revision) -> [bool; 2] {
-    let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+    let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
     let position = FollowFrom::PromptlyAfter(Timestamp(revision.cast_unsigned()));
     ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
     ring.run_for(PROMISE);

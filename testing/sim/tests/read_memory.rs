@@ -103,7 +103,11 @@ fn watchers_of_different_ranges_get_a_large_write_a_few_at_a_time() {
     let sent_at_once = Rc::new(RefCell::new(BTreeMap::new()));
     let mut open = BTreeMap::new();
     let follow = |ring: &mut Scenario, number: usize, after| {
-        let topic = Topic { range: KeyRange::new(key(number), "z".to_owned()), with_previous: false };
+        let topic = Topic {
+            range: KeyRange::new(key(number), "z".to_owned()),
+            with_previous: false,
+            with_ranges: false,
+        };
         ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, 6 * PROMISE)
     };
     for number in 0..300 {
@@ -160,7 +164,7 @@ fn watchers_of_one_key_share_a_few_feeds_wherever_they_begin() {
     let past = (1..1000).map(|millis| now - Duration::from_millis(10 * millis));
     ring.pause(VIA);
     for after in future.chain(past) {
-        let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+        let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
         ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, PROMISE);
     }
     ring.resume(VIA);
@@ -196,7 +200,7 @@ fn a_crowd_of_watchers_gets_a_transaction_of_many_keys_in_several_turns() {
     for _ in 0..10 {
         let mut open = BTreeMap::new();
         for (watcher, &after) in positions.iter().enumerate().filter(|&(_, &after)| after < written) {
-            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
             let follow = Follow { topic, position: FollowFrom::PromptlyAfter(after) };
             open.insert(ring.follow_unrecorded(VIA, follow, SECOND), watcher);
         }

@@ -36,7 +36,7 @@ impl Crowd {
     }
 
     fn ask(&mut self, via: MachineId, position: FollowFrom) {
-        let topic = Topic { range: KeyRange::new("log/", "log0"), with_previous: false };
+        let topic = Topic { range: KeyRange::new("log/", "log0"), with_previous: false, with_ranges: false };
         let call = self.ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
         self.open.insert(call, (via, self.ring.now()));
     }
@@ -94,7 +94,7 @@ fn a_request_for_progress_is_answered_promptly_just_after_a_burst_of_writes() {
     ring.settle();
     for via in ring.running() {
         let follow = |ring: &mut Scenario, position| {
-            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false };
+            let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
             ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
             ring.run_for(SECOND / 5);
             ring.next_progress().unwrap_or_else(|| panic!("{position:?} is late at {via:?}")).1

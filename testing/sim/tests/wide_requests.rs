@@ -42,7 +42,11 @@ fn ring_with(nodes: usize, tuning: Tuning) -> (Scenario, Timestamp) {
 }
 
 fn wide_topic(number: usize) -> Topic {
-    Topic { range: KeyRange::new(format!("l{number}"), "n".to_owned()), with_previous: false }
+    Topic {
+        range: KeyRange::new(format!("l{number}"), "n".to_owned()),
+        with_previous: false,
+        with_ranges: false,
+    }
 }
 
 /// Counts the requests of this kind that go to other nodes from now on.
@@ -74,7 +78,7 @@ fn wide_feeds_take_turns_and_a_narrower_one_goes_first() {
     ring.run_for(SECOND / 2);
     let narrower = follow(
         &mut ring,
-        Topic { range: KeyRange::new(key(0), key(KEYS / 10)), with_previous: false },
+        Topic { range: KeyRange::new(key(0), key(KEYS / 10)), with_previous: false, with_ranges: false },
         after,
     );
     open.insert(narrower);
@@ -102,7 +106,10 @@ fn only_a_few_wide_watches_begin_at_once_and_a_narrow_one_always_does() {
     };
     let first = begin(&mut ring, wide_topic(0));
     (1..200).for_each(|number| _ = begin(&mut ring, wide_topic(number)));
-    let narrow = begin(&mut ring, Topic { range: KeyRange::new(key(0), key(1)), with_previous: false });
+    let narrow = begin(
+        &mut ring,
+        Topic { range: KeyRange::new(key(0), key(1)), with_previous: false, with_ranges: false },
+    );
     ring.run_for(SECOND);
     assert!(requests.get() < 8000, "{} segments were asked in a second", requests.get());
     let begun: Vec<_> = std::iter::from_fn(|| ring.next_progress()).map(|(call, _)| call).collect();
@@ -112,7 +119,7 @@ fn only_a_few_wide_watches_begin_at_once_and_a_narrow_one_always_does() {
 /// No two of these ranges lie one within the other, and each has about half of the segments.
 fn sliding_topic(number: usize) -> Topic {
     let border = |first: usize| format!("{}/{}", key(first + number / 4), number % 4);
-    Topic { range: KeyRange::new(border(0), border(KEYS / 2)), with_previous: false }
+    Topic { range: KeyRange::new(border(0), border(KEYS / 2)), with_previous: false, with_ranges: false }
 }
 
 const CROWD: usize = 3000;
@@ -177,7 +184,7 @@ fn a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others() {
     });
     let topic = |number: usize| {
         let end = if number.is_multiple_of(2) { key(KEYS * 3 / 4) } else { "n".to_owned() };
-        Topic { range: KeyRange::new(format!("l{number}"), end), with_previous: false }
+        Topic { range: KeyRange::new(format!("l{number}"), end), with_previous: false, with_ranges: false }
     };
     ring.submit(MachineId(1), 0, Request::of([put(&key(KEYS - 1), "undecided"), put("a", "too")]), PROMISE);
     ring.run_for(SECOND / 10);
@@ -204,7 +211,7 @@ fn a_watch_that_begins_in_a_crowd_does_not_wait_for_the_marks_of_others() {
     lose(&mut ring, move |envelope| deaf.contains(&envelope.to) && envelope.carries(RequestKind::Changes));
     let topic = |number: usize| {
         let range = if number.is_multiple_of(2) { sound.clone() } else { KeyRange::new("l", "n") };
-        Topic { range, with_previous: false }
+        Topic { range, with_previous: false, with_ranges: false }
     };
     let begun = begin_crowd(&mut ring, topic, 2 * SECOND);
     assert_eq!(begun.len(), CROWD / 2, "watches of sound segments have not begun");
@@ -361,7 +368,11 @@ fn a_crowd_of_narrow_watches_catches_up_in_several_turns() {
     let mut open = BTreeSet::new();
     ring.pause(VIA);
     for number in 0..20_000 {
-        let topic = Topic { range: KeyRange::single(key(number).as_bytes()), with_previous: false };
+        let topic = Topic {
+            range: KeyRange::single(key(number).as_bytes()),
+            with_previous: false,
+            with_ranges: false,
+        };
         let follow = Follow { topic, position: FollowFrom::After(after) };
         open.insert(ring.follow_unrecorded(VIA, follow, PROMISE));
     }

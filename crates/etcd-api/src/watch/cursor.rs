@@ -51,7 +51,7 @@ pub async fn follow(
 /// Only the range's replicas can tell whether it is this node that is behind. If it is not, the follower has its revision
 /// from nodes that were given up, and would miss every change while it waited.
 async fn judge_leap(backend: &impl Backend, range: &KeyRange, after: Timestamp) -> FollowError {
-    let topic = Topic { range: range.clone(), with_previous: false };
+    let topic = Topic { range: range.clone(), with_previous: false, with_ranges: false };
     match backend.follow(Follow { topic, position: FollowFrom::Now }, TIMEOUT).await {
         Ok(present) if is_leap_ahead(after, present.until) => {
             FollowError::Collected { oldest: present.until, given_up_at: Timestamp::MAX }
@@ -69,7 +69,7 @@ pub struct Cursor {
 
 impl Cursor {
     pub fn after(range: KeyRange, after: Timestamp) -> Self {
-        Self { topic: Topic { range, with_previous: false }, after }
+        Self { topic: Topic { range, with_previous: false, with_ranges: false }, after }
     }
 
     /// Waits for as long as the ring cannot serve, so the only error is `Collected`. The batch may be empty.

@@ -123,7 +123,13 @@ async fn write_note(backend: &impl Backend, range: KeyRange, seen: Lull) -> Resu
 /// revision in, if nothing was written at it.
 async fn just_before(backend: &impl Backend, range: KeyRange, at: Timestamp) -> Timestamp {
     let position = FollowFrom::PromptlyAfter(at.previous());
-    match backend.follow(Follow { topic: Topic { range, with_previous: false }, position }, TIMEOUT).await {
+    match backend
+        .follow(
+            Follow { topic: Topic { range, with_previous: false, with_ranges: false }, position },
+            TIMEOUT,
+        )
+        .await
+    {
         Ok(batch) if batch.until >= at && batch.above(at).len() == batch.changes.len() => at.previous(),
         _ => at,
     }

@@ -579,7 +579,7 @@ mod tests {
     async fn a_call_gives_way_after_each_large_batch() {
         let (at, value, lease) = (Timestamp(1), Default::default(), Default::default());
         let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 0, lease };
-        let changes = vec![KeyChange { entry, previous: None }; CHANGES_AT_ONCE];
+        let changes = vec![KeyChange { entry, previous: None, end: None }; CHANGES_AT_ONCE];
         let batch = ChangeBatch::new(Timestamp::ZERO, at, changes);
         let create = pb::WatchCreateRequest { key: "k".into(), start_revision: 1, ..Default::default() };
         let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };

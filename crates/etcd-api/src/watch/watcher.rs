@@ -42,7 +42,7 @@ impl Watcher {
         }
         let after = Timestamp(request.start_revision.max(0).cast_unsigned()).previous();
         Ok(Self {
-            topic: Topic { range, with_previous: request.prev_kv },
+            topic: Topic { range, with_previous: request.prev_kv, with_ranges: false },
             id: (request.watch_id != 0).then_some(request.watch_id),
             after: (request.start_revision != 0).then_some(after),
             wants_progress: request.progress_notify,

@@ -38,7 +38,10 @@ async fn given_up(State(node): State<Handle>, uri: Uri, Json(range): Json<KeyRan
     if !node.rights().may_read(&range) {
         return Err((StatusCode::FORBIDDEN, "this certificate may not read those keys"));
     }
-    let follow = Follow { topic: Topic { range, with_previous: false }, position: FollowFrom::Now };
+    let follow = Follow {
+        topic: Topic { range, with_previous: false, with_ranges: false },
+        position: FollowFrom::Now,
+    };
     let present = node.follow(follow, TIMEOUT).await;
     present
         .map(|present| Json(present.given_up_at))

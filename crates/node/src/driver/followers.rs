@@ -100,7 +100,7 @@ mod tests {
     fn batch_of(value: &Value) -> Arc<ChangeBatch> {
         let (at, value, lease) = (Timestamp(1), value.clone(), Default::default());
         let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 1, lease };
-        let changes = vec![KeyChange { entry, previous: None }];
+        let changes = vec![KeyChange { entry, previous: None, end: None }];
         Arc::new(ChangeBatch::new(Timestamp::ZERO, at, changes))
     }
 

@@ -15,7 +15,7 @@ use strum::VariantArray;
 use super::shapes::Shapes;
 use crate::io::Runs;
 use crate::node::{EraRow, Identity, Witnessed};
-use crate::replica::{LoggedCeiling, Replica, TombstoneRun, timeline_key};
+use crate::replica::{DroppedRange, LoggedCeiling, Replica, TombstoneRun, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
@@ -123,6 +123,7 @@ fn records_are_as_their_version_says() {
         .with::<Lineage>()
         .with::<Witnessed>()
         .with::<TombstoneRun>()
+        .with::<DroppedRange>()
         .with::<PendingMilestone>()
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()

@@ -25,7 +25,10 @@ pub(crate) fn check(io: &mut Io, server: &Server, memory: &mut LastCheck) -> Res
     check_watermarks(server, memory)?;
     check_replicas(io, server, &mut memory.replicas)?;
     if !std::mem::replace(&mut memory.has_checked_runs, true) {
-        let hidden = server.participant.tombstone_runs.hidden_key(io.disk.store());
+        let hidden = server
+            .participant
+            .tombstone_runs
+            .hidden_key(io.disk.store(), &server.participant.range_tombstones);
         require!(hidden.is_none(), "a saved run of tombstones hides {hidden:?}");
     }
     // Every change to an intent is logged, so a turn without a write has left the locks alone.

@@ -70,6 +70,11 @@ pub enum Fact {
         at: Timestamp,
         is_deletion: bool,
     },
+    /// The same for the deletion of a whole range.
+    Dropped {
+        range: KeyRange,
+        at: Timestamp,
+    },
     /// It has finished a catch-up in this epoch, or is a founder with nothing to catch up on.
     CaughtUp {
         range: KeyRange,

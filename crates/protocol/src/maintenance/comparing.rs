@@ -50,7 +50,7 @@ impl Maintenance {
     pub fn on_ask_versions(
         &self,
         cx: &mut Context,
-        replicas: &mut Replicas,
+        Server { replicas, participant, .. }: &mut Server,
         asker: Peer,
         earlier: ViewRef,
         versions: Vec<VersionId>,
@@ -59,7 +59,7 @@ impl Maintenance {
         for version in versions {
             let seat = replicas.seat_at(&cx.io, &version.key).filter(|(it, _)| it.view.epoch > earlier.epoch);
             let Some((replica, _)) = seat else { continue };
-            let mut finding = replica.find(&cx.io, &version);
+            let mut finding = replica.find(&cx.io, &participant.range_tombstones, &version);
             if finding == Finding::Unresolved {
                 let reconciler = self.reconcilers.get(&replica.range.start);
                 if !reconciler.is_some_and(|it| it.is_standing(cx, &replica.view)) {
@@ -81,20 +81,21 @@ impl Maintenance {
     pub fn on_findings(
         &mut self,
         cx: &mut Context,
-        replicas: &mut Replicas,
+        server: &mut Server,
         from: NodeId,
         earlier: &ViewRef,
         findings: &[(VersionId, Finding)],
     ) {
-        if let Some(replica) = replicas.get(&earlier.key).filter(|replica| replica.segment() == *earlier)
+        if let Some(replica) =
+            server.replicas.get(&earlier.key).filter(|replica| replica.segment() == *earlier)
             && let Some(reconciler) = self.reconcilers.get_mut(&earlier.key)
             && let Some(comparison) = &mut reconciler.comparison
         {
             findings.iter().for_each(|(version, finding)| comparison.take_in(cx, replica, version, *finding));
-            if comparison.turn_page(cx, replica, Some(from)) {
+            if comparison.turn_page(cx, server, replica, Some(from)) {
                 reconciler.rivals.renew_patience(cx.io.now);
             }
-            self.conclude(&mut cx.io, replicas, &earlier.key);
+            self.conclude(&mut cx.io, &mut server.replicas, &earlier.key);
         }
     }
 

@@ -72,11 +72,18 @@ impl Comparison {
 
     /// Goes on to the next keys, if all that was asked has been answered. Returns whether it has. If there is an `answerer`, only
     /// that is asked, so that no slower member is flooded at its pace.
-    pub fn turn_page(&mut self, cx: &mut Context, replica: &Replica, answerer: Option<NodeId>) -> bool {
+    pub fn turn_page(
+        &mut self,
+        cx: &mut Context,
+        server: &Server,
+        replica: &Replica,
+        answerer: Option<NodeId>,
+    ) -> bool {
         let Some(from) = self.unasked.take_if(|_| self.open.is_empty() && !self.is_outlived) else {
             return false;
         };
-        let mut page = replica.current_versions(&cx.io, from, ASKED_AT_ONCE + 1);
+        let mut page =
+            replica.current_versions(&cx.io, &server.participant.range_tombstones, from, ASKED_AT_ONCE + 1);
         self.unasked = page.drain(page.len().min(ASKED_AT_ONCE)..).next().map(|next| next.key);
         self.open.extend(page.into_iter().map(|version| (version, false)));
         self.send(cx, replica, answerer);
@@ -106,7 +113,7 @@ impl Comparison {
                     is_strict && index == 0 && replica.has_stored_in_view;
             }
         }
-        if !self.turn_page(cx, replica, None) {
+        if !self.turn_page(cx, server, replica, None) {
             self.send(cx, replica, None);
         }
     }
@@ -177,5 +184,5 @@ fn anchored_elsewhere<'a>(
     let intents = server.participant.intents.iter();
     intents
         .filter(|intent| !intent.expired && !replica.range.contains(&intent.anchor))
-        .filter_map(|intent| Some((intent.id, &intent.part.writes_within(&replica.range).first()?.key)))
+        .filter_map(|intent| Some((intent.id, intent.part.changed_key_in(&replica.range)?)))
 }

@@ -32,9 +32,20 @@ impl Node {
         versions::newest(&self.cx.io, key).map(|version| version.at)
     }
 
+    /// Whether it has the tombstone of a drop at `at` for all of `range`.
+    pub fn has_range_tombstone(&self, range: &KeyRange, at: Timestamp) -> bool {
+        let pieces =
+            self.server.participant.range_tombstones.within(range, at.previous(), at).map(|it| it.range);
+        let join = |united: KeyRange, next: KeyRange| {
+            if united.end.key() == Some(&next.start) { united.hull(&next) } else { united }
+        };
+        pieces.reduce(join).as_ref() == Some(range)
+    }
+
     /// What a read of `range` at `since` or later could find here: each version's key, timestamp and whole record.
     pub fn versions(&self, range: &KeyRange, since: Timestamp) -> Vec<(Key, Timestamp, Value)> {
-        versions::readable(self.cx.io.disk.store(), range, since)
+        let store = self.server.participant.range_tombstones.mask(self.cx.io.disk.store(), since);
+        versions::readable(&store, range, since)
     }
 
     /// The lowest timestamp at which all of this node's copies within `range` can be read.

@@ -7,13 +7,14 @@ use super::learning::add_chosen_rows;
 use super::scan::{PageEnd, Rows};
 use crate::io::Io;
 use crate::types::{Bug, Event, Key, Timestamp};
-use crate::wire::{PackedPage, Readout, Row, Slice, SliceAnswer, Version};
+use crate::wire::{PackedPage, RangeTombstone, Readout, Row, Slice, SliceAnswer, Version};
 
 /// A replica's reply, from which one slice after another is taken.
 pub(super) struct ReplicaReply {
     answers: std::vec::IntoIter<SliceAnswer>,
     tombstone_gc_ts: Timestamp,
     resolved_ts: Timestamp,
+    range_tombstones: Box<[RangeTombstone]>,
 }
 
 /// One replica's page of one slice.
@@ -58,8 +59,8 @@ pub(super) enum Combined {
 }
 
 impl From<Readout> for ReplicaReply {
-    fn from(Readout { pages, tombstone_gc_ts, resolved_ts, .. }: Readout) -> Self {
-        Self { answers: pages.into_iter(), tombstone_gc_ts, resolved_ts }
+    fn from(Readout { pages, tombstone_gc_ts, resolved_ts, range_tombstones, .. }: Readout) -> Self {
+        Self { answers: pages.into_iter(), tombstone_gc_ts, resolved_ts, range_tombstones }
     }
 }
 
@@ -68,7 +69,7 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
     let mut accepted = Vec::new();
     let mut resolved_ts = None;
     let mut needed_resolved_ts = Timestamp::ZERO;
-    for ReplicaReply { answers, tombstone_gc_ts, resolved_ts: theirs } in replies.iter_mut() {
+    for ReplicaReply { answers, tombstone_gc_ts, resolved_ts: theirs, .. } in replies.iter_mut() {
         match answers.next() {
             Some(SliceAnswer::Page { committed: page, accepted: undecided }) => {
                 resolved_ts = resolved_ts.max(Some(*theirs));
@@ -85,7 +86,8 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
         return Combined::ValuesMissing;
     }
     let unpack = |mut page: Rows| page.rows.iter_mut().try_for_each(Row::unpack).map(|()| page);
-    combine(io, slice, sources)
+    let dropped = Vec::from_iter(replies.iter().flat_map(|reply| &reply.range_tombstones));
+    combine(io, slice, sources, &dropped)
         .and_then(|page| add_chosen_rows(io, slice, page, &accepted, replies.len()))
         .and_then(unpack)
         .map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
@@ -93,7 +95,12 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
 
 /// The newest version of each key, as far as every page is complete.
 /// Returns nothing if a value is wanted and its newest version came without it.
-fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<Rows> {
+fn combine(
+    io: &mut Io,
+    slice: &Slice,
+    mut sources: Vec<ReplicaPage>,
+    dropped: &[&RangeTombstone],
+) -> Option<Rows> {
     // Of two pages that show one version, the earlier is thus the likelier to have its value.
     sources.sort_by_key(|source| source.page.values_from);
     let unpack = |source: &ReplicaPage| source.page.unpack();
@@ -117,6 +124,7 @@ fn combine(io: &mut Io, slice: &Slice, mut sources: Vec<ReplicaPage>) -> Option<
         .collect();
     newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
     newest.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
+    newest.retain(|(row, _)| !dropped.iter().any(|tombstone| tombstone.hides(&row.key, row.version.at)));
 
     let mut rows = Vec::with_capacity(newest.len());
     for (row, with_value) in newest {

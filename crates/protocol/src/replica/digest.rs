@@ -16,6 +16,7 @@ const VISITED_PER_COUNTED: usize = 4;
 
 pub(super) fn on_digest(
     io: &Io,
+    store: &dyn Store,
     replica: &mut Replica,
     range: &KeyRange,
     at: Timestamp,
@@ -29,7 +30,7 @@ pub(super) fn on_digest(
         replica.last_activity_ts = replica.last_activity_ts.max(at);
         Err(NoDigest::Unresolved)
     } else {
-        Ok(digest_of(io.disk.store(), &io.tuning, &range.intersect(&replica.range), at, lists_keys))
+        Ok(digest_of(store, &io.tuning, &range.intersect(&replica.range), at, lists_keys))
     }
 }
 

@@ -63,7 +63,7 @@ impl Server {
     }
 
     pub fn intent_names(&self) -> Vec<IntentName> {
-        let writers = self.participant.intents.iter().filter(|it| !it.part.writes.is_empty());
+        let writers = self.participant.intents.iter().filter(|it| it.part.changed_key().is_some());
         writers
             .map(|it| IntentName { id: it.id, anchor: it.anchor.clone(), scope: it.part.scope.clone() })
             .collect()

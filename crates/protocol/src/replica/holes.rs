@@ -150,7 +150,7 @@ impl Filling {
         key: &Key,
         mut page: TxnStatePage,
     ) -> Result<(), Failed> {
-        page.intents.retain(|it| self.holes.iter().any(|hole| !it.part.writes_within(hole).is_empty()));
+        page.intents.retain(|it| self.holes.iter().any(|hole| it.part.changed_key_in(hole).is_some()));
         let (txn_records, retained, txn_gc_ts) = Default::default();
         server.inherit(io, key, TxnStatePage { txn_records, retained, txn_gc_ts, ..page })
     }
@@ -180,6 +180,9 @@ impl Filling {
         }
         let collected = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
         replica.save(io);
+        for tombstone in &chunk.range_tombstones {
+            server.participant.store_tombstone(io, replica, tombstone);
+        }
         for row in &chunk.file.rows().ok_or(Failed)? {
             if !row.version.is_live() && row.version.at <= collected {
                 self.deleted = Some(row.key.clone());

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use super::mvcc::layout::{Timeline, end_of_bucket, parse, whole_buckets};
+use super::mvcc::range_tombstones::RangeTombstones;
 use super::mvcc::versions;
 use super::replicas::Replicas;
 use super::server::Server;
@@ -113,21 +114,34 @@ impl Replica {
     }
 
     /// The newest version of each of so many keys. An older one is never denied by a line that admits this one.
-    pub fn current_versions(&self, io: &Io, from: Key, limit: usize) -> Vec<VersionId> {
+    pub fn current_versions(
+        &self,
+        io: &Io,
+        dropped: &RangeTombstones,
+        from: Key,
+        limit: usize,
+    ) -> Vec<VersionId> {
         let (rest, mut found) = (KeyRange { start: from, end: self.range.end.clone() }, Vec::new());
-        versions::scan_current(&Heads(io.disk.store()), &rest, Direction::Ascending, |key, record| {
-            found.push(VersionId { at: parse(record).0.at, key: Key::copy_from_slice(key) });
-            if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
+        versions::scan_current(
+            &Heads(&dropped.mask(io.disk.store(), Timestamp::MAX)),
+            &rest,
+            Direction::Ascending,
+            |key, record| {
+                found.push(VersionId { at: parse(record).0.at, key: Key::copy_from_slice(key) });
+                if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            },
+        );
         found
     }
 
     /// Looks for a version that somebody else holds.
-    pub fn find(&self, io: &Io, VersionId { at, key }: &VersionId) -> Finding {
+    pub fn find(&self, io: &Io, dropped: &RangeTombstones, VersionId { at, key }: &VersionId) -> Finding {
         if self.contents != Contents::Whole || self.has_hole_in(&crate::types::KeyRange::single(key)) {
             return Finding::Unresolved;
         }
-        if versions::exact(&Heads(io.disk.store()), key.clone(), *at).is_some() {
+        if versions::exact(&Heads(io.disk.store()), key.clone(), *at).is_some()
+            || dropped.hiding(key, at.previous(), *at).is_some()
+        {
             return Finding::Present;
         }
         let may_be_garbage = *at <= self.watermarks.history_gc_ts.max(self.watermarks.tombstone_gc_ts)

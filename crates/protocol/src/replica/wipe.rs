@@ -54,7 +54,7 @@ impl Wipe {
     }
 }
 
-fn sampled_key_after(store: &dyn Store, range: &KeyRange, mut samples: usize) -> Option<Key> {
+pub(super) fn sampled_key_after(store: &dyn Store, range: &KeyRange, mut samples: usize) -> Option<Key> {
     let mut found = None;
     scan_sample(store, range, |key, _| {
         if samples == 0 {

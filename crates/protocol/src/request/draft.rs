@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::types::{Direction, End, Key, KeyRange};
-use crate::wire::Row;
+use crate::wire::{RangeWrite, Row};
 
 #[derive(Clone, Debug)]
 struct DraftSpan {
@@ -23,6 +23,8 @@ pub(super) struct Draft {
     live: BTreeSet<Key>,
     /// By their first keys. Every row lies in one.
     spans: BTreeMap<Key, DraftSpan>,
+    /// No other operation touches these.
+    pub ranges: Vec<RangeWrite>,
 }
 
 impl Draft {

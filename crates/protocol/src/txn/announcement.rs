@@ -130,7 +130,10 @@ impl Announcement {
             }
             let is_missing = |reply: &Reply| matches!(reply, Reply::WritesMissing);
             // Another line never had the locks, so its resolved timestamps do not wait for these writes.
-            match part.prepare.as_ref().filter(|(_, locked)| !call.view().may_be_rival_of(locked)) {
+            // A range reaches a replica that has not locked it only by anti-entropy.
+            match part.prepare.as_ref().filter(|(prepare, locked)| {
+                prepare.part.ranges.is_empty() && !call.view().may_be_rival_of(locked)
+            }) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
                     decide(*id, &part.scope, decision, Some(prepare.part.writes_within(&part.scope).to_vec()))
                 }),

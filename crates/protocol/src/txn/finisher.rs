@@ -189,7 +189,9 @@ pub(super) fn log_recovery(
 
 fn log_orphan(io: &mut Io, server: &Server, id: TxnId, anchor: &Key) {
     let writes = server.participant.intents.of(id).flat_map(|intent| &intent.part.writes);
-    let keys = Vec::from_iter(writes.map(|write| write.key.clone()));
+    let mut keys = Vec::from_iter(writes.map(|write| write.key.clone()));
+    let ranges = server.participant.intents.of(id).flat_map(|intent| &intent.part.ranges);
+    keys.extend(ranges.map(|write| write.range.start.clone()));
     if !keys.is_empty() {
         io.log(Transition::OrphanDropped { txn: name_of(id, anchor), keys });
     }

@@ -24,7 +24,7 @@ impl ReadLocks {
     /// Returns nothing if there are no such segments, or if the timestamp is for a sequencer to choose.
     pub fn of(io: &Io, id: TxnId, locked: &Locked, votes: &Votes) -> Option<Self> {
         let parts = locked.parts.iter().map(|locked| &locked.prepare.part);
-        let only_read = parts.filter(|part| part.written_keys().next().is_none());
+        let only_read = parts.filter(|part| part.only_reads());
         let scopes = Vec::from_iter(only_read.map(|part| part.scope.clone()));
         // Its residue may have raised it above every replica's proposal.
         let at = votes.timestamp()?;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use crate::quorum::Context;
 use crate::types::{Bug, Event};
@@ -22,6 +22,11 @@ pub(super) fn with_roots<'a>(cx: &mut Context, whole: &'a TxnPart) -> Poll<Cow<'
             if !(cx.io.planted(Bug::NoRootAtHome) && view.range.contains(root)) {
                 roots.insert(root.clone());
             }
+        }
+    }
+    for write in &whole.ranges {
+        for tile in ready!(cx.tile(&write.range)) {
+            roots.extend(tile.view.covers.roots_over_any(&tile.range).cloned());
         }
     }
     if lacks_a_view {

@@ -11,6 +11,7 @@ use crate::wire::TxnPart;
 /// One tile for each view that the transaction touches, just wide enough for all that it does there.
 pub(super) fn touched_tiles(cx: &mut Context, whole: &TxnPart) -> Poll<Vec<Tile>> {
     let written = whole.written_keys().map(|key| KeyRange::single(key));
+    let written = written.chain(whole.ranges.iter().map(|write| write.range.clone()));
     let ranges =
         whole.reads.iter().map(|read| read.range.clone()).filter(|range| !range.is_empty()).chain(written);
     let mut pieces = Vec::new();

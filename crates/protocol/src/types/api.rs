@@ -77,7 +77,7 @@ impl Transaction {
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {
             Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => Some(read.range.clone()),
-            Operation::Delete { range } => Some(range.clone()),
+            Operation::Delete { range } | Operation::DropRange { range, .. } => Some(range.clone()),
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
                 Some(KeyRange::single(key))
             }
@@ -92,7 +92,7 @@ impl Transaction {
             Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => {
                 Some(read.range.front(read.direction))
             }
-            Operation::Delete { range } => Some(range.start.clone()),
+            Operation::Delete { range } | Operation::DropRange { range, .. } => Some(range.start.clone()),
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
                 Some(key.clone())
             }
@@ -111,6 +111,7 @@ impl Transaction {
             | Operation::Update { .. }
             | Operation::Atomic { .. }
             | Operation::Delete { .. }
+            | Operation::DropRange { .. }
             | Operation::Record { .. } => true,
         })
     }
@@ -174,6 +175,13 @@ pub enum Operation {
     },
     Delete {
         range: KeyRange,
+    },
+    /// Deletes a range without reading or counting its keys. No other operation of the transaction may touch the range.
+    ///
+    /// It is refused as collected if some of the range has been dropped after `since`, or if that is too long ago to tell.
+    DropRange {
+        range: KeyRange,
+        since: Timestamp,
     },
     Nested(Transaction),
     /// Runs `transaction`, and puts `label` at `key`, followed by the result as [`Answer::recorded`] reads it. If

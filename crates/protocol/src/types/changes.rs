@@ -3,10 +3,12 @@
 //! A follower's whole state is one timestamp. It asks for the changes after that, and then asks again from the end of
 //! the batch that it got, at the same node or at any other.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use super::api::{Entry, LEAP};
-use super::keys::KeyRange;
+use super::keys::{End, KeyRange};
 use super::time::Timestamp;
 
 /// What is followed. All followers of one topic get the same changes, so they can share the reading.
@@ -15,6 +17,8 @@ pub struct Topic {
     pub range: KeyRange,
     /// Whether each change is to come with the entry that it replaced.
     pub with_previous: bool,
+    /// Whether a dropped range is to be one change, and not a deletion of each key. It excludes `with_previous`.
+    pub with_ranges: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -72,9 +76,26 @@ pub struct KeyChange {
     pub entry: Entry,
     /// Set only if the topic asks for it, and the key existed.
     pub previous: Option<Entry>,
+    /// Set if every key from the entry's up to here is deleted. Only a topic `with_ranges` has such changes.
+    pub end: Option<Box<End>>,
 }
 
 impl KeyChange {
+    pub(crate) fn drop_of(range: KeyRange, at: Timestamp) -> Self {
+        let (value, created, generation, lease) = Default::default();
+        let entry = Entry { key: range.start, value, created, modified: at, generation, lease };
+        Self { entry, previous: None, end: Some(Box::new(range.end)) }
+    }
+
+    pub fn dropped_range(&self) -> Option<KeyRange> {
+        self.end.as_deref().map(|end| KeyRange { start: self.entry.key.clone(), end: end.clone() })
+    }
+
+    /// That of a batch.
+    pub(crate) fn order(&self, other: &Self) -> Ordering {
+        (self.entry.modified, &self.entry.key).cmp(&(other.entry.modified, &other.entry.key))
+    }
+
     pub fn is_deletion(&self) -> bool {
         self.entry.generation == 0
     }

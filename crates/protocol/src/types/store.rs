@@ -334,10 +334,12 @@ impl Change {
     }
 
     pub(crate) fn put(table: Table, key: impl Into<Vec<u8>>, record: &impl Serialize) -> Self {
-        let value = postcard::to_io(record, Vec::with_capacity(encoded_size(record)))
-            .expect("records are plain data");
-        Change::Put { table, key: key.into(), value: value.into() }
+        Change::Put { table, key: key.into(), value: encode(record).into() }
     }
+}
+
+pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_io(record, Vec::with_capacity(encoded_size(record))).expect("records are plain data")
 }
 
 pub(crate) fn encoded_size(record: &impl Serialize) -> usize {

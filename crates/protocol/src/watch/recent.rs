@@ -71,7 +71,10 @@ impl RecentChanges {
     /// `batch` must have all the changes of `range`.
     pub fn add(&mut self, io: &Io, range: &KeyRange, batch: &ChangeBatch) {
         let most_bytes = CHUNKS_PER_BATCH * io.tuning.chunk_bytes;
-        if self.closes.is_none() || batch.weight() > most_bytes / 2 {
+        if self.closes.is_none()
+            || batch.weight() > most_bytes / 2
+            || batch.changes.iter().any(|it| it.end.is_some())
+        {
             return;
         }
         if self.bytes > most_bytes {
@@ -145,15 +148,15 @@ impl RecentChanges {
         }
         let in_span = self.entries.range((batch.after.next(), Key::new())..(batch.until.next(), Key::new()));
         let in_range = in_span.clone().map(|(_, entry)| entry).filter(|entry| range.contains(&entry.key));
-        batch.changes.extend(in_range.map(|entry| KeyChange { entry: entry.clone(), previous: None }));
-        batch.changes.sort_by(|a, b| place_of(a).cmp(&place_of(b)));
-        batch.changes.dedup_by(|a, b| place_of(a) == place_of(b));
+        batch.changes.extend(in_range.map(|entry| KeyChange {
+            entry: entry.clone(),
+            previous: None,
+            end: None,
+        }));
+        batch.changes.sort_by(KeyChange::order);
+        batch.changes.dedup_by(|a, b| a.order(b).is_eq());
         Some(in_span.count())
     }
-}
-
-fn place_of(change: &KeyChange) -> (Timestamp, &Key) {
-    (change.entry.modified, &change.entry.key)
 }
 
 /// Leaves what lies above `piece` in `rest`, and returns what lay below it.

@@ -5,7 +5,7 @@
 //! complete as far as all of them reach. What a full page leaves out is asked for again, and the sweep ends below the
 //! earliest undecided writer of any segment.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -84,6 +84,8 @@ pub(super) struct Sweep {
     wave: Vec<(UnreadRange, Call)>,
     calls: usize,
     rows: BTreeMap<(Timestamp, Key), Row>,
+    /// Each replica may have cut a range tombstone into other pieces.
+    dropped: BTreeSet<(Timestamp, KeyRange)>,
     bytes: usize,
     widest_wave: usize,
     /// Whether it is to give up as soon as it finds more than a few bytes.
@@ -110,6 +112,7 @@ impl Sweep {
             wave: Vec::new(),
             calls: 0,
             rows: BTreeMap::new(),
+            dropped: BTreeSet::new(),
             bytes: 0,
             widest_wave: WIDEST_WAVE,
             is_frugal,
@@ -249,7 +252,8 @@ impl Sweep {
             self.end_at(reached, Limit::Size);
         }
         let mut listed = Vec::new();
-        for ChangePage { rows, listed: keys, .. } in pages {
+        for ChangePage { rows, listed: keys, range_tombstones, .. } in pages {
+            self.dropped.extend(range_tombstones.into_iter().map(|it| (it.at, it.range)));
             for mut row in rows {
                 row.unpack().ok_or(FollowError::Unavailable)?;
                 self.add(row);
@@ -313,7 +317,21 @@ impl Sweep {
 
     fn finish(&mut self) -> Swept {
         let rows = std::mem::take(&mut self.rows).into_values();
-        let changes = rows.map(|row| KeyChange { entry: row.into_entry(), previous: None }).collect();
+        let mut changes: Vec<_> =
+            rows.map(|row| KeyChange { entry: row.into_entry(), previous: None, end: None }).collect();
+        let mut dropped = Vec::from_iter(std::mem::take(&mut self.dropped));
+        dropped.retain(|&(at, _)| at <= self.until);
+        dropped.dedup_by(|(next_at, next), (at, united)| {
+            let joins = at == next_at && united.end.key().is_none_or(|end| next.start <= *end);
+            if joins {
+                *united = united.hull(next);
+            }
+            joins
+        });
+        if !dropped.is_empty() {
+            changes.extend(dropped.into_iter().map(|(at, range)| KeyChange::drop_of(range, at)));
+            changes.sort_by(KeyChange::order);
+        }
         let batch = ChangeBatch::new(self.after, self.until, changes);
         Swept { batch, limit: self.limit, calls: self.calls, bytes: self.bytes }
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::range_write::RangeTombstone;
 use super::row::{Row, size_of_row};
 use crate::types::{Key, KeyRange, Timestamp};
 
@@ -31,6 +32,7 @@ pub(crate) struct ChangePage {
     pub rows: Vec<Row>,
     /// The writes otherwise.
     pub listed: Vec<(Key, Timestamp)>,
+    pub range_tombstones: Vec<RangeTombstone>,
 }
 
 impl ChangePage {

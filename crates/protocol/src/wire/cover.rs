@@ -36,6 +36,11 @@ impl Covers {
     pub fn roots_over<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Key> {
         self.listed.iter().filter(|cover| cover.range.contains(key)).map(|cover| &cover.root)
     }
+
+    /// The same for all the keys of a range.
+    pub fn roots_over_any<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
+        self.listed.iter().filter(|cover| cover.range.overlaps(range)).map(|cover| &cover.root)
+    }
 }
 
 /// How many first pages of one listing a coordinator has begun, by their direction.

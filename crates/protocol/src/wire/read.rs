@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::page::PackedPage;
+use super::range_write::RangeTombstone;
 use super::row::Version;
 use super::txn::{Heat, Stamper};
 use crate::types::{Direction, Key, KeyRange, NodeId, Timestamp, Value};
@@ -60,6 +61,8 @@ pub(crate) struct Readout {
     pub tombstone_gc_ts: Timestamp,
     /// The replica has every write up to this.
     pub resolved_ts: Timestamp,
+    /// Those above `resolved_ts`. They may hide keys that only other replicas have.
+    pub range_tombstones: Box<[RangeTombstone]>,
     pub heat: Option<Heat>,
 }
 

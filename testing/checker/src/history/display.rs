@@ -52,6 +52,7 @@ impl Display for Step {
             Self::Put { key, value, previous: false } => write!(f, "put {key}={value}"),
             Self::Put { key, value, previous: true } => write!(f, "swap {key}={value}"),
             Self::Delete(span) => write!(f, "delete {span}"),
+            Self::Drop(span) => write!(f, "drop {span}"),
         }
     }
 }
@@ -111,6 +112,7 @@ impl Display for Answer {
             Self::Put { previous: None } => write!(f, "ok"),
             Self::Put { previous: Some(entry) } => write!(f, "replaced {entry}"),
             Self::Delete { count, previous } => write!(f, "removed {count} {}", List(previous)),
+            Self::Drop => write!(f, "dropped"),
         }
     }
 }

@@ -51,6 +51,8 @@ pub enum Step {
     },
     /// Always asks for the entries that it removes.
     Delete(Span),
+    /// Deletes the span without telling what it removes, and has a revision even if that is nothing. It is always a lone step.
+    Drop(Span),
 }
 
 impl Step {

@@ -19,6 +19,7 @@ pub enum Answer {
     Read(Page),
     Put { previous: Option<Entry> },
     Delete { count: usize, previous: Vec<Entry> },
+    Drop,
 }
 
 impl Answer {
@@ -28,6 +29,7 @@ impl Answer {
             Self::Read(page) => &page.entries,
             Self::Put { previous } => previous.as_slice(),
             Self::Delete { previous, .. } => previous,
+            Self::Drop => &[],
         }
     }
 }

@@ -21,6 +21,8 @@ pub struct Version<'h> {
     pub revision: Revision,
     /// Nothing if the key is absent.
     pub value: Option<&'h str>,
+    /// If so, the key may have been absent before too.
+    pub is_drop: bool,
     pub counters: Option<Counters>,
     /// The operation that saw this version at the highest revision.
     pub last_seen_by: Option<Op>,
@@ -79,6 +81,7 @@ impl<'h> Version<'h> {
             written_by,
             revision,
             value,
+            is_drop: false,
             counters: None,
             last_seen_by: None,
             intact_through: revision,
@@ -128,6 +131,10 @@ impl<'h> Timelines<'h> {
                             Some(Counters { version: entry.version, create_revision: entry.create_revision });
                     }
                     timelines.push(key, version);
+                } else if let Step::Drop(span) = step {
+                    for index in timelines.within(span) {
+                        timelines[index].versions.push(Version { is_drop: true, ..version(None) });
+                    }
                 } else if let Some(Answer::Delete { previous, .. }) =
                     operation.response().map(|r| &r.answers[position])
                 {

@@ -136,8 +136,13 @@ fn changes_of(
     logged: Option<&BTreeMap<Revision, (usize, &Event)>>,
 ) -> Vec<(Window, Option<Op>)> {
     let mut changes = Vec::new();
-    for version in &timeline.versions[1..] {
-        changes.push((version.revision..=version.revision, version.writer()));
+    for (before, version) in timeline.versions.iter().zip(&timeline.versions[1..]) {
+        if !version.is_drop || before.value.is_some() {
+            // A delete of unknown outcome may have come before a drop, and left nothing for it to do.
+            let may_be_earlier = version.is_drop && timeline.may_vanish;
+            let earliest = if may_be_earlier { before.intact_through + 1 } else { version.revision };
+            changes.push((earliest..=version.revision, version.writer()));
+        }
         if let Some(vanishing) = version.vanished {
             changes.push((version.intact_through + 1..=vanishing.by_revision, Some(vanishing.witness)));
         }
@@ -156,7 +161,11 @@ fn check_deletions(timelines: &Timelines, watches: &[Watch], log: &Log) -> Verdi
         for (&revision, &(index, _)) in events.iter().filter(|(_, (_, event))| event.entry.is_none()) {
             let is_possible = timeline.is_some_and(|timeline| {
                 let version = &timeline.versions[timeline.index_at(revision)];
-                let is_known = version.revision == revision && version.value.is_none();
+                let may_have_existed = timeline.versions[timeline.index_at(revision - 1)].value.is_some()
+                    || !timeline.possible_writes.is_empty();
+                let is_known = version.revision == revision
+                    && version.value.is_none()
+                    && (!version.is_drop || may_have_existed);
                 is_known || timeline.possible_writes.iter().any(|write| write.value.is_none())
             });
             let was_absent = events

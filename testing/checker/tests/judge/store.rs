@@ -45,7 +45,7 @@ impl Store {
         let steps = request.branch(self.succeeds(request)).iter().filter_map(|step| match step {
             Step::Read(read) => read.revision.is_none().then(|| (read.span.clone(), false)),
             Step::Put { key, .. } => Some((Span::key(key), true)),
-            Step::Delete(span) => Some((span.clone(), true)),
+            Step::Delete(span) | Step::Drop(span) => Some((span.clone(), true)),
         });
         request.compares.iter().map(|compare| (compare.span.clone(), false)).chain(steps).collect()
     }
@@ -87,6 +87,13 @@ impl Store {
                 };
                 self.versions.entry(key.clone()).or_default().push((revision, Some(entry)));
                 Answer::Put { previous: previous.filter(|_| *asked) }
+            }
+            Step::Drop(span) => {
+                self.mark(span.clone(), revision);
+                for (_, versions) in self.versions.range_mut(span.start.clone()..span.end.clone()) {
+                    versions.push((revision, None));
+                }
+                Answer::Drop
             }
             Step::Delete(span) => {
                 let previous = self.entries(span, Revision::MAX);

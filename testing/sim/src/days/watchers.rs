@@ -53,7 +53,8 @@ impl Watchers {
         let watcher = &mut self.watchers[number];
         let position =
             watcher.progress.last().map_or(FollowFrom::Now, |&(after, _)| FollowFrom::After(after));
-        let topic = Topic { range: SiteKey::encode_range(&self.keys), with_previous: false };
+        let topic =
+            Topic { range: SiteKey::encode_range(&self.keys), with_previous: false, with_ranges: false };
         watcher.asked_at = world.now();
         let call = world.follow_unrecorded(watcher.via, Follow { topic, position }, 2 * LONGEST_SILENCE);
         self.open.insert(call, number);

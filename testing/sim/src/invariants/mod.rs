@@ -99,6 +99,7 @@ impl RingRecord {
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => resolved.check_write(key, at, is_deletion),
+            Fact::Dropped { range, at } => resolved.check_drop(range, at),
             Fact::Resolved { range, from, to, history_gc_ts } => {
                 resolved.check_advance(node, range, from, to, history_gc_ts)
             }

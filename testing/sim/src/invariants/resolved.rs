@@ -13,6 +13,8 @@ pub struct ResolvedTimestamps {
     /// Those from before a recovery that has given writes up. A copy may have merged one before any node applies it again.
     inherited: BTreeSet<(Timestamp, Key)>,
     last_deletions: BTreeMap<Key, Timestamp>,
+    drops: BTreeSet<(Timestamp, KeyRange)>,
+    inherited_drops: BTreeSet<(Timestamp, KeyRange)>,
     /// Every resolved timestamp that some replica has reached.
     reached: BTreeMap<Timestamp, Vec<KeyRange>>,
 }
@@ -20,7 +22,8 @@ pub struct ResolvedTimestamps {
 impl ResolvedTimestamps {
     pub fn after_a_loss(&self) -> Self {
         let inherited = &self.writes | &self.inherited;
-        Self { inherited, last_deletions: self.last_deletions.clone(), ..Self::default() }
+        let inherited_drops = &self.drops | &self.inherited_drops;
+        Self { inherited, inherited_drops, last_deletions: self.last_deletions.clone(), ..Self::default() }
     }
 
     /// A write that no node had applied before must lie above every resolved timestamp.
@@ -28,16 +31,34 @@ impl ResolvedTimestamps {
         if !self.writes.insert((at, key.clone())) || self.inherited.contains(&(at, key.clone())) {
             return Ok(());
         }
-        for (resolved_ts, ranges) in self.reached.range(at..) {
-            if ranges.iter().any(|range| range.contains(&key)) {
-                return Err(format!(
-                    "{key:?} is written at {at:?}, but a copy had the resolved timestamp {resolved_ts:?} already"
-                ));
-            }
-        }
+        self.check_unresolved(&KeyRange::single(&key), at)?;
         if is_deletion {
             let last = self.last_deletions.entry(key).or_default();
             *last = at.max(*last);
+        }
+        Ok(())
+    }
+
+    /// Each node may apply a drop in other pieces, and only the first that is heard of is checked.
+    pub fn check_drop(&mut self, range: KeyRange, at: Timestamp) -> Result<(), String> {
+        if self.inherited_drops.iter().any(|(known, _)| *known == at) {
+            self.inherited_drops.insert((at, range));
+            return Ok(());
+        }
+        if self.drops.iter().all(|(known, _)| *known != at) {
+            self.check_unresolved(&range, at)?;
+        }
+        self.drops.insert((at, range));
+        Ok(())
+    }
+
+    fn check_unresolved(&self, written: &KeyRange, at: Timestamp) -> Result<(), String> {
+        for (resolved_ts, ranges) in self.reached.range(at..) {
+            if ranges.iter().any(|range| range.overlaps(written)) {
+                return Err(format!(
+                    "{written:?} is written at {at:?}, but a copy had the resolved timestamp {resolved_ts:?} already"
+                ));
+            }
         }
         Ok(())
     }
@@ -61,6 +82,13 @@ impl ResolvedTimestamps {
                 ));
             }
         }
+        for (at, dropped) in self.drops.iter().filter(|(at, _)| from.max(history_gc_ts) < *at && *at <= to) {
+            if dropped.overlaps(&range) && !node.has_range_tombstone(&dropped.intersect(&range), *at) {
+                return Err(format!(
+                    "its resolved timestamp is {to:?}, but it lacks the drop of {dropped:?} at {at:?}"
+                ));
+            }
+        }
         let ranges = self.reached.entry(to).or_default();
         if !ranges.contains(&range) {
             ranges.push(range);
@@ -70,7 +98,11 @@ impl ResolvedTimestamps {
 
     /// Nobody may read such a version, and the copy's source may have collected it.
     fn is_replaced(&self, key: &Key, at: Timestamp, history_gc_ts: Timestamp) -> bool {
+        let mut drops = self.drops.iter().chain(&self.inherited_drops);
         let later = self.writes.range((at.next(), Key::new())..);
         later.take_while(|(at, _)| *at <= history_gc_ts).any(|(_, written)| written == key)
+            || drops.any(|(dropped_at, range)| {
+                at < *dropped_at && *dropped_at <= history_gc_ts && range.contains(key)
+            })
     }
 }

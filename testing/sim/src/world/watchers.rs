@@ -173,7 +173,11 @@ impl World {
             .watch
             .map_or(FollowFrom::Now, |watch| position(Timestamp(record[watch].through() as u64)));
         watcher.asked_at = self.now;
-        let topic = Topic { range: translate::range(&watcher.span), with_previous: watcher.with_previous };
+        let topic = Topic {
+            range: translate::range(&watcher.span),
+            with_previous: watcher.with_previous,
+            with_ranges: false,
+        };
         let call = CallId(FIRST_CALL + number as u64);
         self.feed(via, Input::Follow { call, follow: Follow { topic, position }, timeout });
     }

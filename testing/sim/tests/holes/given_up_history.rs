@@ -40,7 +40,7 @@ fn give_up(ring: &mut Scenario, first: usize, meanwhile: impl FnOnce(&mut Scenar
 }
 
 fn can_follow(ring: &mut Scenario, after: Revision) -> bool {
-    let topic = Topic { range: KeyRange::new("a", "z"), with_previous: false };
+    let topic = Topic { range: KeyRange::new("a", "z"), with_previous: false, with_ranges: false };
     let position = FollowFrom::PromptlyAfter(Timestamp(after.cast_unsigned()));
     ring.follow_unrecorded(SURVIVOR, Follow { topic, position }, PROMISE);
     ring.run_for(PROMISE);

@@ -65,7 +65,7 @@ impl Damaged {
 
     fn assert_has_history(&mut self) {
         assert!(self.can_read("m31"), "a healthy segment has lost its history");
-        let topic = Topic { range: KeyRange::new("m31", "z"), with_previous: true };
+        let topic = Topic { range: KeyRange::new("m31", "z"), with_previous: true, with_ranges: false };
         let position = FollowFrom::PromptlyAfter(Timestamp(self.revision.cast_unsigned()));
         let via = self.ring.running()[0];
         self.ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
@@ -156,7 +156,7 @@ fn a_member_that_has_leapt_alone_does_not_end_its_groups_history() {
     let read = Step::Read(Read { revision: Some(revision), ..Read::of(Span::key("k")) });
     for via in ring.running() {
         assert!(answer(&mut ring, via, read.clone()).is_some(), "the history has ended early at {via:?}");
-        let topic = Topic { range: KeyRange::new("a", "z"), with_previous: true };
+        let topic = Topic { range: KeyRange::new("a", "z"), with_previous: true, with_ranges: false };
         let position = FollowFrom::PromptlyAfter(Timestamp(revision.cast_unsigned()));
         ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
         ring.run_for(SECOND);

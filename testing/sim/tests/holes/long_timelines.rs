@@ -96,7 +96,7 @@ fn a_watch_passes_a_long_history_in_short_turns() {
 
     ring.max_scans_a_turn = SECONDS / 2;
     while after < last {
-        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false };
+        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false, with_ranges: false };
         ring.follow_unrecorded(MachineId(0), Follow { topic, position: FollowFrom::After(after) }, PROMISE);
         ring.run_for(SECOND);
         (_, after) = ring.next_progress().expect("the watch should advance");
@@ -119,7 +119,7 @@ fn a_distant_watch_keeps_hearing_of_progress_in_a_long_history() {
 
     ring.intercept(|it| if it.carries(RequestKind::Changes) { Fate::Hold } else { Fate::Deliver });
     while after < last {
-        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false };
+        let topic = Topic { range: KeyRange::new("y", "zz"), with_previous: false, with_ranges: false };
         ring.follow_unrecorded(MachineId(0), Follow { topic, position: FollowFrom::After(after) }, PROMISE);
         let progress = (0..10).find_map(|_| {
             ring.run_for(SECOND);

@@ -300,7 +300,7 @@ fn a_watch_of_the_largest_values_does_not_flood_its_line() {
     let via = MachineId(4);
     ring.limit_line(via, BITS_A_SECOND);
     while after < last {
-        let topic = Topic { range: KeyRange::new("a", "c"), with_previous: false };
+        let topic = Topic { range: KeyRange::new("a", "c"), with_previous: false, with_ranges: false };
         ring.follow_unrecorded(via, Follow { topic, position: FollowFrom::After(after) }, 3 * PROMISE);
         ring.run_for(3 * PROMISE);
         (_, after) = ring.next_progress().expect("the watch should advance");

@@ -49,7 +49,7 @@ impl Backend for OneValue {
     async fn follow(&self, follow: Follow, _: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
         match follow.position {
             FollowFrom::After(after) if after < WRITTEN => {
-                let changes = vec![KeyChange { entry: entry(), previous: None }];
+                let changes = vec![KeyChange { entry: entry(), previous: None, end: None }];
                 Ok(Arc::new(ChangeBatch::new(after, WRITTEN, changes)))
             }
             _ => std::future::pending().await,

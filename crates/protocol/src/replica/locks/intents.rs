@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::table::{Lock, Locks};
 use crate::io::Io;
+use crate::types::store::encode;
 use crate::types::{
     Bug, Change, Direction, Incarnation, Key, KeyRange, Sender, Source, Table, Timestamp, Value, decode,
     encoded_size,
@@ -26,6 +27,7 @@ pub(crate) struct Intents {
     /// Those of them that have expired, which are seldom any.
     expired: BTreeSet<IntentKey>,
     write_locks: Locks,
+    range_write_locks: Vec<(KeyRange, Lock)>,
     intention_locks: Locks,
     key_read_locks: Locks,
     range_read_locks: Vec<(KeyRange, TxnId)>,
@@ -50,7 +52,7 @@ impl Intents {
     pub fn load(io: &Io) -> Self {
         let mut intents = Self::default();
         io.disk.store().scan(Table::Intents, &[], None, Direction::Ascending, &mut |_, record| {
-            intents.index(Intent { arrived: io.now, ..decode(record) });
+            intents.index(Intent { arrived: io.now, ..Intent::from_record(record) });
             ControlFlow::Continue(())
         });
         intents
@@ -116,13 +118,18 @@ impl Intents {
             for root in &intent.part.roots {
                 self.intention_locks.take(root, &lock);
             }
+            for (range, held) in &mut self.range_write_locks {
+                if held.id == id && intent.part.scope.covers(range) {
+                    *held = lock.clone();
+                }
+            }
         }
     }
 
     /// The writers that a snapshot of `range` has to reckon with. They include all who write under a cover whose root
     /// lies there.
     pub fn writers_in<'a>(&'a self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
-        self.write_locks.within(range).chain(self.intention_locks.within(range))
+        self.write_locks_in(range).chain(self.intention_locks.within(range))
     }
 
     /// Only the writers that change keys in `range`.
@@ -130,10 +137,19 @@ impl Intents {
         &'a self,
         range: &KeyRange,
     ) -> impl DoubleEndedIterator<Item = &'a Lock> + use<'a> {
-        self.write_locks.within(range)
+        self.write_locks.within(range).chain(self.range_locks_over(range))
     }
 
-    /// The same, each with the key that it locks.
+    /// Those of them that write whole ranges.
+    pub fn range_locks_over(&self, range: &KeyRange) -> Vec<&Lock> {
+        self.range_write_locks
+            .iter()
+            .filter(|(locked, _)| locked.overlaps(range))
+            .map(|(_, lock)| lock)
+            .collect()
+    }
+
+    /// The others, each with the key that it locks.
     pub fn locked_keys_in<'a>(
         &'a self,
         range: &KeyRange,
@@ -141,7 +157,7 @@ impl Intents {
         self.write_locks.with_keys(range)
     }
 
-    /// The keys in `range` that an undecided writer may change at or below `at`.
+    /// The single keys in `range` that an undecided writer may change at or below `at`.
     pub fn keys_written_by<'a>(
         &'a self,
         range: &KeyRange,
@@ -150,19 +166,27 @@ impl Intents {
         self.locked_keys_in(range).filter(move |(_, lock)| lock.earliest <= at).map(|(key, _)| key)
     }
 
-    pub fn writers_of(&self, key: &Key) -> &[Lock] {
-        self.write_locks.on(key)
+    /// Whether an undecided writer of a whole range may change some of `range` at or below `at`.
+    pub fn is_range_written_by(&self, range: &KeyRange, at: Timestamp) -> bool {
+        self.range_locks_over(range).iter().any(|lock| lock.earliest <= at)
+    }
+
+    pub fn writers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Lock> + Clone {
+        let of_ranges = self.range_write_locks.iter().filter(|(range, _)| range.contains(key));
+        self.write_locks.on(key).iter().chain(of_ranges.map(|(_, lock)| lock))
     }
 
     /// The most senior of the other transactions whose locks conflict with `part`: when it was first tried, and its
     /// id.
     pub fn most_senior_in_the_way(&self, id: TxnId, part: &TxnPart) -> Option<(Timestamp, TxnId)> {
         let written = part.writes.iter().map(|Write { key, .. }| key);
-        let on_keys =
-            written.flat_map(|key| self.write_locks.on(key).iter().chain(self.key_read_locks.on(key)));
+        let on_keys = written.flat_map(|key| self.writers_of(key).chain(self.key_read_locks.on(key)));
         let on_ranges =
-            self.range_read_locks.iter().filter(|(range, _)| !part.writes_within(range).is_empty());
-        let against_writes = on_keys.map(|lock| lock.id).chain(on_ranges.map(|&(_, reader)| reader));
+            self.range_read_locks.iter().filter(|(range, _)| part.changed_key_in(range).is_some());
+        let in_ranges = (part.ranges.iter())
+            .flat_map(|it| self.write_locks_in(&it.range).chain(self.key_read_locks.within(&it.range)));
+        let against_writes =
+            on_keys.chain(in_ranges).map(|lock| lock.id).chain(on_ranges.map(|&(_, reader)| reader));
         let writers = part.reads.iter().flat_map(|read| self.write_locks_in(&read.range)).map(|lock| lock.id);
         let others = writers.chain(against_writes).filter(|&holder| holder != id);
         others
@@ -176,7 +200,7 @@ impl Intents {
     /// the same members count too, since they fail together anyway. In a small ring, that is all of them.
     pub fn is_residue_taken(&self, io: &Io, prepare: &Prepare, view: &View) -> bool {
         let Prepare { id, part, stamper, .. } = prepare;
-        if part.writes.is_empty() || io.planted(Bug::ShareResidues) || io.planted(Bug::NoResidues) {
+        if part.changed_key().is_none() || io.planted(Bug::ShareResidues) || io.planted(Bug::NoResidues) {
             return false;
         }
         let (low_bits, sequencer) = residue_bucket(*id, stamper);
@@ -206,7 +230,7 @@ impl Intents {
     /// Adds whatever part of the intent is not here yet.
     pub fn insert(&mut self, io: &mut Io, intent: Intent) {
         if io.planted(Bug::DropBareIntentionLock)
-            && intent.part.writes.is_empty()
+            && intent.part.changed_key().is_none()
             && intent.part.reads.is_empty()
         {
             return;
@@ -219,7 +243,7 @@ impl Intents {
             }
             return;
         }
-        io.disk.write(vec![Change::put(Table::Intents, intent.table_key(), &intent)]);
+        io.disk.write(vec![intent.record()]);
         self.index(intent);
     }
 
@@ -235,7 +259,7 @@ impl Intents {
             batch.push(Change::Delete { table: Table::Intents, key: intent.table_key() });
             if !range.covers(&intent.part.scope) {
                 for rest in intent.without(range) {
-                    batch.push(Change::put(Table::Intents, rest.table_key(), &rest));
+                    batch.push(rest.record());
                     self.index(rest);
                 }
                 intent.part = intent.part.within(range);
@@ -250,6 +274,7 @@ impl Intents {
         let lock = intent.lock(&mut self.last_stamper);
         intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
         intent.part.roots.iter().for_each(|root| self.intention_locks.take(root, &lock));
+        self.range_write_locks.extend(intent.part.ranges.iter().map(|it| (it.range.clone(), lock.clone())));
         for Observation { range, .. } in &intent.part.reads {
             match range.only_key() {
                 Some(key) if self.write_locks.on(key).iter().any(|holder| holder.id == id) => {}
@@ -257,7 +282,7 @@ impl Intents {
                 None => self.range_read_locks.push((range.clone(), id)),
             }
         }
-        if !intent.part.writes.is_empty() {
+        if intent.part.changed_key().is_some() {
             self.residue_locks
                 .entry(residue_bucket(id, &intent.stamper))
                 .or_default()
@@ -287,6 +312,7 @@ impl Intents {
         for key in part.reads.iter().filter_map(|read| read.range.only_key()) {
             self.key_read_locks.release(key, *id);
         }
+        self.range_write_locks.retain(|(range, lock)| lock.id != *id || !part.scope.covers(range));
         self.range_read_locks.retain(|(range, reader)| reader != id || !part.scope.covers(range));
     }
 }
@@ -298,6 +324,38 @@ impl Intent {
 
     pub fn within(&self, range: &KeyRange) -> Intent {
         Intent { anchor: self.anchor.clone(), part: self.part.within(range), ..*self }
+    }
+
+    /// The ranges come last, and only if there are any, since disk format 10 has none.
+    pub fn encode(&self) -> Vec<u8> {
+        let Intent {
+            id, anchor, epoch, part: TxnPart { scope, reads, writes, roots, ranges }, stamper, ..
+        } = self;
+        let fields = (id, anchor, epoch, scope, reads, writes, roots, stamper);
+        if ranges.is_empty() { encode(&fields) } else { encode(&(fields, ranges)) }
+    }
+
+    fn record(&self) -> Change {
+        Change::Put { table: Table::Intents, key: self.table_key(), value: self.encode().into() }
+    }
+
+    fn from_record(record: &[u8]) -> Self {
+        const NO_RANGES: &[u8] = &[0];
+        let (id, anchor, epoch, scope, reads, writes, roots, stamper, ranges) =
+            decode(&[record, NO_RANGES].concat());
+        Self {
+            id,
+            anchor,
+            coordinator: None,
+            epoch,
+            part: TxnPart { scope, reads, writes, roots, ranges },
+            stamper,
+            earliest: Timestamp::ZERO,
+            first_tried: Timestamp::ZERO,
+            arrived: Default::default(),
+            has_blocked: false,
+            expired: false,
+        }
     }
 
     /// Its writes, and where their values lie in its record.
@@ -325,7 +383,7 @@ impl Intent {
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
         let rests = self.part.scope.without(range).map(|rest| self.within(&rest));
         rests
-            .filter(|rest| !rest.part.reads.is_empty() || rest.part.written_keys().next().is_some())
+            .filter(|rest| !rest.part.reads.is_empty() || !rest.part.only_reads())
             .collect::<Vec<_>>()
             .into_iter()
     }

@@ -83,7 +83,7 @@ impl<'a> FirstVersions<'a> {
 }
 
 /// The timestamp of the first version above `at`, and the head of the stored version before that one.
-pub(super) fn step_over(
+pub(in crate::replica) fn step_over(
     store: &dyn Store,
     key: &[u8],
     mut later: Timestamp,

@@ -1,4 +1,4 @@
-//! The tombstone runs that a node knows, in memory and on its disk.
+//! The runs of keys of one kind that a node knows, in memory and on its disk.
 //!
 //! The disk has all the runs as they were when they were last saved, since each saving is one batch.
 
@@ -8,10 +8,13 @@ use std::ops::{ControlFlow, Deref};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::types::keys::prefix_range;
 use crate::types::{Change, Direction, Key, KeyRange, RangeMap, Ranged, Store, Table, decode};
 
-const PREFIX: &[u8] = b"tombstones/";
-const PREFIX_END: &[u8] = b"tombstones0";
+pub(super) trait SavedRun: Ranged + PartialEq + Serialize + DeserializeOwned {
+    /// Of its rows in `Meta`.
+    const PREFIX: &'static [u8];
+}
 
 #[derive(Debug)]
 pub(super) struct RunTable<Run> {
@@ -22,13 +25,20 @@ pub(super) struct RunTable<Run> {
     unsaved: BTreeSet<Key>,
 }
 
-impl<Run: Ranged + PartialEq + Serialize + DeserializeOwned> RunTable<Run> {
+impl<Run: SavedRun> RunTable<Run> {
     pub fn load(store: &dyn Store) -> Self {
         let mut runs = RangeMap::<Run>::default();
-        store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, record| {
-            runs.insert(decode(record));
-            ControlFlow::Continue(())
-        });
+        let end = prefix_range(Run::PREFIX).end;
+        store.scan(
+            Table::Meta,
+            Run::PREFIX,
+            end.key().map(|end| &end[..]),
+            Direction::Ascending,
+            &mut |_, record| {
+                runs.insert(decode(record));
+                ControlFlow::Continue(())
+            },
+        );
         let saved = runs.iter().map(|run| (run.range().start.clone(), run.clone())).collect();
         Self { runs, saved, unsaved: BTreeSet::new() }
     }
@@ -56,7 +66,7 @@ impl<Run: Ranged + PartialEq + Serialize + DeserializeOwned> RunTable<Run> {
     }
 
     fn save_at(&mut self, start: Key) -> Change {
-        let key = [PREFIX, &start].concat();
+        let key = [Run::PREFIX, &start].concat();
         let Some(run) = self.beginning_at(&start).cloned() else {
             self.saved.remove(&start);
             return Change::Delete { table: Table::Meta, key };

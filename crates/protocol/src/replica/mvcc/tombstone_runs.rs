@@ -1,5 +1,7 @@
 //! Long runs of keys in which this node's disk has nothing but tombstones, so that a scan can hop over them.
 //!
+//! A row that a range tombstone hides counts as a tombstone, so the stores that are passed in must be masked.
+//!
 //! A run is always true of the newest versions: it is learned by walking them, and split wherever a key is written.
 //! Garbage collection only takes rows away. Forgetting a run costs a walk, so runs are saved too. A split is saved before
 //! the version that causes it is written, and a crash keeps a prefix of the writes, so the saved runs are as true.
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout::parse;
-use super::run_table::RunTable;
+use super::run_table::{RunTable, SavedRun};
 use super::versions::scan_current;
 use crate::types::{Change, Direction, Key, KeyRange, Ranged, Store, Timestamp, Tuning};
 use crate::wire::Row;
@@ -21,6 +23,8 @@ const MAX_RUNS: usize = 4096;
 const RUNS_PER_REPLY: usize = 64;
 /// How far a deletion looks to each side, as a multiple of the length of a long run.
 const LOOK_AROUND: usize = 16;
+/// Nobody has counted the rows of a dropped range. They may be a whole segment, so its run is among the last to be forgotten.
+const DROPPED_ROWS: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TombstoneRun {
@@ -44,6 +48,10 @@ impl Ranged for TombstoneRun {
         }
         self.range = range;
     }
+}
+
+impl SavedRun for TombstoneRun {
+    const PREFIX: &'static [u8] = b"tombstones/";
 }
 
 impl TombstoneRun {
@@ -98,16 +106,33 @@ impl TombstoneRuns {
         self.known.take_unsaved()
     }
 
+    /// For a range in which every stored version is hidden by a range tombstone at `at`. The batch saves the run.
+    #[must_use]
+    pub fn note_dropped(&mut self, range: KeyRange, at: Timestamp) -> Vec<Change> {
+        self.remember(TombstoneRun { range, latest: at, earliest: at, rows: DROPPED_ROWS });
+        self.known.take_unsaved()
+    }
+
     /// A key that a scan would wrongly hop over.
     #[cfg(feature = "invariants")]
-    pub fn hidden_key(&self, store: &dyn Store) -> Option<Key> {
+    pub fn hidden_key(
+        &self,
+        store: &dyn Store,
+        dropped: &super::range_tombstones::RangeTombstones,
+    ) -> Option<Key> {
         self.known.iter().find_map(|run| {
             let mut hidden = None;
-            scan_current(store, &run.range, Direction::Ascending, |key, record| {
-                let version = parse(record).0;
-                hidden = (version.is_live() || version.at > run.latest).then(|| Key::copy_from_slice(key));
-                go_on_if(hidden.is_none())
-            });
+            scan_current(
+                &dropped.mask(store, run.latest),
+                &run.range,
+                Direction::Ascending,
+                |key, record| {
+                    let version = parse(record).0;
+                    hidden =
+                        (version.is_live() || version.at > run.latest).then(|| Key::copy_from_slice(key));
+                    go_on_if(hidden.is_none())
+                },
+            );
             hidden
         })
     }

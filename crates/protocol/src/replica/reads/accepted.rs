@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use super::parked::PendingReply;
 use crate::io::Io;
-use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
 use crate::replica::state::Replica;
 use crate::types::{Bug, Direction, Key};
@@ -68,7 +67,7 @@ impl Participant {
         let decision = self.own_acceptances.in_view(&replica.view, id)?;
         let write = self.intents.of(id).find_map(|intent| intent.part.write_of(key))?;
         let row = decision.row(write).filter(|row| row.version.is_live())?;
-        let stored_at = newest(io, key).map(|version| version.at).unwrap_or_default();
+        let stored_at = self.newest(io, key).map(|version| version.at).unwrap_or_default();
         let may_be_gone_up_to = replica.cursor().max(replica.watermarks.tombstone_gc_ts);
         let is_newest = row.version.at > stored_at.max(may_be_gone_up_to);
         (is_newest || io.planted(Bug::ShowAcceptedOverTombstone)).then_some(row)

@@ -40,6 +40,12 @@ impl Participant {
         if keys.len() == io.tuning.page_rows || applied.as_ref().is_some_and(|page| page.is_full) {
             return None;
         }
+        // Nobody can list the keys of a range that has been written as a whole.
+        if self.intents.is_range_written_by(range, at)
+            || self.range_tombstones.within(range, above, at).next().is_some()
+        {
+            return None;
+        }
         keys.extend(applied.into_iter().flat_map(|page| page.listed).map(|(key, _)| key));
         Some(RecentKeys { above, keys })
     }
@@ -84,11 +90,13 @@ impl Participant {
             return io.reply(caller, Reply::NotServing);
         }
         self.mark(io, query.at);
-        let counted = count(io.disk.store(), query, io.tuning.count_rows);
+        let counted =
+            count(&self.range_tombstones.mask(io.disk.store(), query.at), query, io.tuning.count_rows);
         replica.stats.traffic.note_read(&query.range.start, counted.tally.keys.min(io.tuning.page_rows));
         let is_counted = |key: &Key| counted.last_key.as_ref().is_none_or(|last| key <= last);
         let is_undecided = query.resolved_ts.is_none()
-            && self.intents.keys_written_by(&query.range, query.at).next().is_some_and(is_counted);
+            && (self.intents.keys_written_by(&query.range, query.at).next().is_some_and(is_counted)
+                || self.intents.is_range_written_by(&query.range, query.at));
         self.reply_marked(io, caller, query.at, Reply::Counted((!is_undecided).then_some(counted)));
     }
 }

@@ -5,11 +5,10 @@ use super::readout::young_from;
 use crate::io::{HotValues, Io};
 use crate::replica::locks::table::ids;
 use crate::replica::mvcc::layout::parse;
-use crate::replica::mvcc::versions::newest;
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
 use crate::replica::state::Replica;
-use crate::types::{Bug, Key, Table, Timestamp, Value};
+use crate::types::{Bug, Key, Store, Table, Timestamp, Value};
 use crate::wire::{Caller, Message, Newest, Reply, TxnId, Version, ViewRef};
 
 impl Participant {
@@ -25,10 +24,10 @@ impl Participant {
         self.mark(io, at);
         let writers = self.intents.writers_of(&key);
         // Such a wait is short, but would be long if the segment cooled and its writers took no stamps.
-        if writers.iter().any(|writer| writer.stamper.is_some()) {
+        if writers.clone().any(|writer| writer.stamper.is_some()) {
             replica.stats.contention.note_waiting_fetch(io.now);
         }
-        let awaited = ids(writers.iter());
+        let awaited = ids(writers);
         if with_value && let Some(&writer) = awaited.last() {
             self.name_pending_value(io, caller, writer, &key);
         }
@@ -133,12 +132,12 @@ impl Participant {
             if !self.may_have_news_of(replica, key) {
                 return Reply::NothingAbove(common);
             }
-            let written = newest(io, key).map_or(tombstone_gc_ts, |version| version.at);
+            let written = self.newest(io, key).map_or(tombstone_gc_ts, |version| version.at);
             if written < young_from(io, at) {
                 return Reply::NothingAbove(written);
             }
         }
-        let record = io.disk.store().get(Table::Current, key);
+        let record = self.range_tombstones.mask(io.disk.store(), Timestamp::MAX).get(Table::Current, key);
         let version = record.as_deref().map(|record| parse(record).0);
         let value = record.map_or_else(Value::new, Version::strip);
         Reply::Newest(Newest {

@@ -21,13 +21,23 @@ pub(crate) struct RecentWrites {
     by_hash: Vec<Timestamp>,
     /// When a whole range was last assumed to have been written.
     unknown: Timestamp,
+    last_range_write: Timestamp,
 }
 
 impl RecentWrites {
     pub fn note_write(&mut self, now: Instant, key: &Key, stamper: &Stamper, clock: Timestamp) {
         self.by_hash.resize(HASH_SLOTS, Timestamp::ZERO);
         self.by_hash[slot_of(key)] = clock;
-        let Some(stamper) = stamper else { return self.unstamped.raise_key(now, key, clock) };
+        self.of(stamper).raise_key(now, key, clock);
+    }
+
+    pub fn note_range_write(&mut self, now: Instant, range: &KeyRange, stamper: &Stamper, clock: Timestamp) {
+        self.last_range_write = clock;
+        self.of(stamper).raise(now, range, clock);
+    }
+
+    fn of(&mut self, stamper: &Stamper) -> &mut LastWrites {
+        let Some(stamper) = stamper else { return &mut self.unstamped };
         let index = self.stamped.iter().position(|(known, _)| known == stamper).unwrap_or_else(|| {
             if self.stamped.len() == MAX_STAMPERS {
                 self.stamped.sort_by_key(|(_, written)| std::cmp::Reverse(written.latest()));
@@ -39,7 +49,7 @@ impl RecentWrites {
             self.stamped.push((*stamper, LastWrites::default()));
             self.stamped.len() - 1
         });
-        self.stamped[index].1.raise_key(now, key, clock);
+        &mut self.stamped[index].1
     }
 
     pub fn note_unknown_writes(&mut self, now: Instant, range: &KeyRange, clock: Timestamp) {
@@ -52,7 +62,10 @@ impl RecentWrites {
     }
 
     pub fn may_have_written(&self, key: &Key, since: Timestamp) -> bool {
-        self.unknown > since || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
+        self.unknown > since
+            || self.by_hash.get(slot_of(key)).is_some_and(|&written| written > since)
+            || self.last_range_write > since
+                && self.stampers_after(&KeyRange::single(key), since).next().is_some()
     }
 
     /// Roughly how many transactions have written in `range` after `since`.

@@ -7,10 +7,11 @@ use super::throttle::Throttle;
 use crate::io::Io;
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
+use crate::replica::mvcc::range_tombstones::RangeTombstones;
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
-use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, Reply, RowWriter, Watermarks};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, RangeTombstone, Reply, RowWriter, Watermarks};
 
 /// What a chunk is made of.
 struct Found {
@@ -37,6 +38,24 @@ impl PullCursor {
         Watermarks { tombstone_gc_ts: own.tombstone_gc_ts.max(self.collected_to), ..own }
     }
 
+    /// Those that go with a chunk which ends at `next`.
+    fn range_tombstones(
+        &self,
+        replica: &Replica,
+        dropped: &RangeTombstones,
+        next: Option<&PullPosition>,
+    ) -> Vec<RangeTombstone> {
+        let PullPosition::Keys(first, _) = &self.from else {
+            return dropped.within(&replica.range, self.after, self.until).collect();
+        };
+        let reached = match next {
+            Some(PullPosition::Keys(key, _)) => KeyRange::ALL.split_after(key, Direction::Ascending).0,
+            _ => KeyRange::ALL,
+        };
+        let ranges = Vec::from_iter(self.ranges_from(replica, first).map(|range| range.intersect(&reached)));
+        ranges.iter().flat_map(|range| dropped.within(range, Timestamp::ZERO, Timestamp::MAX)).collect()
+    }
+
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
         let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
         rows >= tuning.chunk_rows * scale || bytes >= tuning.chunk_bytes * scale
@@ -46,6 +65,7 @@ impl PullCursor {
 pub(crate) fn next_chunk(
     io: &mut Io,
     replica: &Replica,
+    dropped: &RangeTombstones,
     cursor: &PullCursor,
     uplink: &mut Throttle,
 ) -> Reply {
@@ -62,6 +82,7 @@ pub(crate) fn next_chunk(
     let pause = uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk {
         file,
+        range_tombstones: cursor.range_tombstones(replica, dropped, next.as_ref()),
         next,
         watermarks: cursor.watermarks_of(replica),
         clock: io.timestamp(),

@@ -95,7 +95,7 @@ impl Node {
     }
 
     fn collect_garbage(&mut self, segment: usize) -> bool {
-        self.copies[segment].collector.step(&mut self.io, &mut self.server.replicas, &start_of(segment))
+        self.copies[segment].collector.step(&mut self.io, &mut self.server, &start_of(segment))
     }
 
     fn read(&self, key: &Key, at: Timestamp) -> Option<Row> {
@@ -200,6 +200,7 @@ impl Group {
         match next_chunk(
             &mut source.io,
             source.server.replicas.get(key).unwrap(),
+            &source.server.participant.range_tombstones,
             &cursor,
             &mut Throttle::default(),
         ) {

@@ -1,0 +1,118 @@
+//! A replica's side of dropping a range: when it may be locked, and how its tombstone is stored.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use super::mvcc::layout::Timeline;
+use super::mvcc::versions;
+use super::participant::Participant;
+use super::replicas::Replicas;
+use super::state::{Contents, Replica};
+use crate::io::Io;
+use crate::types::{Direction, Key, KeyRange, Table, Timestamp, Value};
+use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
+
+/// A drop rewrites the records of all the earlier ones that it overlaps, so beyond this many it waits for them to be collected.
+const MAX_OVERLAPPED: usize = 4096;
+
+impl Participant {
+    /// The key's newest version, which may be a range's tombstone.
+    pub(super) fn newest(&self, io: &Io, key: &[u8]) -> Option<Version> {
+        versions::newest_in(&self.range_tombstones.mask(io.disk.store(), Timestamp::MAX), key)
+    }
+
+    /// The rows as a reader of the present would see them.
+    pub(super) fn masked<'a>(&self, rows: &'a [Row]) -> Cow<'a, [Row]> {
+        let mut masked = Cow::Borrowed(rows);
+        for (index, Row { key, version, .. }) in rows.iter().enumerate() {
+            if let Some(version) = self.range_tombstones.hiding(key, version.at, Timestamp::MAX) {
+                masked.to_mut()[index] = Row { key: key.clone(), version, value: Value::new() };
+            }
+        }
+        masked
+    }
+
+    pub(super) fn objection_to(&self, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
+        let dropped_after = |after| self.range_tombstones.within(&write.range, after, Timestamp::MAX);
+        if write.since < replica.watermarks.tombstone_gc_ts || dropped_after(write.since).next().is_some() {
+            return Some(Reply::HistoryCollected);
+        }
+        dropped_after(Timestamp::ZERO).nth(MAX_OVERLAPPED).map(|_| Reply::NoRoom)
+    }
+
+    pub(super) fn apply_range(
+        &mut self,
+        io: &mut Io,
+        replicas: &mut Replicas,
+        write: &RangeWrite,
+        decision: &Decision,
+    ) {
+        let Decision::Commit { at, .. } = *decision else { return };
+        let tombstone = RangeTombstone { range: write.range.clone(), at };
+        #[cfg(feature = "invariants")]
+        io.facts.note(|| crate::io::Fact::Dropped { range: write.range.clone(), at });
+        for start in Vec::from_iter(replicas.overlapping(&write.range).map(|it| it.range.start.clone())) {
+            self.apply_tombstone(io, replicas.get_mut(&start).expect("it has just been found"), &tombstone);
+        }
+    }
+
+    /// Stores a range tombstone, unless the cursor shows that it is here already, or not needed.
+    pub(super) fn apply_tombstone(&mut self, io: &mut Io, replica: &mut Replica, tombstone: &RangeTombstone) {
+        let (range, at) = (tombstone.range.intersect(&replica.range), tombstone.at);
+        if replica.contents == Contents::Whole
+            && at > replica.cursor()
+            && self.store_tombstone(io, replica, tombstone)
+        {
+            replica.note_version(io, &range.start, at);
+            self.sleepers.wake_range(io, &range, at);
+            for run in unwritten_since(io, range, at) {
+                io.disk.write(self.tombstone_runs.note_dropped(run, at));
+            }
+        }
+    }
+
+    /// Returns whether it was news.
+    pub(super) fn store_tombstone(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        tombstone: &RangeTombstone,
+    ) -> bool {
+        let (range, at) = (tombstone.range.intersect(&replica.range), tombstone.at);
+        let batch = self.range_tombstones.insert(&RangeTombstone { range, at });
+        if batch.is_empty() {
+            return false;
+        }
+        self.mark(io, at);
+        io.disk.write(batch);
+        replica.last_activity_ts = replica.last_activity_ts.max(at);
+        replica.void_comparison();
+        true
+    }
+}
+
+/// The parts of `range` in which every stored version is below `at`, or none if that takes long to find out. The change
+/// index must reach back to `at`.
+fn unwritten_since(io: &Io, mut range: KeyRange, at: Timestamp) -> Vec<KeyRange> {
+    let mut written = BTreeSet::<Key>::new();
+    let mut allowance = 0..io.tuning.page_rows;
+    let index =
+        Timeline { table: Table::ChangeIndex, range: &range, after: at.previous(), until: Timestamp::MAX };
+    let stopped_at = index.scan(io.disk.store(), &[], |entry| {
+        written.insert(entry.key());
+        if allowance.next().is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    if stopped_at.is_some() {
+        return Vec::new();
+    }
+    let mut parts = Vec::new();
+    for key in written {
+        let below;
+        (below, range) = range.around(&KeyRange::single(&key), Direction::Ascending);
+        parts.push(below);
+    }
+    parts.push(range);
+    parts.retain(|part| !part.is_empty());
+    parts
+}

@@ -1,0 +1,32 @@
+//! Writes of whole ranges, which name none of their keys.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{KeyRange, Timestamp};
+
+/// Deletes every key of a range. It locks them all, whether or not they exist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RangeWrite {
+    pub range: KeyRange,
+    /// It is refused if some of the range may have been dropped after this, so a late repeat does nothing.
+    pub since: Timestamp,
+}
+
+impl RangeWrite {
+    pub fn within(&self, range: &KeyRange) -> Option<Self> {
+        self.range.overlaps(range).then(|| Self { range: self.range.intersect(range), ..self.clone() })
+    }
+}
+
+/// A committed [`RangeWrite`]. It stands for a tombstone at `at` for every key of the range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RangeTombstone {
+    pub range: KeyRange,
+    pub at: Timestamp,
+}
+
+impl RangeTombstone {
+    pub fn hides(&self, key: &[u8], written: Timestamp) -> bool {
+        written < self.at && self.range.contains(key)
+    }
+}

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::request_op::Request;
-use torc_etcd_api::pb::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use torc_etcd_api::pb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use torc_workload::{Listing, Page, Record, Site};
 
@@ -18,7 +18,7 @@ pub trait Requests {
     fn write_request(&self, records: &[Record], mod_revision: i64) -> TxnRequest;
     fn overwrite_request(&self, records: &[Record]) -> TxnRequest;
     /// Deletes the entries that these articles have in the past of recent changes.
-    fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest;
+    fn past_keys_request(&self, articles: &RangeInclusive<u32>) -> RangeRequest;
 }
 
 impl Requests for Site {
@@ -60,8 +60,9 @@ impl Requests for Site {
         TxnRequest { success: records.iter().map(put).collect(), ..Default::default() }
     }
 
-    fn purge_request(&self, articles: &RangeInclusive<u32>) -> DeleteRangeRequest {
-        DeleteRangeRequest {
+    fn past_keys_request(&self, articles: &RangeInclusive<u32>) -> RangeRequest {
+        RangeRequest {
+            keys_only: true,
             key: self.key_at(Listing::Recent, u64::from(*articles.start())).into(),
             range_end: self.key_at(Listing::Recent, u64::from(*articles.end()) + 1).into(),
             ..Default::default()

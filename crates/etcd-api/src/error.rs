@@ -52,6 +52,8 @@ pub enum Invalid {
     RequestId,
     #[error("torc: torc-stale-read must be true or false")]
     StaleRead,
+    #[error("torc: unchanged_since must be positive, and excludes prev_kv and all other operations")]
+    UnchangedSince,
     #[error("etcdserver: request is too large")]
     RequestTooLarge,
     #[error("torc: key is too large; the limit is {MAX_KEY_BYTES} bytes")]
@@ -109,6 +111,7 @@ pub fn refused_for(refusal: Refusal, cause: Option<Cause>) -> Status {
             let cause = "an atomic operation does not suit what is stored";
             return advise(Status::failed_precondition(format!("torc: {refusal}")), cause, Retry::Never);
         }
+        Refusal::RangeChanged => return in_vain(Status::failed_precondition(format!("torc: {refusal}"))),
         Refusal::TooLarge => {
             let [answer, commit, outcome] =
                 [MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_VALUE_BYTES].map(|it| it >> 20);

@@ -61,7 +61,7 @@ fn simple_request() -> impl Strategy<Value = Request> {
         Request::RequestPut(pb::PutRequest { key, value, prev_kv, ignore_value, ..Default::default() })
     });
     let delete = (key(), key(), any::<bool>()).prop_map(|(key, range_end, prev_kv)| {
-        Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv })
+        Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv, unchanged_since: 0 })
     });
     prop_oneof![range().prop_map(Request::RequestRange), put, delete]
 }

@@ -1,10 +1,11 @@
 //! Granting, finding, renewing, inspecting and listing leases.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torc_protocol::api::{Detail, LeaseId, Operation, Read, Refusal, Transaction};
+use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction};
 use torc_protocol::changes::is_leap_ahead;
-use torc_protocol::keys::{Key, KeyRange, prefix_range};
+use torc_protocol::keys::{Key, KeyRange, prefix_range, successor};
 use torc_protocol::reserved::LEASES;
 use torc_protocol::time::Timestamp;
 
@@ -17,6 +18,7 @@ const SHORTEST_TTL: Duration = Duration::from_secs(1);
 /// The same as etcd's, which is some 285 years.
 pub const LONGEST_TTL: Duration = Duration::from_secs(9_000_000_000);
 const LOOKS_PER_SCAN: u32 = 4;
+const KEYS_PER_CHECK: usize = 2048;
 
 /// How a lease stood at `revision`.
 #[derive(Clone, Debug)]
@@ -89,17 +91,55 @@ impl<H: Host> Call<'_, H> {
 
     pub async fn inspect(&self, lease: &Lease, with_keys: bool) -> Result<Standing, Error> {
         let rest = scan_after_leap(lease.ttl);
+        let mut stale = BTreeSet::new();
         loop {
             match self.read_standing(lease, with_keys).await? {
-                Some(standing) => return Ok(standing),
+                Some((standing, mut attachments)) => {
+                    attachments.retain(|it| !stale.contains(&(it.key.clone(), it.modified)));
+                    let found = self.stale_attachments(lease.id, &attachments).await?;
+                    if found.is_empty() {
+                        let keys = attachments.iter().map(|it| attached_key(lease.id, it)).collect();
+                        return Ok(Standing { keys, ..standing });
+                    }
+                    stale.extend(found);
+                }
                 None if self.time_left() > rest => self.host.sleep(rest / LOOKS_PER_SCAN).await,
                 None => return Err(Refusal::Unavailable.into()),
             }
         }
     }
 
-    /// Gives nothing across a leap of the ring's time, where the row's age says nothing. The next scan writes it anew.
-    async fn read_standing(&self, lease: &Lease, with_keys: bool) -> Result<Option<Standing>, Error> {
+    /// A key that is dropped with its range leaves its attachment behind. Gives such rows, each with its timestamp.
+    async fn stale_attachments(
+        &self,
+        id: LeaseId,
+        attachments: &[Entry],
+    ) -> Result<Vec<(Key, Timestamp)>, Refusal> {
+        let read = |range| Operation::Read(Read { detail: Detail::Keys, ..Read::of(range) });
+        let mut stale = Vec::new();
+        for some in attachments.chunks(KEYS_PER_CHECK) {
+            let keys = Vec::from_iter(some.iter().map(|attachment| attached_key(id, attachment)));
+            let rows = KeyRange::new(some[0].key.clone(), successor(&some[some.len() - 1].key));
+            let then =
+                [rows].into_iter().chain(keys.iter().map(|key| KeyRange::single(key))).map(read).collect();
+            let mut pages = pages(self.execute(Transaction { then, ..Transaction::default() }).await?);
+            let rows = pages.next().unwrap_or_default().entries;
+            let detached =
+                keys.iter().zip(pages).filter(|(_, page)| page.entries.iter().all(|it| it.lease != id));
+            let detached = BTreeSet::from_iter(detached.map(|(key, _)| key));
+            let rows = rows.into_iter().filter(|row| detached.contains(&attached_key(id, row)));
+            stale.extend(rows.map(|row| (row.key, row.modified)));
+        }
+        Ok(stale)
+    }
+
+    /// Gives the attachments in place of the keys. It gives nothing across a leap of the ring's time, where the row's age says
+    /// nothing. The next scan writes it anew.
+    async fn read_standing(
+        &self,
+        lease: &Lease,
+        with_keys: bool,
+    ) -> Result<Option<(Standing, Vec<Entry>)>, Error> {
         let mut then = vec![Operation::Read(Read::of(KeyRange::single(&lease.renewal_key())))];
         if with_keys {
             then.push(Operation::Read(Read { detail: Detail::Keys, ..Read::of(lease.id.attachments()) }));
@@ -120,11 +160,8 @@ impl<H: Host> Call<'_, H> {
         if is_leap_ahead(revision, renewal.written) {
             return Ok(None);
         }
-        Ok(Some(Standing {
-            remaining: renewal.remaining_at(revision),
-            keys: entries.map(|attachment| attached_key(lease.id, &attachment)).collect(),
-            revision,
-        }))
+        let standing = Standing { remaining: renewal.remaining_at(revision), keys: Vec::new(), revision };
+        Ok(Some((standing, entries.collect())))
     }
 
     /// In the order in which they would have expired without renewals, much as etcd lists them.

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::Instant;
 
 use torc_etcd_api::ServerTiming;
+use torc_etcd_api::pb::DeleteRangeRequest;
 use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
 use torc_workload::{Page, Stamp};
 
@@ -75,8 +76,12 @@ impl<'a> Visitor<'a> {
     /// Once the past is used up there is nothing to send, which is counted apart like a lost edit.
     pub async fn purge(&self) -> Result<Answer, Miss> {
         let Some((articles, entries)) = self.oracle.begin_purge() else { return Ok(Answer::Conflict) };
-        let answer = self.call(&self.oracle.site.purge_request(&articles)).await?;
-        self.oracle.purge_done(articles, entries, answer.deleted)?;
+        // As `torc delete-range` does it. To etcd, it is an ordinary delete.
+        let look = self.oracle.site.past_keys_request(&articles);
+        let found = self.call(&look).await?;
+        let (key, range_end, unchanged_since) = (look.key, look.range_end, revision(found.header));
+        self.call(&DeleteRangeRequest { key, range_end, prev_kv: false, unchanged_since }).await?;
+        self.oracle.purge_done(articles, entries, found.count)?;
         Ok(Answer::Served)
     }
 

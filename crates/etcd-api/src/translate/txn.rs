@@ -24,6 +24,9 @@ impl Call for pb::TxnRequest {
         {
             return Err(Invalid::TooManyRanges);
         }
+        if [&self.success, &self.failure].iter().any(|it| drops_a_range(it) && size(it) > 1) {
+            return Err(Invalid::UnchangedSince);
+        }
         let transaction = translate(self, &|_| Vec::new())?;
         overlap::check(&self.success)?;
         overlap::check(&self.failure)?;
@@ -91,6 +94,14 @@ fn ranges(branch: &[pb::RequestOp]) -> usize {
         Request::RequestTxn(txn) => ranges(&txn.success) + ranges(&txn.failure),
     });
     ranges.sum()
+}
+
+fn drops_a_range(branch: &[pb::RequestOp]) -> bool {
+    branch.iter().any(|step| match &step.request {
+        Some(Request::RequestDeleteRange(delete)) => delete.unchanged_since != 0,
+        Some(Request::RequestTxn(txn)) => drops_a_range(&txn.success) || drops_a_range(&txn.failure),
+        _ => false,
+    })
 }
 
 fn asks_for_front(txn: &pb::TxnRequest) -> bool {

@@ -3,6 +3,7 @@
 use torc_protocol::api::{Effect, LeaseId, MAX_VALUE_BYTES, Operation, Read};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::escape;
+use torc_protocol::time::Timestamp;
 
 use super::{Effects, Step, check_key, key_range, key_value};
 use crate::error::Invalid;
@@ -60,6 +61,14 @@ impl Step for pb::DeleteRangeRequest {
 
     fn plan(&self, branch: &mut Vec<Operation>) -> Result<(), Invalid> {
         let range = key_range(&self.key, &self.range_end)?;
+        if self.unchanged_since != 0 {
+            let since = u64::try_from(self.unchanged_since).ok().filter(|_| !self.prev_kv);
+            branch.push(Operation::DropRange {
+                range,
+                since: Timestamp(since.ok_or(Invalid::UnchangedSince)?),
+            });
+            return Ok(());
+        }
         if self.prev_kv {
             branch.push(Operation::Read(Read::of(range.clone())));
         }

@@ -10,7 +10,7 @@ use super::participant::Participant;
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
 use crate::io::Io;
-use crate::types::{Direction, Key, KeyRange, Table, Timestamp, Value};
+use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Value};
 use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
 
 /// A drop rewrites the records of all the earlier ones that it overlaps, so beyond this many it waits for them to be collected.
@@ -33,9 +33,12 @@ impl Participant {
         masked
     }
 
-    pub(super) fn objection_to(&self, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
+    pub(super) fn objection_to(&self, io: &Io, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
         let dropped_after = |after| self.range_tombstones.within(&write.range, after, Timestamp::MAX);
-        if write.since < replica.watermarks.tombstone_gc_ts || dropped_after(write.since).next().is_some() {
+        if write.since < replica.watermarks.tombstone_gc_ts
+            || dropped_after(write.since).next().is_some()
+            || may_have_changed(io.disk.store(), write)
+        {
             return Some(Reply::HistoryCollected);
         }
         dropped_after(Timestamp::ZERO).nth(MAX_OVERLAPPED).map(|_| Reply::NoRoom)
@@ -90,6 +93,17 @@ impl Participant {
         replica.void_comparison();
         true
     }
+}
+
+/// The search gives up after about a minute's worth of the change index.
+pub(super) fn may_have_changed(store: &dyn Store, write: &RangeWrite) -> bool {
+    let index = Timeline {
+        table: Table::ChangeIndex,
+        range: &write.range,
+        after: write.since,
+        until: Timestamp::MAX,
+    };
+    index.scan(store, &[], |_| ControlFlow::Break(())).is_some()
 }
 
 /// The parts of `range` in which every stored version is below `at`, or none if that takes long to find out. The change

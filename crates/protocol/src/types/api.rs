@@ -178,7 +178,7 @@ pub enum Operation {
     },
     /// Deletes a range without reading or counting its keys. No other operation of the transaction may touch the range.
     ///
-    /// It is refused as collected if some of the range has been dropped after `since`, or if that is too long ago to tell.
+    /// It is refused if the range may have been written after `since`, so it deletes just what a read at `since` finds.
     DropRange {
         range: KeyRange,
         since: Timestamp,
@@ -324,4 +324,6 @@ pub enum Refusal {
     AppendTooLong,
     #[error("the key with the counter's next number exists already; nothing was changed")]
     NumberTaken,
+    #[error("the range has been written since that revision, or that is too long ago to tell")]
+    RangeChanged,
 }

@@ -8,7 +8,7 @@ use crate::types::{KeyRange, Timestamp};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RangeWrite {
     pub range: KeyRange,
-    /// It is refused if some of the range may have been dropped after this, so a late repeat does nothing.
+    /// It is refused if the range may have been written after this, so a late copy does nothing.
     pub since: Timestamp,
 }
 

@@ -7,6 +7,7 @@ pub mod backup;
 mod changes;
 pub mod delete_range;
 pub mod dump;
+mod dropper;
 mod full;
 pub mod import;
 mod input;

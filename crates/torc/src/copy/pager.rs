@@ -83,11 +83,11 @@ async fn page(store: &Store, request: &mut pb::RangeRequest) -> Result<pb::Range
 }
 
 /// Either the node says so, or the decoder here.
-fn is_too_large(failure: &tonic::Status) -> bool {
+pub fn is_too_large(failure: &tonic::Status) -> bool {
     failure.message().contains("too large")
 }
 
-fn request_for(range: &KeyRange) -> pb::RangeRequest {
+pub fn request_for(range: &KeyRange) -> pb::RangeRequest {
     let range_end = range.end.key().cloned().map_or(ZERO, Into::into);
     pb::RangeRequest { key: range.start.clone().into(), range_end, ..Default::default() }
 }

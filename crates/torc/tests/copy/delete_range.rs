@@ -20,7 +20,12 @@ async fn deletes_what_one_request_cannot_while_a_node_dies_and_nothing_beside_it
         send(txn((0..100).map(|number| put(format!("log/{:<4000}", batch * 100 + number), "")))).await;
     }
 
-    let whole = DeleteRangeRequest { key: "log/".into(), range_end: "log0".into(), prev_kv: false };
+    let whole = DeleteRangeRequest {
+        key: "log/".into(),
+        range_end: "log0".into(),
+        prev_kv: false,
+        unchanged_since: 0,
+    };
     let refusal = client.call(Transport::Grpc, &Request::RequestDeleteRange(whole)).await.unwrap_err();
     assert!(refusal.code == Code::InvalidArgument && refusal.message.contains("torc delete-range"));
 

@@ -36,7 +36,7 @@ async fn restores_only_a_whole_file_and_overwrites_nothing() {
     assert!(run(endpoint, &["backup", &path("whole")]).await.unwrap_err().contains("exists already"));
     assert!(run(endpoint, &["restore", &path("whole")]).await.unwrap_err().contains("not empty"));
 
-    let all = DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false };
+    let all = DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false, unchanged_since: 0 };
     send(Request::RequestDeleteRange(all)).await;
     let mut bytes = fs::read(path("whole")).unwrap();
     fs::write(path("short"), &bytes[..bytes.len() - 1]).unwrap();
@@ -121,7 +121,7 @@ async fn a_late_copy_of_a_write_does_not_bring_a_deleted_key_back() {
     let endpoint = fleet.endpoint();
     let archive = include_bytes!("../../src/copy/archive/format-1.torc");
     run_with_input(proxy, &["restore", "-"], archive).await.unwrap();
-    let all = DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false };
+    let all = DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false, unchanged_since: 0 };
     Client::new(endpoint).call(Transport::Grpc, &Request::RequestDeleteRange(all)).await.unwrap();
 
     // All that the command has sent with that value arrives once more, as if a node had hung with it.

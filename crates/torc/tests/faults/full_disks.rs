@@ -101,8 +101,12 @@ mod as_root {
         }
 
         async fn delete(&self, key: Bytes, range_end: Bytes) {
-            let delete =
-                Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv: false });
+            let delete = Request::RequestDeleteRange(pb::DeleteRangeRequest {
+                key,
+                range_end,
+                prev_kv: false,
+                unchanged_since: 0,
+            });
             eventually(async || self.call(&delete).await).await;
         }
 

@@ -124,7 +124,7 @@ impl Generator {
         if self.puts_may_need_key && range_end == ZERO {
             range_end.clear();
         }
-        pb::DeleteRangeRequest { key, range_end, prev_kv: self.chance(0.4) }
+        pb::DeleteRangeRequest { key, range_end, prev_kv: self.chance(0.4), unchanged_since: 0 }
     }
 
     /// Has exactly one fault, as the stores need not agree on which of two to report.

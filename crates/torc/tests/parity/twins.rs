@@ -81,7 +81,8 @@ impl Twins {
 
     pub async fn clear(&mut self) {
         self.compare_data().await;
-        let delete = pb::DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false };
+        let delete =
+            pb::DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false, unchanged_since: 0 };
         self.send(Request::RequestDeleteRange(delete)).await;
         self.revisions.start_afresh();
     }

@@ -69,7 +69,12 @@ async fn a_request_that_reaches_outside_the_prefixes_is_refused_whole() {
         let range_end = Bytes::from(range_end);
         let range = pb::RangeRequest { key: key.clone(), range_end: range_end.clone(), ..Default::default() };
         let compare = pb::Compare { key: key.clone(), range_end: range_end.clone(), ..Default::default() };
-        let delete = pb::DeleteRangeRequest { key: key.clone(), range_end: range_end.clone(), prev_kv: true };
+        let delete = pb::DeleteRangeRequest {
+            key: key.clone(),
+            range_end: range_end.clone(),
+            prev_kv: true,
+            unchanged_since: 0,
+        };
         let mut requests = vec![
             (Request::RequestRange(pb::RangeRequest { count_only: true, ..range.clone() }), may_read),
             (Request::RequestRange(pb::RangeRequest { limit: 1, ..range }), may_read),

@@ -24,7 +24,12 @@ async fn the_backups_of_every_release_are_restored() {
         let found = entries_of(&answer).into_iter().map(|entry| (entry.key.to_vec(), entry.value.to_vec()));
         assert!(BTreeMap::from_iter(found) == expected, "{file:?} has other keys or values");
 
-        let all = torc_etcd_api::pb::DeleteRangeRequest { key: ZERO, range_end: ZERO, prev_kv: false };
+        let all = torc_etcd_api::pb::DeleteRangeRequest {
+            key: ZERO,
+            range_end: ZERO,
+            prev_kv: false,
+            unchanged_since: 0,
+        };
         client.call(Transport::Grpc, &Request::RequestDeleteRange(all)).await.unwrap();
     }
 }

@@ -32,7 +32,8 @@ fn read_at(revision: i64) -> Request {
 async fn a_key_that_a_transaction_writes_twice_has_two_events() {
     compare(async |client, endpoint| {
         let mut watcher = Watcher::open(endpoint, under("a")).await;
-        let delete = pb::DeleteRangeRequest { key: "a".into(), range_end: ZERO, prev_kv: false };
+        let delete =
+            pb::DeleteRangeRequest { key: "a".into(), range_end: ZERO, prev_kv: false, unchanged_since: 0 };
         write(client, txn([put("a/1", ""), Request::RequestDeleteRange(delete)])).await;
         watcher.next().await.events.len()
     })

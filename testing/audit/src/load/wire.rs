@@ -210,7 +210,7 @@ fn asked(op: &Op) -> Asked {
             Asked::RequestPut(pb::PutRequest { key, value: pad(value), lease, prev_kv, ..Default::default() })
         }
         &Op::Delete { previous: prev_kv, .. } => {
-            Asked::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv })
+            Asked::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv, unchanged_since: 0 })
         }
     }
 }

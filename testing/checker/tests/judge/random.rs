@@ -20,6 +20,7 @@ impl Run {
         const CLIENTS: usize = 4;
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut workload = Workload::new(seed, "", self.cells);
+        workload.allow_drops();
         let (mut store, mut old_copy) = (Store::default(), Store::default());
         let mut history: Vec<Operation> = Vec::new();
         let mut calls = [None; CLIENTS];
@@ -145,7 +146,7 @@ fn damage(history: &mut [Operation], rng: &mut SmallRng) {
         (5, Answer::Read(page)) => page.entries.iter_mut().for_each(|entry| entry.version += 1),
         (_, Answer::Put { previous }) => *previous = None,
         (_, Answer::Delete { count, previous }) => *count -= usize::from(previous.pop().is_some()),
-        (_, Answer::Read(_)) => {}
+        (_, Answer::Read(_) | Answer::Drop) => {}
     }
 }
 

@@ -76,7 +76,9 @@ impl Update {
             transaction.then.push(Operation::Put { key: key.encode(), value: Value::from(value) });
         }
         if let Some(range) = &self.delete {
-            transaction.then.push(Operation::Delete { range: SiteKey::encode_range(range) });
+            transaction
+                .then
+                .push(Operation::DropRange { range: SiteKey::encode_range(range), since: Timestamp::MAX });
         }
         transaction
     }

@@ -47,7 +47,8 @@ pub struct Running {
 impl Checked {
     /// Touches only keys that start with `prefix`, of which there must be none yet.
     pub fn new(args: &Args, recorder: &Arc<Recorder>, prefix: String) -> Arc<Self> {
-        let workload = Workload::new(recorder.seed, "", args.keys.into());
+        let mut workload = Workload::new(recorder.seed, "", args.keys.into());
+        workload.allow_drops();
         Arc::new(Self {
             recorder: recorder.clone(),
             wire: Wire { prefix, fences: workload.cells().cloned().collect() },

@@ -42,6 +42,10 @@ impl Wire {
             }
             Some(Asked::RequestDeleteRange(delete)) => {
                 let response = kv.delete_range(with_deadline(delete)).await?.into_inner();
+                if let Some(Step::Drop(_)) = request.lone_step() {
+                    let revision = response.header.unwrap_or_default().revision;
+                    return Ok(Response { revision, succeeded: true, answers: vec![Answer::Drop] });
+                }
                 (response.header, true, vec![Told::ResponseDeleteRange(response)])
             }
             Some(Asked::RequestTxn(_)) | None => {
@@ -78,9 +82,23 @@ impl Wire {
                 prev_kv: *previous,
                 ..Default::default()
             }),
+            Step::Drop(span) => {
+                let (key, range_end) = self.span(span);
+                Asked::RequestDeleteRange(pb::DeleteRangeRequest {
+                    key,
+                    range_end,
+                    prev_kv: false,
+                    unchanged_since: i64::MAX,
+                })
+            }
             Step::Delete(span) => {
                 let (key, range_end) = self.span(span);
-                Asked::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv: true })
+                Asked::RequestDeleteRange(pb::DeleteRangeRequest {
+                    key,
+                    range_end,
+                    prev_kv: true,
+                    unchanged_since: 0,
+                })
             }
         }
     }

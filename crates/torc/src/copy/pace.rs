@@ -24,6 +24,10 @@ fn rate(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Args {
+    pub fn is_limited(&self) -> bool {
+        self.mib_per_second.is_some()
+    }
+
     pub fn start(&self) -> Pace {
         let bytes_per_second = self.mib_per_second.map(|mib| mib * f64::from(1 << 20));
         Pace { bytes_per_second, paid_until: Mutex::new(Instant::now()) }

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
-use torc_workload::{Habits, Shape, Share};
+use torc_workload::{CounterWrite, Habits, Shape, Share};
 
+use crate::check::Counters;
 use crate::client::{Address, Endpoints};
 
 /// This keeps a thread a third busy. One that is near its limit reads answers late, and the store would get the blame.
@@ -73,6 +74,12 @@ pub struct Args {
     pub shape: Shape,
     #[command(flatten, next_help_heading = "Traffic")]
     pub habits: Habits,
+    /// How many keys each of `put`, `add` and `next` is spread over. All shares write the same ones
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1024))]
+    pub counters: u32,
+    /// Every edit also writes a counter, in the same transaction
+    #[arg(long, value_enum, value_name = "HOW")]
+    pub count_edits: Option<CounterWrite>,
     #[command(flatten, next_help_heading = "Several runs or processes on one data set")]
     pub sharing: Sharing,
     #[command(flatten, next_help_heading = "Reports")]
@@ -156,6 +163,14 @@ impl Args {
 
     pub(crate) fn has(&self, phase: Phase) -> bool {
         self.sharing.phases.contains(&phase)
+    }
+
+    /// They lie beside the data set `name`.
+    pub(crate) fn counters(&self, name: &str) -> Counters {
+        let mut kinds = CounterWrite::value_variants().to_vec();
+        kinds.retain(|&it| self.count_edits == Some(it) || self.habits.mix[it.kind() as usize] > 0);
+        let each = if self.has(Phase::Traffic) { self.counters } else { 0 };
+        Counters::new(&format!("{name}.counters/"), &kinds, each, self.count_edits.filter(|_| each > 0))
     }
 
     pub(crate) fn endpoints(&self) -> Endpoints {

@@ -56,7 +56,9 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
         args.sharing.data_set.clone().unwrap_or_else(|| format!("tallgrass-{:08x}", rand::random::<u32>()));
     let key_prefix = format!("{name}/");
     let share = args.sharing.share;
-    let oracle = Arc::new(Oracle::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share));
+    let mut oracle = Oracle::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share);
+    oracle.counters = args.counters(&name);
+    let oracle = Arc::new(oracle);
     let mix = Mix::new(&oracle.site, args.habits, share, rng);
     // Up to here, all shares have drawn the same.
     let rng = &mut SmallRng::seed_from_u64(rng.random::<u64>() ^ u64::from(share.index()));

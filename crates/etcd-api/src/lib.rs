@@ -46,5 +46,6 @@ pub use named::REQUEST_ID;
 pub use rights::Rights;
 pub use service::ALL_MEMBERS;
 pub use timing::ServerTiming;
+pub use torc_protocol::atomic::{Atomic, parse_number};
 pub use torc_protocol::keys::prefix_range;
 pub use watch::QuietRanges;

@@ -21,7 +21,7 @@ use rand_distr::{LogNormal, Zipf};
 
 pub use day::{Churn, Day, FLEET_NODES, Sickness, Target, Victim};
 pub use layout::Layout;
-pub use mix::{Habits, Kind, Mix, Operation, PAGE_ENTRIES, Weights, parse_weights};
+pub use mix::{CounterWrite, Habits, Kind, Mix, Operation, PAGE_ENTRIES, Weights, parse_weights};
 pub use page::Page;
 pub use record::{Listing, Record, Stamp};
 pub use share::Share;

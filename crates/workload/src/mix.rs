@@ -20,8 +20,8 @@ const LATER_PAGE_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Habits {
-    /// The operations' proportions; `append` is a bare put at the end of recent changes, and `busy`, `bot` and `purge`
-    /// need --bots
+    /// The operations' proportions; `append` is a bare put at the end of recent changes, `busy`, `bot` and `purge`
+    /// need --bots, and `put`, `add` and `next` write one of the --counters
     #[arg(long, value_name = "KIND=WEIGHT,...", default_value = PEAK, value_parser = parse_weights)]
     pub mix: Weights,
     // This and the next flag show how the ring bears one hot article. They are off because an ordinary day
@@ -71,7 +71,7 @@ pub fn parse_weights(text: &str) -> Result<Weights> {
         let kind: Kind = kind
             .parse()
             .ok()
-            .context("the kinds are read, page, recent, edit, append, busy, bot and purge")?;
+            .context("the kinds are read, page, recent, edit, append, busy, bot, purge, put, add and next")?;
         weights[kind as usize] = weight.parse()?;
     }
     ensure!(weights != Weights::default(), "some weight must be more than zero");
@@ -107,17 +107,53 @@ pub enum Kind {
     Busy,
     Bot,
     Purge,
+    Put,
+    Add,
+    Next,
+}
+
+/// The ways to write a key that all clients share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum CounterWrite {
+    /// A plain put, which the key's version counts
+    Put,
+    /// An atomic add
+    Add,
+    /// A put of the next numbered key, which a poller must find
+    Next,
+}
+
+impl CounterWrite {
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Put => Kind::Put,
+            Self::Add => Kind::Add,
+            Self::Next => Kind::Next,
+        }
+    }
 }
 
 impl Kind {
-    pub const ALL: [Self; 8] =
-        [Self::Read, Self::Page, Self::Recent, Self::Edit, Self::Append, Self::Busy, Self::Bot, Self::Purge];
+    pub const ALL: [Self; 11] = [
+        Self::Read,
+        Self::Page,
+        Self::Recent,
+        Self::Edit,
+        Self::Append,
+        Self::Busy,
+        Self::Bot,
+        Self::Purge,
+        Self::Put,
+        Self::Add,
+        Self::Next,
+    ];
 
     pub fn on_time_within(self) -> Duration {
         Duration::from_millis(match self {
             Self::Read => 90,
             Self::Page | Self::Recent | Self::Busy => 200,
-            Self::Edit | Self::Append | Self::Bot | Self::Purge => 350,
+            Self::Edit | Self::Append | Self::Bot | Self::Purge | Self::Put | Self::Add | Self::Next => 350,
         })
     }
 }
@@ -141,6 +177,7 @@ pub enum Operation {
     BusyPage(Page),
     BotUpdate,
     Purge,
+    Count(CounterWrite),
 }
 
 impl Operation {
@@ -154,6 +191,7 @@ impl Operation {
             Self::BusyPage(_) => Kind::Busy,
             Self::BotUpdate => Kind::Bot,
             Self::Purge => Kind::Purge,
+            Self::Count(write) => write.kind(),
         }
     }
 }
@@ -230,6 +268,9 @@ impl Mix {
             }
             Kind::Bot => Operation::BotUpdate,
             Kind::Purge => Operation::Purge,
+            Kind::Put => Operation::Count(CounterWrite::Put),
+            Kind::Add => Operation::Count(CounterWrite::Add),
+            Kind::Next => Operation::Count(CounterWrite::Next),
         }
     }
 

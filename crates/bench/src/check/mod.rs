@@ -10,6 +10,7 @@ mod answers;
 mod appends;
 mod audit;
 mod bots;
+mod counters;
 mod oracle;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ mod versions;
 
 use std::time::Instant;
 
+pub use counters::{Counter, Counters, OpenWrite};
 pub use oracle::Oracle;
 pub use versions::Commit;
 
@@ -50,6 +52,10 @@ pub enum Flaw {
     LostToNobody,
     #[error("has a revision or a version that contradicts its writes")]
     WrongMetadata,
+    #[error("is not the sum of its adds")]
+    WrongSum,
+    #[error("does not follow the last key that was polled")]
+    AfterGap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

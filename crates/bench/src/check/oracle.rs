@@ -10,10 +10,11 @@ use torc_workload::{Listing, Record, Share, Site, Stamp};
 
 use super::bots::Bots;
 use super::versions::{Commit, Versions};
-use super::{Anomaly, Flaw};
+use super::{Anomaly, Counters, Flaw};
 
 pub struct Oracle {
     pub site: Site,
+    pub counters: Counters,
     share: Share,
     /// The articles that no other process writes.
     own: Range<u32>,
@@ -31,9 +32,9 @@ impl Oracle {
     pub fn new(site: Site, share: Share) -> Self {
         let loaded = |article| Stamp::loaded(article, site.article(article).loaded_version);
         let articles = site.articles().map(|article| Mutex::new(Versions::new(loaded(article)))).collect();
-        let (commits, open_appends, bots, last_edit) = Default::default();
+        let (commits, open_appends, bots, last_edit, counters) = Default::default();
         let own = share.of(site.articles());
-        let oracle = Self { own, site, share, articles, commits, open_appends, bots, last_edit };
+        let oracle = Self { own, site, counters, share, articles, commits, open_appends, bots, last_edit };
         oracle.set_past(oracle.site.articles_with_a_past());
         oracle
     }

@@ -23,7 +23,7 @@ const MAX_FRAME_BYTES: u32 = 1 << 20;
 const TIMEOUT_HEADER: &str = "grpc-timeout";
 const METHODS: [&str; 4] = ["Range", "Put", "Txn", "DeleteRange"];
 
-/// Why a request got no answer. A write that fails has an unknown outcome.
+/// Why a request got no answer. A write that fails has an unknown outcome, unless the store says otherwise.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("no answer in time")]
@@ -41,6 +41,10 @@ impl Failure {
             Self::Connection(_) => "Connection".into(),
             Self::Status(status) => format!("{:?}", status.code()),
         }
+    }
+
+    pub fn has_changed_nothing(&self) -> bool {
+        matches!(self, Self::Status(it) if it.code() == Code::ResourceExhausted || it.message().contains("nothing was changed"))
     }
 
     pub(super) fn blames_the_node(&self) -> bool {

@@ -6,6 +6,7 @@
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
+use super::counters::audit_counters;
 use super::visitor::Visitor;
 use super::{in_bulk, scan};
 use crate::Args;
@@ -15,7 +16,9 @@ use crate::report::{Audit, Miss};
 
 pub fn audit(args: &Args, oracle: &Oracle) -> Audit {
     let audit = Mutex::new(Audit::default());
-    let outcome = settle_all(args, oracle, &audit).and_then(|()| compare_all(args, oracle, &audit));
+    let outcome = settle_all(args, oracle, &audit)
+        .and_then(|()| compare_all(args, oracle, &audit))
+        .and_then(|()| audit_counters(args, &oracle.counters, &audit));
     audit.into_inner().concluded(outcome)
 }
 

@@ -2,6 +2,7 @@
 //! with connections of their own, which share nothing but the oracle and the tally.
 
 mod audit;
+mod counters;
 mod jobs;
 mod load;
 mod observer;

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 use torc_workload::{Mix, Operation, Page};
 
+use super::counters::{poll_feeds, read_starts};
 use super::jobs::Job;
 use super::observer::observe;
 use super::visitor::{Bookmark, Visitor};
@@ -46,6 +47,7 @@ pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng)
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
     let job = Job::prepare(args, oracle);
+    read_starts(args, &oracle.counters)?;
     let appointed = start_time(args)?.map(instant_of).transpose()?;
     let tally = OnceLock::new();
     let start_clock = || {
@@ -71,8 +73,9 @@ pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng)
             };
             let worker = Rc::new(worker);
             let offer = worker.clone().offer(args, mix, seeds.len(), SmallRng::seed_from_u64(seeds[thread]));
-            if thread == 0 && args.habits.news {
-                tokio::join!(offer, worker.edit_the_news(args, mix));
+            if thread == 0 {
+                let polls = poll_feeds(&worker.pool, &oracle.counters, &worker.tally);
+                tokio::join!(offer, polls, worker.clone().edit_the_news(args, mix));
             } else {
                 offer.await;
             }
@@ -150,7 +153,8 @@ impl Worker {
     /// One editor, who begins each edit when the last has ended.
     async fn edit_the_news(self: Rc<Self>, args: &Args, mix: &Mix) {
         sleep_until((self.tally.start - args.warm_up).into()).await;
-        while let due = Instant::now()
+        while args.habits.news
+            && let due = Instant::now()
             && due < self.tally.end
         {
             if let Some(article) = args.heat(self.tally.start, due).and_then(|heat| mix.news_to_edit(heat)) {
@@ -194,6 +198,7 @@ impl Worker {
             Operation::Append { article } => return visitor.append(*article).await,
             Operation::BotUpdate => return visitor.update_as_bot().await,
             Operation::Purge => return visitor.purge().await,
+            Operation::Count(write) => return visitor.count(*write).await,
             Operation::Recent => (Page::RECENT, None),
             Operation::FirstPage(page) | Operation::BusyPage(page) => (page.clone(), None),
             Operation::LaterPage { otherwise } => match self.take_bookmark() {

@@ -4,11 +4,14 @@ use std::cell::RefCell;
 use std::time::Instant;
 
 use torc_etcd_api::ServerTiming;
-use torc_etcd_api::pb::DeleteRangeRequest;
-use torc_etcd_api::pb::{RangeRequest, RangeResponse, ResponseHeader};
-use torc_workload::{Page, Stamp};
+use torc_etcd_api::pb::request_op::Request;
+use torc_etcd_api::pb::response_op::Response;
+use torc_etcd_api::pb::{
+    DeleteRangeRequest, PutResponse, RangeRequest, RangeResponse, RequestOp, ResponseHeader, TxnResponse,
+};
+use torc_workload::{CounterWrite, Page, Stamp};
 
-use crate::check::{Oracle, Snapshot};
+use crate::check::{Anomaly, OpenWrite, Oracle, Snapshot};
 use crate::client::{Call, Failure, Node};
 use crate::report::{Answer, Miss};
 use crate::requests::Requests;
@@ -49,7 +52,16 @@ impl<'a> Visitor<'a> {
         let site = &self.oracle.site;
         let (read, mod_revision) = self.read(article).await?;
         let stamp = self.oracle.begin_edit(read);
-        let answer = self.call(&site.write_request(&site.edit(stamp), mod_revision)).await?;
+        let mut request = site.write_request(&site.edit(stamp), mod_revision);
+        let count = self.oracle.counters.with_edits.map(|write| self.oracle.counters.begin(write));
+        request
+            .success
+            .extend(count.iter().map(|it| RequestOp { request: Some(Request::RequestPut(it.request())) }));
+        let answer = self.call(&request).await;
+        if let Some(count) = count {
+            settle(count, answer.as_ref().map(|answer| answer.succeeded.then(|| last_put(answer))))?;
+        }
+        let answer = answer?;
         if answer.succeeded {
             self.oracle.edit_won(stamp, revision(answer.header))?;
             Ok(Answer::Served)
@@ -63,6 +75,14 @@ impl<'a> Visitor<'a> {
         let record = self.oracle.begin_append(article);
         let answer = self.call(&self.oracle.site.put_request(record)).await?;
         self.oracle.append_done(record, revision(answer.header))?;
+        Ok(Answer::Served)
+    }
+
+    pub async fn count(&self, write: CounterWrite) -> Result<Answer, Miss> {
+        let count = self.oracle.counters.begin(write);
+        let answer = self.call(&count.request()).await;
+        settle(count, answer.as_ref().cloned().map(Some))?;
+        answer?;
         Ok(Answer::Served)
     }
 
@@ -96,6 +116,24 @@ impl<'a> Visitor<'a> {
         let answer = self.call(&request).await?;
         let snapshot = Snapshot { sent, answered: Instant::now(), revision: revision(answer.header) };
         Ok((answer, snapshot))
+    }
+}
+
+/// `answer` is `None` if the write's branch did not run.
+fn settle(count: OpenWrite, answer: Result<Option<PutResponse>, &Failure>) -> Result<(), Anomaly> {
+    match answer {
+        Ok(Some(answer)) => return count.done(answer),
+        Err(failure) if !failure.has_changed_nothing() => {}
+        _ => count.had_no_effect(),
+    }
+    Ok(())
+}
+
+/// If there is none, it gives an empty one, which the checks refuse.
+fn last_put(answer: &TxnResponse) -> PutResponse {
+    match answer.responses.last().and_then(|last| last.response.as_ref()) {
+        Some(Response::ResponsePut(put)) => put.clone(),
+        _ => PutResponse::default(),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a run found. These types are the JSON report, field for field.
 
 mod causes;
+mod counters;
 mod table;
 mod tally;
 mod traffic;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Anomaly;
+pub use counters::{Counted, CounterReport};
 pub(crate) use tally::{Answer, Attempt, Miss, Tally};
 pub use traffic::{Cpu, JobReport, Second, Traffic};
 pub use watchers::Watched;
@@ -49,7 +51,14 @@ impl Report {
         let wrong =
             wrong.map(|wrong| format!("{} wrong answers: {}", wrong.count, wrong.examples.join("; ")));
         let audit = self.audit.iter().filter(|audit| !audit.clean);
-        wrong.chain(audit.map(|audit| audit.to_string().trim_end().to_owned())).collect()
+        wrong
+            .chain(audit.map(|audit| audit.to_string().trim_end().to_owned()))
+            .chain(self.counters().into_iter().flat_map(Counted::flaws))
+            .collect()
+    }
+
+    pub fn counters(&self) -> Option<&Counted> {
+        self.audit.as_ref()?.counters.as_ref()
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -185,6 +194,8 @@ pub struct Audit {
     /// Articles with an edit whose outcome was still unknown when the traffic ended.
     pub articles_in_doubt: usize,
     pub anomalies: Anomalies,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counters: Option<Counted>,
     /// Why the audit could not finish.
     pub error: Option<String>,
 }
@@ -202,6 +213,7 @@ impl Absorb for Audit {
         self.keys += other.keys;
         self.articles_in_doubt += other.articles_in_doubt;
         self.anomalies.absorb(other.anomalies);
+        self.counters.absorb(other.counters);
         self.error = self.error.take().or(other.error);
     }
 }

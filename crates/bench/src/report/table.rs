@@ -24,6 +24,10 @@ impl Display for Report {
             traffic.write_watchers(f)?;
             traffic.write_summary(f)?;
         }
+        if let Some(counters) = self.counters() {
+            writeln!(f, "counters       {counters}")?;
+            counters.flaws().try_for_each(|flaw| writeln!(f, "                 FAILED, {flaw}"))?;
+        }
         match &self.audit {
             Some(audit) => audit.fmt(f),
             None => writeln!(f, "audit          left out"),

@@ -112,6 +112,12 @@ pub struct Extras {
     /// The binary that they start again with, to rehearse an upgrade
     #[arg(long, value_name = "FILE", requires = "restart_all")]
     pub next_torc: Option<PathBuf>,
+    /// Every so many seconds a node is killed or paused, by turns, for half that time
+    #[arg(long, value_name = "N", conflicts_with_all = ["restart_all", "deaths"], value_parser = value_parser!(u32).range(2..))]
+    pub strike_every: Option<u32>,
+    /// That is the node at which this metric is highest, or has grown most if it is a total
+    #[arg(long, value_name = "METRIC", default_value = "torc_sequencer", requires = "strike_every")]
+    pub strike_by: String,
 }
 
 impl Args {

@@ -12,6 +12,7 @@ mod plot;
 mod recipe;
 mod restarts;
 mod row;
+mod strikes;
 mod table;
 mod trouble;
 
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, sleep_until};
-use torc_bench::report::Report;
+use torc_bench::report::{Counted, Report};
 use torc_cluster::donors::drop_from_cache;
 use torc_cluster::{SITES, Sandbox, child_command};
 use torc_workload::Day;
@@ -125,6 +126,10 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     trouble.notice_exits(fleet, args.length())?;
     let mut failures = trouble.failures;
     failures.extend(reports.iter().flat_map(Report::flaws));
+    if let Some(counted) = reports.iter().flat_map(Report::counters).cloned().reduce(Counted::merged) {
+        failures.extend(counted.flaws());
+        notes.push(format!("The counters had {counted}."));
+    }
     if let Some((note, is_right)) = other {
         if is_right { &mut notes } else { &mut failures }.push(note);
     }

@@ -15,6 +15,7 @@ use torc_workload::{Churn, Day, Sickness, Victim};
 use super::fleet::Fleet;
 use super::incidents::Incidents;
 use super::restarts::Restarts;
+use super::strikes::Strikes;
 use super::{Args, SITE_NAMES};
 
 const BETWEEN_DEATHS: Duration = Duration::from_secs(10);
@@ -31,6 +32,7 @@ pub struct Trouble<'a> {
     /// Those that --grow has added.
     pub grown: Vec<Id>,
     restarts: Option<Restarts>,
+    strikes: Option<Strikes>,
     leaving: BTreeSet<Id>,
     pub incidents: Incidents,
     pub failures: Vec<String>,
@@ -85,6 +87,7 @@ impl<'a> Trouble<'a> {
             is_mended: false,
             grown: Vec::new(),
             restarts: args.extras.restart_all.then(|| Restarts::new(args, fleet)),
+            strikes: Strikes::new(args),
             leaving: BTreeSet::new(),
             incidents: Incidents::default(),
             failures: Vec::new(),
@@ -116,8 +119,11 @@ impl<'a> Trouble<'a> {
 
     /// Does whatever is due `elapsed` into the day.
     pub async fn act(&mut self, fleet: &mut Fleet, elapsed: Duration) -> Result<()> {
+        let spared = Vec::from_iter(self.struck.iter().chain(&self.leaving).copied());
+        if let Some(strikes) = &mut self.strikes {
+            strikes.act(fleet, elapsed, &spared, &mut self.incidents).await?;
+        }
         if let Some(restarts) = &mut self.restarts {
-            let spared = Vec::from_iter(self.struck.iter().chain(&self.leaving).copied());
             restarts.act(fleet, elapsed, &spared, &mut self.incidents)?;
         }
         self.notice_exits(fleet, elapsed)?;
@@ -145,6 +151,7 @@ impl<'a> Trouble<'a> {
     /// Lifts every cap and fault, so that the audit is quick.
     pub fn end(&mut self, fleet: &mut Fleet) -> Result<()> {
         self.failures.extend(self.restarts.take().and_then(|restarts| restarts.unfinished()));
+        self.strikes.iter_mut().try_for_each(|strikes| strikes.mend(fleet))?;
         if self.args.day.sickness() == Some(Sickness::PacketLoss) {
             fleet.donors.network.lose_packets(&fleet.ring.nodes[self.struck[0]], 0)?;
         }
@@ -193,6 +200,7 @@ impl<'a> Trouble<'a> {
         let mut candidates = fleet.ring.running();
         candidates.retain(|id| !self.struck.contains(id) && !self.leaving.contains(id));
         candidates.retain(|id| self.doomed.iter().all(|(_, doomed)| doomed != id));
+        candidates.retain(|&id| self.strikes.iter().all(|strikes| strikes.victim != Some(id)));
         let &id = candidates.choose(&mut self.rng).context("no node is left to depart")?;
         if !is_graceful {
             self.kill(fleet, elapsed, id).await?;

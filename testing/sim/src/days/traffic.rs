@@ -230,7 +230,9 @@ impl Traffic {
             }
             // A short day would see hardly any, so here a job purges without a pause.
             Operation::Purge => {}
-            Operation::Append { .. } => unreachable!("no day has bare appends"),
+            Operation::Append { .. } | Operation::Count(_) => {
+                unreachable!("no day has bare appends or counters")
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Each test plays a store that breaks one promise, and expects to be caught.
 
 mod bots;
+mod counters;
 mod variations;
 
 use std::collections::BTreeMap;

@@ -97,6 +97,18 @@ mod tests {
         keys
     }
 
+    #[test]
+    fn a_numbered_key_needs_the_right_to_write_its_counter_and_its_folder() {
+        let verdicts = |writable| {
+            let rights = Rights::new(vec![KeyRange::ALL], vec![writable]);
+            [Atomic::Add(1), Atomic::PutNext("x".into())]
+                .map(|atomic| rights.allow(&Operation::Atomic { key: "n".into(), atomic }.into()))
+        };
+        assert_eq!(verdicts(prefix_range(b"n")), [true, true]);
+        assert_eq!(verdicts(KeyRange::single(b"n")), [true, false]);
+        assert_eq!(verdicts(prefix_range(b"n/")), [false, false]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { failure_persistence: None, cases: 1024, ..ProptestConfig::default() })]
 

@@ -2,6 +2,7 @@
 //!
 //! The Python and Node scripts also run against a real etcd, so that they expect nothing that it would not do.
 
+mod atomics;
 mod etcdctl;
 mod example;
 mod late_writes;

@@ -10,6 +10,6 @@ use std::net::SocketAddr;
 
 use etcd_client::Client;
 
-async fn connect(node: SocketAddr) -> Client {
+pub async fn connect(node: SocketAddr) -> Client {
     Client::connect([node.to_string()], None).await.unwrap()
 }

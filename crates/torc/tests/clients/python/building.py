@@ -20,8 +20,17 @@ while pages[-1]:
 assert pages == [rows[:50], rows[50:100], rows[100:], []]
 
 with ThreadPoolExecutor(8) as pool:
-    list(pool.map(lambda amount: add(b"edits/", amount), range(200)))
+    assert all(pool.map(lambda amount: commit([], [add(b"edits/", amount)]), range(200)))
 assert total(b"edits/") == sum(range(200))
+
+values, polled = [b"change %d" % number for number in range(60)], []
+with ThreadPoolExecutor(4) as pool:
+    keys, is_done = [pool.submit(publish, b"changes", value) for value in values], False
+    while (rows := page(b"changes/", polled[-1][0] if polled else b"")) or not is_done:
+        polled += rows
+        is_done = is_done or all(key.done() for key in keys)
+assert polled == sorted(zip((key.result() for key in keys), values)), polled
+assert polled[-1][0] == b"changes/%019d" % len(values)
 
 assert commit([], [put(b"title/Bluestem", b"7"), put(b"title/Yarrow", b"8")])
 revision = int(db.get(b"title/Yarrow", True)[0][1]["mod_revision"])

@@ -3,6 +3,7 @@
 //! A [`Workload`] makes requests, the caller records an [`Operation`] for each, and [`check`] says whether a
 //! strictly serializable store that keeps torc's promises about revisions could have given those answers.
 
+pub mod atomics;
 mod history;
 mod judge;
 pub mod leases;

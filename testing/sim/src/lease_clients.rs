@@ -1,4 +1,4 @@
-//! Clients that run the checker's workload of leases and named requests through random nodes.
+//! Clients that run the checker's workload of leases, named requests and atomic operations through random nodes.
 
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ pub struct LeaseLoad {
     /// The mean time from one call to the next.
     gap: Duration,
     compacts: bool,
+    pub has_atomics: bool,
     pub settings: Settings,
 }
 
@@ -34,7 +35,12 @@ impl LeaseLoad {
         if dice.chance(0.3) {
             settings.keys_per_commit = dice.among(1..=2);
         }
-        Self { gap: dice.millis(25.0, 100.0), compacts: dice.chance(0.3) && may_compact, settings }
+        Self {
+            gap: dice.millis(25.0, 100.0),
+            compacts: dice.chance(0.3) && may_compact,
+            has_atomics: false,
+            settings,
+        }
     }
 }
 
@@ -76,8 +82,13 @@ impl LeaseClients {
         }
         self.next_at = world.now() + self.load.gap * self.dice.among(0..=20) as u32 / 10;
         let mut requests = self.workload.take_follow_ups();
-        if self.open.len() < MOST_OPEN {
+        let on_folders =
+            self.open.iter().filter(|(place, _)| self.history[*place].request.is_on_folder()).count();
+        if self.open.len() - on_folders < MOST_OPEN {
             requests.extend(self.workload.next_requests());
+        }
+        if self.load.has_atomics && on_folders < MOST_OPEN {
+            requests.extend(self.workload.next_atomic_requests());
         }
         for request in requests {
             self.submit(world, request);
@@ -99,6 +110,9 @@ impl LeaseClients {
                 other => Err(format!("a lease does not end: {other:?}")),
             }
         })?;
+        if self.load.has_atomics {
+            self.poll_every_folder(world)?;
+        }
         let last_scan = self.history.len();
         world.await_that(time_limit(world), |world| {
             self.take_replies(world);
@@ -111,6 +125,31 @@ impl LeaseClients {
             self.submit(world, self.workload.scan());
             Err("the last scan of the leased keys gets no answer".into())
         })
+    }
+
+    fn poll_every_folder(&mut self, world: &mut World) -> Result<(), String> {
+        self.take_replies(world);
+        // Equal times order nothing.
+        world.run_for(Duration::from_micros(1));
+        for request in self.workload.final_polls() {
+            world.await_that(time_limit(world), |world| {
+                let via = self.dice.pick(&world.running()).expect("a whole ring has nodes");
+                let began = world.now().as_micros() as u64;
+                let reply @ Reply::Shown { .. } =
+                    world.lease_call(via, request.clone(), Duration::from_secs(30))
+                else {
+                    return Err(format!("{request:?} gets no answer"));
+                };
+                self.history.push(Call {
+                    began,
+                    ended: world.now().as_micros() as u64,
+                    request: request.clone(),
+                    reply,
+                });
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     pub fn judge(&self, world: &World) -> Result<(), String> {

@@ -36,6 +36,11 @@ pub struct Options {
     /// Gives every run clients of leases and named requests, and not only a quarter of them
     #[arg(long)]
     pub leases: bool,
+    // Gives every run to writers that collide. It is off so that most runs have a wider mix of requests. Turn it on
+    // after a change to commits or to atomic operations. See journal/atomic-operations.md.
+    /// Gives every run bursts of atomic operations on a few keys, and not only a quarter of them
+    #[arg(long)]
+    pub atomics: bool,
     // Gives every run to shared reads. It is off so that most runs have a wider mix of requests. Turn it on after a
     // change to shared pages or to the sequencer. See journal/shared-pages.md.
     /// Gives every run a crowd that reads one page, and not only a fifth of them
@@ -50,7 +55,7 @@ pub struct Options {
     // Finds bugs that need a long past. It is off because such runs take longer. Turn it on after a change to
     // what nodes forget. The gain was not measured. See journal/very-old-disk.md, for one that it found.
     /// Runs several rounds of faults, with long absences, very old disks and very old packets
-    #[arg(long, conflicts_with_all = ["leases", "only_kills"])]
+    #[arg(long, conflicts_with_all = ["leases", "atomics", "only_kills"])]
     pub long_life: bool,
     // Shows that the checks can notice a mistake. It is off because it makes the protocol wrong. Turn it on
     // to test the simulator. See journal/simulator.md, which has the figures for the planted bugs.
@@ -97,6 +102,7 @@ impl fmt::Display for Options {
             self.suspect_rate.map(|rate| format!("suspect-rate {rate}")),
             self.default_tuning.then(|| "default-tuning".into()),
             self.leases.then(|| "leases".into()),
+            self.atomics.then(|| "atomics".into()),
             self.crowd.then(|| "crowd".into()),
             self.only_kills.then(|| "only-kills".into()),
             self.long_life.then(|| "long-life".into()),

@@ -27,7 +27,7 @@ pub fn check_leases(record: &Record, verdict: &mut Verdict) {
         let (at, violation) =
             (calls.first().map_or(0, |call| call.began), leases::check(calls, allowance).err());
         // The checker does not say which of these it is.
-        verdict.check(&[44, 47, 50, 51, 52], at, violation.is_none(), || {
+        verdict.check(&[44, 47, 50, 51, 52, 91, 92], at, violation.is_none(), || {
             violation.map(|it| it.to_string()).unwrap_or_default()
         });
     }

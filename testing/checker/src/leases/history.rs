@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::atomics::{Change, Poll};
 use crate::history::{Key, Revision, Span, Time, Value};
 
 /// Zero stands for no lease. No id is granted twice in one history.
@@ -51,6 +52,8 @@ pub enum Request {
         key: Key,
         revision: Revision,
     },
+    Change(Change),
+    Poll(Poll),
 }
 
 /// A transaction that reads `gate`, and puts `witness` if the gate's version is above `version`. Nothing else writes
@@ -84,6 +87,12 @@ pub enum Reply {
         succeeded: bool,
         gate: Option<Entry>,
     },
+    /// Answers `Poll`, and `Change` with the result of each step.
+    Shown {
+        revision: Revision,
+        entries: Vec<Entry>,
+    },
+    NotANumber,
     NoLease,
     /// A named request with a higher sequence number has run.
     Superseded,
@@ -107,6 +116,11 @@ pub struct Entry {
 pub(super) const QUEUE: &str = "queue/";
 
 impl Request {
+    /// Whether it is one of the calls of [`atomics`](crate::atomics).
+    pub fn is_on_folder(&self) -> bool {
+        matches!(self, Request::Change(_) | Request::Poll(_))
+    }
+
     /// The lease that must exist for the request to succeed.
     pub fn needs(&self) -> Option<LeaseId> {
         match *self {
@@ -130,8 +144,8 @@ impl Call {
         }
     }
 
-    pub(super) fn may_have_effect(&self) -> bool {
-        matches!(self.reply, Reply::Done { .. } | Reply::Ran { .. } | Reply::Unknown)
+    pub(crate) fn may_have_effect(&self) -> bool {
+        matches!(self.reply, Reply::Done { .. } | Reply::Ran { .. } | Reply::Shown { .. } | Reply::Unknown)
     }
 }
 
@@ -143,7 +157,7 @@ pub struct Violation {
 }
 
 impl Violation {
-    pub(super) fn new<'a>(
+    pub(crate) fn new<'a>(
         explanation: impl Into<String>,
         evidence: impl IntoIterator<Item = &'a Call>,
     ) -> Self {

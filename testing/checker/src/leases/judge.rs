@@ -4,6 +4,7 @@ use super::history::{Call, Reply, Request, Violation};
 use super::keys::Writes;
 use super::lifetimes::Lifetimes;
 use super::named;
+use crate::atomics;
 
 /// What the circumstances of a run excuse.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,11 +18,12 @@ pub struct Allowance {
 pub fn check(history: &[Call], allowance: Allowance) -> Result<(), Violation> {
     let lifetimes = Lifetimes::of(history, allowance.clock_drift);
     let writes = Writes::of(history);
-    for call in history {
+    for call in history.iter().filter(|call| !call.request.is_on_folder()) {
         lifetimes.check(call)?;
         writes.check(call, &lifetimes, allowance.deletes_in_batches)?;
     }
     named::check(history)?;
+    atomics::check(history)?;
     check_compactions(history)
 }
 

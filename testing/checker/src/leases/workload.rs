@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::history::{Call, LeaseId, NamedRequest, QUEUE, Reply, Request};
+use crate::atomics;
 use crate::history::{Key, Revision, Span};
 
 const MOST_LEASES: usize = 5;
@@ -26,6 +27,7 @@ pub struct Workload {
     gate_version: i64,
     follow_ups: Vec<Request>,
     serial: u64,
+    atomics: atomics::Workload,
 }
 
 impl Workload {
@@ -41,6 +43,8 @@ impl Workload {
             gate_version: 0,
             follow_ups: Vec::new(),
             serial: 0,
+            // Its keys lie beyond the scans.
+            atomics: atomics::Workload::new(!seed, format!("{prefix}~")),
         }
     }
 
@@ -77,6 +81,16 @@ impl Workload {
         vec![request]
     }
 
+    /// The same, of atomic writes and their readers.
+    pub fn next_atomic_requests(&mut self) -> Vec<Request> {
+        self.atomics.next_requests(&self.leases)
+    }
+
+    /// These show what became of the atomic writes that got no answer.
+    pub fn final_polls(&self) -> Vec<Request> {
+        self.atomics.final_reads().collect()
+    }
+
     /// Requests that should be sent at once, because of the calls that have just ended.
     pub fn take_follow_ups(&mut self) -> Vec<Request> {
         std::mem::take(&mut self.follow_ups)
@@ -87,6 +101,7 @@ impl Workload {
     }
 
     pub fn learn(&mut self, call: &Call) {
+        self.atomics.learn(call);
         if let Some(revision) = call.revision() {
             remember(&mut self.revisions, revision);
         }

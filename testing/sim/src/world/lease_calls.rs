@@ -14,7 +14,7 @@ use torc_protocol::time::Timestamp;
 
 use super::lease_host::LeaseHost;
 use super::process::Input;
-use super::{MachineId, World};
+use super::{MachineId, World, atomic_calls};
 
 impl World {
     /// Sends a request to a running node. The reply is cancelled if the node goes down first.
@@ -80,6 +80,19 @@ async fn serve(host: &LeaseHost, request: Request, timeout: Duration) -> Result<
             return Ok(Reply::Entries { revision: answer.timestamp.0 as i64, entries: first_page(answer) });
         }
         Request::Named(request) => return run_once(&call, request).await,
+        Request::Change(change) if change.lease == 0 => {
+            return Ok(shown(host.execute(atomic_calls::transaction(change), timeout).await?));
+        }
+        Request::Change(change) => {
+            let name = Name { lease: LeaseId(change.lease), label: change.id.clone().into(), sequence: 0 };
+            return Ok(shown(
+                call.run_once(&name, [0; 16], atomic_calls::transaction(change), |_| true).await?,
+            ));
+        }
+        Request::Poll(poll) => {
+            let span = poll.span();
+            return Ok(shown(execute(Operation::Read(Read::of(KeyRange::new(span.start, span.end)))).await?));
+        }
         Request::Compact { revision } => {
             read_at("a", revision).await?;
             host.compact(Timestamp(revision as u64), timeout).await?.timestamp
@@ -114,14 +127,29 @@ async fn run_once(call: &Call<'_, LeaseHost>, request: NamedRequest) -> Result<R
 fn failure(error: Error) -> Reply {
     match error {
         Error::NotFound { .. } | Error::Refused(Refusal::LeaseNotFound) => Reply::NoLease,
+        Error::Refused(Refusal::NotANumber) => Reply::NotANumber,
         Error::Superseded => Reply::Superseded,
         Error::Refused(Refusal::Collected) => Reply::Compacted,
         Error::Refused(Refusal::OutcomeUnknown) => Reply::Unknown,
-        Error::Refused(_) => Reply::Refused,
-        Error::Exists | Error::Foreign | Error::NameReused => {
+        Error::Exists
+        | Error::Foreign
+        | Error::NameReused
+        | Error::Refused(Refusal::Overflow | Refusal::AppendTooLong | Refusal::NumberTaken) => {
             panic!("no request gives cause for this: {error}")
         }
+        Error::Refused(_) => Reply::Refused,
     }
+}
+
+fn shown(Answer { timestamp, mut outcome }: Answer) -> Reply {
+    if let [Effect::Nested(nested)] = &outcome.effects[..] {
+        outcome = nested.clone();
+    }
+    let pages = outcome.effects.iter().map(|effect| match effect {
+        Effect::Read(page) => &page.entries,
+        _ => panic!("an atomic operation gives a page"),
+    });
+    Reply::Shown { revision: timestamp.0 as i64, entries: pages.flatten().map(entry).collect() }
 }
 
 fn first_page(answer: Answer) -> Vec<Entry> {

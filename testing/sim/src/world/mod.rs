@@ -3,6 +3,7 @@
 //! The world is a driver like any other: it keeps its side of the contract with [`torc_protocol::Node`],
 //! and panics when a node breaks the other side.
 
+mod atomic_calls;
 mod cache;
 mod calls;
 mod clock;

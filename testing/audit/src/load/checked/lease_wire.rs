@@ -3,6 +3,7 @@
 use futures_util::stream;
 use tonic::Status;
 use tonic::transport::Channel;
+use torc_checker::Span;
 use torc_checker::leases::{Entry, NamedRequest, Reply, Request};
 use torc_etcd_api::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use torc_etcd_api::pb::kv_client::KvClient;
@@ -11,6 +12,7 @@ use torc_etcd_api::pb::request_op::Request as Asked;
 use torc_etcd_api::pb::response_op::Response as Told;
 use torc_etcd_api::{REQUEST_ID, pb};
 
+use super::atomic_wire;
 use super::wire::with_deadline;
 use crate::load::client::DEADLINE;
 use crate::load::wire::is_refusal;
@@ -60,18 +62,38 @@ async fn send(channel: Channel, request: Request) -> Result<Reply, Status> {
             kv.put(with_deadline(put)).await?.into_inner().header
         }
         Request::Scan(span) => {
-            let scan =
-                pb::RangeRequest { key: span.start.into(), range_end: span.end.into(), ..Default::default() };
-            let page = kv.range(with_deadline(scan)).await?.into_inner();
-            return Ok(Reply::Entries {
-                revision: revision(page.header),
-                entries: page.kvs.iter().map(entry).collect(),
+            return scan(kv, span).await.map(|(revision, entries)| Reply::Entries { revision, entries });
+        }
+        Request::Poll(poll) => {
+            return scan(kv, poll.span()).await.map(|(revision, entries)| Reply::Shown { revision, entries });
+        }
+        Request::Change(change) => {
+            let name = (change.lease != 0).then(|| format!("{}/{}", change.lease, change.id));
+            let response = kv.txn(with_name(atomic_wire::request(change), name)).await?.into_inner();
+            let revision = revision(response.header);
+            return Ok(Reply::Shown {
+                revision,
+                entries: atomic_wire::results(response).iter().map(entry).collect(),
             });
         }
         Request::Named(request) => return run_once(kv, request).await,
         Request::Compact { .. } | Request::ReadAt { .. } => unreachable!("the drill does not compact"),
     };
     Ok(Reply::Done { revision: revision(header) })
+}
+
+async fn scan(mut kv: KvClient<Channel>, span: Span) -> Result<(i64, Vec<Entry>), Status> {
+    let scan = pb::RangeRequest { key: span.start.into(), range_end: span.end.into(), ..Default::default() };
+    let page = kv.range(with_deadline(scan)).await?.into_inner();
+    Ok((revision(page.header), page.kvs.iter().map(entry).collect()))
+}
+
+fn with_name(txn: pb::TxnRequest, name: Option<String>) -> tonic::Request<pb::TxnRequest> {
+    let mut request = with_deadline(txn);
+    if let Some(name) = name {
+        request.metadata_mut().insert(REQUEST_ID.as_str(), name.parse().expect("a label is plain text"));
+    }
+    request
 }
 
 async fn run_once(mut kv: KvClient<Channel>, request: NamedRequest) -> Result<Reply, Status> {
@@ -86,15 +108,9 @@ async fn run_once(mut kv: KvClient<Channel>, request: NamedRequest) -> Result<Re
     let read = Asked::RequestRange(pb::RangeRequest { key: gate.into(), ..Default::default() });
     let put = Asked::RequestPut(pb::PutRequest { key: witness.into(), ..Default::default() });
     let [read, put] = [read, put].map(|request| pb::RequestOp { request: Some(request) });
-    let mut txn = with_deadline(pb::TxnRequest {
-        compare: vec![is_open],
-        success: vec![read.clone(), put],
-        failure: vec![read],
-    });
-    let id = format!("{lease}/{label}/{sequence}").parse().expect("a label is plain text");
-    txn.metadata_mut().insert(REQUEST_ID.as_str(), id);
-
-    let response = kv.txn(txn).await?.into_inner();
+    let txn =
+        pb::TxnRequest { compare: vec![is_open], success: vec![read.clone(), put], failure: vec![read] };
+    let response = kv.txn(with_name(txn, Some(format!("{lease}/{label}/{sequence}")))).await?.into_inner();
     let gate = match response.responses.first().and_then(|first| first.response.as_ref()) {
         Some(Told::ResponseRange(page)) => page.kvs.first().map(entry),
         _ => None,
@@ -108,6 +124,8 @@ fn failure(status: &Status) -> Reply {
         Reply::NoLease
     } else if says("a higher sequence number") {
         Reply::Superseded
+    } else if says("stored value is not a decimal integer") {
+        Reply::NotANumber
     } else if is_refusal(status) {
         Reply::Refused
     } else {

@@ -1,4 +1,4 @@
-//! Clients of leases and named requests, which record all that they send and get back.
+//! Clients of leases, named requests and atomic operations, which record all that they send and get back.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +33,7 @@ impl Checked {
             for _ in 0..STEPS_PER_ROUND {
                 let mut requests = round.lock().workload.take_follow_ups();
                 requests.extend(round.lock().workload.next_requests());
+                requests.extend(round.lock().workload.next_atomic_requests());
                 for request in requests {
                     calls.spawn(self.clone().call_on_leases(round.clone(), request));
                 }
@@ -62,6 +63,23 @@ impl Checked {
                 }
             })
             .await?;
+        }
+        Ok(())
+    }
+
+    pub async fn poll_every_folder(self: &Arc<Self>, patience: Duration) -> Result<()> {
+        let rounds = self.lease_rounds.lock().clone();
+        for round in rounds {
+            let polls = round.lock().workload.final_polls();
+            for poll in polls {
+                retry(patience, RETRY_PAUSE, async || {
+                    match self.clone().call_on_leases(round.clone(), poll.clone()).await {
+                        Some(Reply::Shown { .. }) => Ok(()),
+                        other => bail!("{poll:?} gets {other:?}"),
+                    }
+                })
+                .await?;
+            }
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The simulator's workload, on real nodes. Its history goes to `torc-checker`, which knows requests that the audit's own
 //! judge does not: compares of values, versions and ranges, and reads of what the same transaction has written.
 
+mod atomic_wire;
 mod lease_wire;
 mod leases;
 mod watchers;
@@ -86,6 +87,11 @@ impl Checked {
         if let Some(patience) = patience {
             recorder.demand(&[13], "in the end every key can be read", self.read_everything(patience).await);
             recorder.demand(&[13, 38], "the watches come to the end", self.await_watchers(patience).await);
+            recorder.demand(
+                &[13],
+                "in the end every counter can be read",
+                self.poll_every_folder(patience).await,
+            );
             let ended = self.await_end_of_leases(patience).await;
             recorder.demand(&[45, 47], "leases that nobody renews end, with their keys", ended);
         }

@@ -24,6 +24,7 @@ mod leases;
 mod maintenance;
 mod near_replicas;
 mod overload;
+mod presplit;
 mod read_memory;
 mod refusals;
 mod repair;

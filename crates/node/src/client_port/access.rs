@@ -18,9 +18,10 @@ use torc_tls::{Certificate, Role};
 
 use crate::gate::Trust;
 
-const OPEN_TO_ALL: [&str; 6] = [
-    // etcd's API judges each call by the keys in it.
+const OPEN_TO_ALL: [&str; 7] = [
+    // These two judge each call by the keys in it.
     "/v3",
+    "/presplit",
     // A list is believed for its signature, whoever brings it.
     "/revocations",
     "/health",

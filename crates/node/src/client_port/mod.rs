@@ -12,6 +12,7 @@ mod hold;
 mod http2;
 mod metrics;
 mod operator;
+mod presplit;
 mod recover;
 mod relay;
 mod ring;
@@ -76,6 +77,7 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
         let build = || {
             let by_rights = json::routes(node.clone())
                 .merge(hold::routes(node.clone()))
+                .merge(presplit::routes(node.clone()))
                 .merge(given_up::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };

@@ -14,6 +14,7 @@ use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
 use torc_protocol::identity::Peer;
 use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::presplit::{Presplit, Readiness};
 use torc_protocol::report::{ContactReport, Report, Unfitness};
 use torc_protocol::time::Timestamp;
 use torc_protocol::{Packet, SyncTicket};
@@ -43,6 +44,7 @@ pub enum Command {
     Loaded(FinishedLoad),
     SetCopyBandwidth(u64),
     Digests(DigestQuery, oneshot::Sender<Digests>),
+    Presplit(Presplit, oneshot::Sender<Readiness>),
     Leave,
     WindDown(watch::Sender<bool>),
     Order { to: Option<Peer>, order: Order, reply: oneshot::Sender<Response> },
@@ -188,6 +190,12 @@ impl Handle {
         let (reply, digests) = oneshot::channel();
         self.command(Command::Digests(query, reply)).await?;
         digests.await.ok()
+    }
+
+    pub async fn presplit(&self, plan: Presplit) -> Option<Readiness> {
+        let (reply, readiness) = oneshot::channel();
+        self.command(Command::Presplit(plan, reply)).await?;
+        readiness.await.ok()
     }
 
     pub async fn set_seeds(&self, seeds: Vec<SocketAddr>) -> Option<()> {

@@ -7,6 +7,7 @@ use super::continuity::BootToken;
 use super::disk::SyncTicket;
 use crate::types::changes::{ChangeBatch, FollowError};
 use crate::types::digests::Digests;
+use crate::types::presplit::Readiness;
 use crate::types::store::LoadRequest;
 use crate::types::trace::Trace;
 use crate::types::transitions::Transition;
@@ -51,6 +52,8 @@ pub enum Output {
     },
     /// Answers [`Node::ask_for_digests`](crate::Node::ask_for_digests).
     Digests(RequestId, Digests),
+    /// Answers [`Node::presplit`](crate::Node::presplit).
+    Readiness(RequestId, Readiness),
     /// Something that the node has decided. The driver may log it, and need do nothing else.
     Transition(Transition),
     /// From now on, the driver is to expire the leases whose renewals lie in these ranges, and no others.

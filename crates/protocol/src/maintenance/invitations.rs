@@ -8,13 +8,18 @@ use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Server};
 use crate::transfer::Handoff;
 use crate::types::Sender;
-use crate::wire::{Invitation, Load, Message, NodeDescriptor, Reason};
+use crate::wire::{Expected, Invitation, Load, Message, NodeDescriptor, Reason, Reply};
 
 pub(super) const MAX_HANDOFFS: usize = 32;
 /// Copies share the bandwidth and so end together. A node therefore takes on only so many seconds' worth at once.
 const QUEUED_SECONDS: u64 = 16;
 
 impl Maintenance {
+    /// A tool has told this member of a bulk load.
+    pub fn on_expect(&mut self, io: &Io, me: &NodeDescriptor, seat: &Replica, news: &[Expected]) -> Reply {
+        self.balancer.on_expect(io, me, seat, news)
+    }
+
     /// Starts or renews a handoff, or declines. The invitation's view must have been adopted already.
     pub fn on_invite(
         &mut self,
@@ -29,6 +34,7 @@ impl Maintenance {
         if replica.view != invitation.view || !replica.is_intact() {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
+        self.balancer.expectations.note(&invitation.expected);
         let others = self.handoffs().map(|handoff| &handoff.invitation);
         let ahead: Vec<Load> =
             others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).collect();
@@ -69,7 +75,7 @@ impl Maintenance {
             }
             _ => return io.send(from.peer, Message::SeatDeclined(key, descriptor.clone())),
         }
-        self.balancer.expect(io, key.clone(), invitation.load);
+        self.balancer.expect(io, key.clone(), &invitation);
         server.replicas.expect_traffic(&key, invitation.load.work);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::io::{Output, RequestId};
 use crate::quorum::{Call, Context};
 use crate::types::digests::{DigestQuery, Digests, NoDigest};
-use crate::types::{Instant, Peer, Timestamp};
+use crate::types::{Instant, Timestamp};
 use crate::wire::{Reply, Request};
 
 /// A digest may take a thousand reads of a slow disk.
@@ -36,10 +36,7 @@ impl Digesting {
             let request = Request::Digest { range: range.clone(), at: self.at, lists_keys };
             self.call = Some(Call::everyone(cx, &view, &range.start, request).with_timeout(TIMEOUT / 4));
         }
-        let has_all = self.call.as_ref().is_some_and(|call| {
-            let is_heard = |peer: Peer| call.heard_from().any(|it| it.id == peer.id);
-            call.view().peers().all(|peer| is_heard(peer) || cx.peers.detector.suspects(peer.id))
-        });
+        let has_all = self.call.as_ref().is_some_and(|call| call.has_heard_all_unsuspected(cx));
         if !has_all && !is_over {
             return Poll::Pending;
         }

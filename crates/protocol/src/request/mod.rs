@@ -16,6 +16,7 @@ mod permit;
 #[cfg(test)]
 mod plain_model_tests;
 mod planner;
+mod presplitting;
 mod range_count;
 mod room_check;
 mod shared_page;
@@ -25,4 +26,5 @@ pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
 pub(crate) use client_request::ClientRequest;
 pub(crate) use compaction::Compaction;
 pub(crate) use digesting::Digesting;
+pub(crate) use presplitting::Presplitting;
 pub(crate) use shared_page::SharedPage;

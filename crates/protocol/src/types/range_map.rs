@@ -79,6 +79,10 @@ impl<T: Ranged> RangeMap<T> {
         carved
     }
 
+    pub fn retain(&mut self, mut keeps: impl FnMut(&T) -> bool) {
+        self.0.retain(|_, item| keeps(item));
+    }
+
     /// The item's range must be free.
     pub fn insert(&mut self, item: T) {
         debug_assert!(self.overlapping(item.range()).next().is_none());

@@ -5,6 +5,9 @@ use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 
+use crate::types::presplit::Phase;
+use crate::types::{KeyRange, Ranged, Timestamp};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub bytes: u64,
@@ -40,4 +43,28 @@ pub(crate) struct BalanceHints {
     pub spot_work: u64,
     /// How many more bytes it will accept for the sake of balance.
     pub room: u64,
+    /// What the planned bulk loads will add to `prospect`.
+    pub bytes_to_come: u64,
+    /// The most that it can hold.
+    pub limit: u64,
+}
+
+/// A range that is to be a segment of its own, and to get `bytes` from a bulk load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Expected {
+    pub range: KeyRange,
+    pub bytes: u64,
+    pub phase: Phase,
+    /// When the load counts as abandoned.
+    pub until: Timestamp,
+}
+
+impl Ranged for Expected {
+    fn range(&self) -> &KeyRange {
+        &self.range
+    }
+
+    fn set_range(&mut self, range: KeyRange) {
+        self.range = range;
+    }
 }

@@ -177,6 +177,12 @@ pub(crate) enum Reply {
     /// The change index no longer reaches back to where the pull began, so only a full copy will do.
     ChangeIndexTruncated,
     Digest(Box<Result<Digest, NoDigest>>),
+    /// Answers an `Expect`.
+    Expecting {
+        /// The segment has its planned borders, and this member means to keep its seat.
+        is_settled: bool,
+        fullness_percent: u32,
+    },
 }
 
 impl Reply {

@@ -10,6 +10,7 @@ use super::call::{Ballot, CallId};
 use super::changes::ChangeQuery;
 use super::count::CountQuery;
 use super::direct::DirectVote;
+use super::load::Expected;
 use super::read::{FenceId, Query};
 use super::row::Row;
 use super::sequencer::Stamp;
@@ -123,6 +124,8 @@ pub(crate) enum Request {
     Pull(PullCursor),
     /// Asks for a digest of the member's own rows at the beginning of `range`.
     Digest { range: KeyRange, at: Timestamp, lists_keys: bool },
+    /// Tells a member of a bulk load that is planned for its segment.
+    Expect(Arc<[Expected]>),
 
     // Any conversation.
     /// Is answered once the member has on disk all that it has heard, such as the `compacted_ts` of this packet.
@@ -196,7 +199,13 @@ impl Request {
         use Request::*;
         !matches!(
             self,
-            PromiseView { .. } | AcceptView { .. } | SourceStatus | TxnState(_) | Pull(_) | Ping { .. }
+            PromiseView { .. }
+                | AcceptView { .. }
+                | SourceStatus
+                | TxnState(_)
+                | Pull(_)
+                | Expect(_)
+                | Ping { .. }
         )
     }
 }

@@ -21,6 +21,7 @@ mod link_use;
 mod machine;
 mod meter;
 mod network;
+mod presplits;
 mod process;
 mod processor;
 mod ring_time;
@@ -43,6 +44,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Events;
 use torc_protocol::formats::MAX_PACKET_BYTES;
 use torc_protocol::identity::NodeId;
+use torc_protocol::presplit::Readiness;
 use torc_protocol::store::LoadRequest;
 
 use crate::dice::Dice;
@@ -161,6 +163,8 @@ pub struct World {
     calls: Calls,
     watchers: Watchers,
     commands: Commands,
+    /// The answer to each such call, by its number.
+    presplits: Vec<Option<Readiness>>,
     eras: Eras,
     /// Whether more disks have been lost than the ring is meant to bear.
     pub(crate) is_beyond_budget: bool,
@@ -204,6 +208,7 @@ impl World {
             calls: Calls::default(),
             watchers: Watchers::default(),
             commands: Commands::default(),
+            presplits: Vec::new(),
             eras: Eras::default(),
             is_beyond_budget: false,
             destroyed: BTreeMap::new(),

@@ -89,6 +89,7 @@ impl World {
                 | Input::Order { .. }
                 | Input::WallClock
                 | Input::UsurpSequencer
+                | Input::Presplit(..)
                 | Input::ForceClock(_)
                 | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
                 Input::LeaseJob(_) => self.note(format_args!("{id:?} <- a call on leases")),

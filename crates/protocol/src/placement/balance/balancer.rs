@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use super::choice::{Choice, Giver, LARGE, Motive, OVERFULL};
+use super::expectations::Expectations;
 use super::scale::Scale;
+use super::spreading::{DISK_FILLED, Outlook, Spreading};
 use crate::io::Io;
 use crate::membership::fits;
 use crate::placement::candidates::Candidates;
@@ -19,7 +21,7 @@ use crate::replica::{Replica, Replicas};
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
 use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
-use crate::wire::{BalanceHints, Invitation, Load, NodeDescriptor, Reason};
+use crate::wire::{BalanceHints, Expected, Invitation, Load, Merging, NodeDescriptor, Reason, Reply};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
 const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
@@ -34,9 +36,16 @@ const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
 /// In probe intervals.
 const STAMPING_MEMORY: f64 = 8.0;
-/// Balance fills a disk up to this fraction of its limit. The rest is for growth and repairs.
-const DISK_FILLED: f64 = 0.8;
-/// Above this fraction, the node gives seats away whatever its share.
+/// How many empty seats may be on their way from one node before a bulk load.
+const SPREAD_AT_ONCE: usize = 64;
+/// A node cuts a planned range into at least so many parts before it gives any away. Their recipients cut them further, so
+/// that no node has to make all the segments, or to pass all the seats on.
+const FAN_OUT: u64 = 32;
+/// In probe intervals: a node that has found nothing to spread for so long has heard from those that declined, and is done.
+const SPREAD_SETTLES_IN: u32 = 6;
+/// In probe intervals: how long the members have to offer a part of a planned range, before it is cut further.
+const OFFERS_ARE_HEARD_IN: u32 = 3;
+/// Above this fraction of its limit, the node gives seats away whatever its share.
 const DISK_CROWDED: f64 = 0.9;
 
 /// A seat that this node has decided to give away.
@@ -45,6 +54,8 @@ struct Move {
     range: KeyRange,
     recipient: Peer,
     load: Load,
+    /// Zero unless it moves for a bulk load.
+    bytes_to_come: u64,
     ceiling: Load,
     last_offer: Instant,
 }
@@ -61,11 +72,13 @@ pub(crate) struct Balancer {
     /// The stamps a second that this node gives as the sequencer. Each counts as one read, so that it sheds busy seats.
     stamping: f64,
     stamps_seen: u64,
+    pub expectations: Expectations,
+    spreading_until: Instant,
 }
 
 impl Balancer {
     /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
-    pub fn terms(&mut self, cx: &Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
+    pub fn terms(&mut self, cx: &mut Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
         // On a crowded machine even idle nodes lag, and nothing would ever be moved to them.
         let has_work =
             replicas.load_of_seats(&cx.io).work > cx.io.tuning.light_work || cx.flow.open_requests.len() > 0;
@@ -81,6 +94,7 @@ impl Balancer {
             let is_due = |(seat, arc): (&Replica, usize)| {
                 // A segment that has grown far beyond what was offered may be a tail, which a copy never catches up with.
                 seat.range == planned.range
+                    && !(planned.bytes_to_come > 0 && self.expectations.is_loading(seat))
                     && seat.load().is_within(planned.load + planned.load + candidates.scale.segment)
                     && candidates.descriptor_of(planned.recipient).is_some_and(|it| fits(seat, arc, it))
             };
@@ -88,10 +102,13 @@ impl Balancer {
                 && cx.io.now - planned.last_offer < cx.io.tuning.probe_interval * MOVE_TIMEOUT
         });
         self.incoming.retain(|_, (_, at)| cx.io.now - *at < invitation_lifetime(&cx.io));
+        self.expectations.review(&mut cx.io, replicas, |key| self.incoming.contains_key(key));
         BalanceHints {
             prospect: self.prospect(&cx.io, replicas),
             spot_work: spot_work(&cx.io, replicas),
             room: self.room(&cx.io, replicas),
+            bytes_to_come: self.bytes_to_come(&cx.io, replicas),
+            limit: capacity(&cx.io, replicas),
         }
     }
 
@@ -119,6 +136,9 @@ impl Balancer {
         recipients.retain(|descriptor| !scale.is_saturated(descriptor));
         // Heavy nodes should not all pick the same one among equally good recipients.
         cx.io.rng.shuffle(&mut recipients);
+        if me.terms.bytes_to_come > 0 {
+            self.spread(cx, replicas, reconcilers, me, &recipients);
+        }
         while self.may_move_more(&cx.io)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
@@ -128,7 +148,14 @@ impl Balancer {
             }
             let range = seat.range.clone();
             let load = seat.load();
-            self.moves.push(Move { range, recipient: recipient.peer, load, ceiling, last_offer: cx.io.now });
+            self.moves.push(Move {
+                range,
+                recipient: recipient.peer,
+                load,
+                bytes_to_come: 0,
+                ceiling,
+                last_offer: cx.io.now,
+            });
         }
         let offers = self.moves.iter_mut().filter_map(|planned| {
             let (replica, arc) = replicas.seat_at(&cx.io, &planned.range.start)?;
@@ -146,6 +173,101 @@ impl Balancer {
             })
         });
         offers.collect()
+    }
+
+    /// Gives away the empty seats that would make this node hold more than others after a bulk load.
+    fn spread(
+        &mut self,
+        cx: &mut Context,
+        replicas: &Replicas,
+        reconcilers: &BTreeMap<Key, Reconciler>,
+        me: &NodeDescriptor,
+        recipients: &[&NodeDescriptor],
+    ) {
+        let heading_for = |node: &NodeDescriptor| {
+            let moves = self.moves.iter().filter(|planned| planned.recipient == node.peer);
+            let mut outlook = Outlook::of(node);
+            outlook.bytes += moves.map(|planned| planned.bytes_to_come as f64).sum::<f64>();
+            outlook
+        };
+        let recipients = recipients.iter().map(|&node| (node, heading_for(node))).collect();
+        let mut spreading = Spreading::new(Outlook::of(me), recipients);
+        let is_ripe = |(seat, _): &(&Replica, usize)| self.is_ripe_for_spreading(&cx.io, seat, me);
+        let mut seats = Vec::from_iter(self.kept(&cx.io, replicas).filter(is_ripe));
+        // The members of a group should not all pick the same seats, since its changes of view take turns.
+        cx.io.rng.shuffle(&mut seats);
+        seats.sort_by_cached_key(|(seat, _)| {
+            let is_calm = reconcilers.get(&seat.range.start).is_some_and(|it| it.is_calm(cx, &seat.view));
+            (me.position.as_ref().is_some_and(|position| seat.range.contains(&position.key)), !is_calm)
+        });
+        for (seat, arc) in seats {
+            let bytes_to_come = self.expectations.bytes_to_come(seat);
+            if self.moves.len() < SPREAD_AT_ONCE
+                && let Some((recipient, bytes)) = spreading.give(seat, arc, bytes_to_come + seat.stats.bytes)
+            {
+                self.moves.push(Move {
+                    range: seat.range.clone(),
+                    recipient: recipient.peer,
+                    load: seat.load(),
+                    bytes_to_come,
+                    ceiling: Load { bytes, work: u64::MAX },
+                    last_offer: cx.io.now,
+                });
+            }
+        }
+        if self.moves.iter().any(|planned| planned.bytes_to_come > 0) {
+            self.note_spreading(&cx.io);
+        }
+    }
+
+    fn is_ripe_for_spreading(&self, io: &Io, seat: &Replica, me: &NodeDescriptor) -> bool {
+        let expectations = &self.expectations;
+        expectations.is_spreadable(seat)
+            && (expectations.bytes_to_come(seat) <= me.terms.bytes_to_come / FAN_OUT
+                || expectations.border(io, seat).is_none())
+    }
+
+    /// Where the segment's steward should now split it for a bulk load.
+    pub fn planned_split(
+        &self,
+        cx: &Context,
+        replica: &Replica,
+        reconciler: &Reconciler,
+        me: &NodeDescriptor,
+    ) -> Option<Key> {
+        let border = self.expectations.border(&cx.io, replica)?;
+        let is_new = cx.io.now - reconciler.opened < cx.io.tuning.probe_interval * OFFERS_ARE_HEARD_IN;
+        let waits = replica.view.merging != Merging::No
+            || self.expectations.is_spreadable(replica) && reconciler.hears_of_an_offer(cx)
+            || is_new
+                && (self.is_ripe_for_spreading(&cx.io, replica, me)
+                    || !reconciler.all_healthy(cx, &replica.view));
+        (!waits).then_some(border)
+    }
+
+    /// Takes in a tool's plan for the segment, and says how far this member has got with it.
+    pub fn on_expect(&mut self, io: &Io, me: &NodeDescriptor, seat: &Replica, news: &[Expected]) -> Reply {
+        let before = self.expectations.bytes_to_come(seat);
+        self.expectations.note(news);
+        if self.expectations.bytes_to_come(seat) > before {
+            self.note_spreading(io);
+        }
+        let may_move = self.expectations.is_spreadable(seat)
+            && (io.now < self.spreading_until || self.is_moving(&seat.range));
+        let fullness =
+            (me.terms.prospect.bytes as f64 + me.terms.bytes_to_come as f64) / me.terms.limit.max(1) as f64;
+        Reply::Expecting {
+            is_settled: !may_move && self.expectations.border(io, seat).is_none(),
+            fullness_percent: (100.0 * fullness) as u32,
+        }
+    }
+
+    /// What the planned loads will add to this node, once the moves under way are over.
+    fn bytes_to_come(&self, io: &Io, replicas: &Replicas) -> u64 {
+        let awaited = self.incoming.keys().filter(|key| replicas.seat_at(io, key).is_none());
+        let seats =
+            self.kept(io, replicas).map(|(seat, _)| seat).chain(awaited.filter_map(|key| replicas.get(key)));
+        seats.map(|seat| self.expectations.bytes_to_come(seat)).fold(0, u64::saturating_add)
     }
 
     fn may_move_more(&self, io: &Io) -> bool {
@@ -179,10 +301,12 @@ impl Balancer {
         // The copies that thin seats are waiting for will fill the light nodes anyway.
         let awaits_repair = kept().any(|(seat, _)| seat.view.has_thin_seat());
         let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
+        // While a load comes in, what nodes hold says only whose turn came first.
+        let is_complete = me.terms.bytes_to_come == 0;
         let motives = [
-            (Motive::Room, is_disk_crowded || weight.bytes > OVERFULL),
+            (Motive::Room, is_disk_crowded || is_complete && weight.bytes > OVERFULL),
             (Motive::Work, load.work as f64 > own_scale.most_work()),
-            (Motive::Bytes, weight.bytes > if awaits_repair { LARGE } else { 1.0 }),
+            (Motive::Bytes, is_complete && weight.bytes > if awaits_repair { LARGE } else { 1.0 }),
         ];
         // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
         // to get away from another tail, or from a weak node.
@@ -192,6 +316,7 @@ impl Balancer {
                 reconciler.is_calm(cx, &seat.view) && scale.is_ripe(&cx.io, seat, reconciler)
             };
             reconcilers.get(&seat.range.start).is_some_and(is_ready)
+                && (is_disk_crowded || !self.expectations.governs(&cx.io, seat))
                 && (has_two_tails || me.is_weak() || !scale.has_tail(seat))
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
@@ -210,7 +335,8 @@ impl Balancer {
             // Its descriptor shows the moves that it has taken up, but may be older than they are.
             let promised = descriptor.load + moves.map(|planned| planned.load).sum();
             let prospect = descriptor.terms.prospect;
-            Load { bytes: promised.bytes.max(prospect.bytes), work: promised.work.max(prospect.work) }
+            let bytes = promised.bytes.max(prospect.bytes).saturating_add(descriptor.terms.bytes_to_come);
+            Load { bytes, work: promised.work.max(prospect.work) }
         };
         let recipients: Vec<_> =
             recipients.iter().map(|&descriptor| (descriptor, heading_for(descriptor))).collect();
@@ -232,15 +358,30 @@ impl Balancer {
         let fits = (self.committed(io, replicas) + load).bytes as f64
             <= capacity(io, replicas) as f64 * share
             && ceiling.is_none_or(|ceiling| {
-                (self.prospect(io, replicas) + load).is_within(ceiling)
-                    && load.bytes < self.room(io, replicas)
+                let after = self.prospect(io, replicas) + load;
+                match replicas.get(key).filter(|seat| self.expectations.is_spreadable(seat)) {
+                    Some(seat) => {
+                        let bytes = self
+                            .bytes_to_come(io, replicas)
+                            .saturating_add(self.expectations.bytes_to_come(seat));
+                        (after + Load { bytes, work: 0 }).is_within(ceiling)
+                    }
+                    None => after.is_within(ceiling) && load.bytes < self.room(io, replicas),
+                }
             });
         io.disk.space() == Space::Enough && (self.incoming.contains_key(key) || fits)
     }
 
     /// Notes that a seat which was welcomed is on its way.
-    pub fn expect(&mut self, io: &Io, key: Key, load: Load) {
-        self.incoming.insert(key, (load, io.now));
+    pub fn expect(&mut self, io: &Io, key: Key, invitation: &Invitation) {
+        self.incoming.insert(key, (invitation.load, io.now));
+        if !invitation.expected.is_empty() {
+            self.note_spreading(io);
+        }
+    }
+
+    fn note_spreading(&mut self, io: &Io) {
+        self.spreading_until = io.now + io.tuning.probe_interval * SPREAD_SETTLES_IN;
     }
 
     fn kept<'a>(&self, io: &Io, replicas: &'a Replicas) -> impl Iterator<Item = (&'a Replica, usize)> {

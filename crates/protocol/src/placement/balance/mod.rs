@@ -6,6 +6,8 @@
 pub(super) mod alignment;
 pub(super) mod balancer;
 mod choice;
+mod expectations;
 mod profile;
 pub(super) mod scale;
 mod shape;
+mod spreading;

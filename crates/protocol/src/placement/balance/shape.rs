@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::expectations::Expectations;
 use super::profile::Profile;
 use super::scale::Scale;
 use crate::io::Io;
@@ -107,6 +108,7 @@ impl Scale {
         replicas: &Replicas,
         replica: &Replica,
         reconcilers: &BTreeMap<Key, Reconciler>,
+        expectations: &Expectations,
         oldest_kept: Timestamp,
     ) -> Option<ViewProposal> {
         let reconciler = reconcilers.get(&replica.range.start)?;
@@ -114,12 +116,14 @@ impl Scale {
         let history_start = |half: &Replica| half.view.ancestry.given_up_at.max(oldest_kept);
         let is_aligned = |other: &&Replica| {
             other.is_serving(cx.io.me)
+                && !expectations.governs(&cx.io, other)
                 && have_same_full_members(&other.view, &replica.view)
                 && history_start(other) == history_start(replica)
         };
         let left = replicas.below(&replica.range.start).filter(is_aligned);
         let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_aligned);
         match replica.view.merging {
+            Merging::No if expectations.governs(&cx.io, replica) => None,
             // A split would make another member's copy start again, so it waits unless it is long overdue.
             Merging::No if reconciler.hears_of_an_offer(cx) && self.is_below(replica.load(), 2.0) => None,
             Merging::No if let Some(border) = self.border(&cx.io, replica) => {

@@ -1,0 +1,183 @@
+//! Before a bulk load the ring makes its segments, and spreads them by the bytes that are to come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torc_protocol::RequestId;
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::presplit::{PLAN_LASTS, Phase, PlannedSegment, Presplit, REPEAT_EVERY};
+use torc_protocol::room::Room;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+const LARGEST: u64 = 400_000_000;
+
+/// One machine of a job, with its part of the plan.
+struct Tool {
+    plan: Presplit,
+    call: Option<RequestId>,
+    next_call: Duration,
+    fullest_percent: u32,
+}
+
+struct Job {
+    ring: Scenario,
+    segments: Vec<PlannedSegment>,
+    tools: Vec<Tool>,
+}
+
+impl Job {
+    /// The machines begin within five seconds of each other.
+    fn new(layout: Layout, segments: usize, machines: usize) -> Self {
+        let mut ring = Scenario::calm(1, layout, Tuning::default());
+        if layout.nodes > 100 {
+            ring.ignore_invariants();
+        }
+        ring.run_for(10 * SECOND);
+        let border = |index| format!("load/{index:05}");
+        let segments = Vec::from_iter((0..segments).map(|index| PlannedSegment {
+            range: KeyRange::new(border(index), border(index + 1)),
+            bytes: LARGEST - index as u64 * 7 % 13 * 10_000_000,
+        }));
+        let tools = segments.chunks(segments.len() / machines).zip(0..).map(|(part, index)| Tool {
+            plan: Presplit { segments: part.to_vec(), phase: Phase::Spread },
+            call: None,
+            next_call: ring.now() + index * 37 % 50 * SECOND / 10,
+            fullest_percent: 0,
+        });
+        Self { tools: tools.collect(), ring, segments }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let Self { ring, tools, .. } = self;
+        let until = ring.now() + span;
+        while ring.now() < until {
+            let running = ring.running();
+            for (index, tool) in tools.iter_mut().enumerate() {
+                if let Some(readiness) = tool.call.and_then(|call| ring.readiness(call)) {
+                    if readiness.unready == 0 && tool.plan.phase == Phase::Spread {
+                        tool.plan.phase = Phase::Load;
+                    }
+                    let pause = if tool.plan.phase == Phase::Spread { SECOND } else { REPEAT_EVERY };
+                    (tool.call, tool.next_call) = (None, ring.now() + pause);
+                    tool.fullest_percent = readiness.fullest_percent;
+                }
+                if ring.now() >= tool.next_call {
+                    tool.call = Some(ring.presplit(running[(index + 7) % running.len()], tool.plan.clone()));
+                    tool.next_call = ring.now() + 40 * SECOND;
+                }
+            }
+            ring.run_for(SECOND / 10);
+        }
+    }
+
+    fn spread_within(&mut self, time_limit: Duration) {
+        let began = self.ring.now();
+        while let waiting @ 1.. = self.tools.iter().filter(|tool| tool.plan.phase == Phase::Spread).count() {
+            assert!(self.ring.now() - began < time_limit, "{waiting} machines still wait");
+            self.run_for(2 * SECOND);
+            let (segments, moves) = (Topology::of(&self.ring).groups.len(), self.moves());
+            let (seconds, peak) =
+                ((self.ring.now() - began).as_secs(), self.most() as f64 / self.mean() as f64);
+            println!(
+                "{seconds} s: {segments} segments, {moves} moves, peak {peak:.3}, {waiting} machines wait"
+            );
+        }
+        let topology = Topology::of(&self.ring);
+        let ranges = BTreeSet::from_iter(topology.groups.iter().map(|group| &group.range));
+        assert_eq!(self.segments.iter().find(|planned| !ranges.contains(&planned.range)), None);
+        for group in &topology.groups {
+            let places = Vec::from_iter(group.machines().into_iter().map(|id| self.ring.location(id)));
+            for place in &places {
+                assert!(places.iter().filter(|other| other.site == place.site).count() <= 2, "{group}");
+                assert_eq!(places.iter().filter(|other| other.host == place.host).count(), 1, "{group}");
+            }
+        }
+    }
+
+    fn bytes_to_come(&self) -> BTreeMap<MachineId, u64> {
+        let groups = Topology::of(&self.ring).groups;
+        let mut bytes = BTreeMap::new();
+        for planned in &self.segments {
+            let group = &groups[groups.partition_point(|group| group.range.start <= planned.range.start) - 1];
+            group.machines().into_iter().for_each(|id| *bytes.entry(id).or_default() += planned.bytes);
+        }
+        bytes
+    }
+
+    fn most(&self) -> u64 {
+        self.bytes_to_come().into_values().max().unwrap()
+    }
+
+    fn mean(&self) -> u64 {
+        5 * self.segments.iter().map(|planned| planned.bytes).sum::<u64>() / self.ring.running().len() as u64
+    }
+
+    fn moves(&self) -> u64 {
+        self.ring.events().get(Event::SeatMoved)
+    }
+
+    fn assert_even(&self) {
+        assert!(self.most() < self.mean() + 3 * LARGEST, "{:?}", self.bytes_to_come());
+    }
+}
+
+/// `TORC_PRESPLIT_NODES=400` gives the size of Tallgrass's ring.
+fn nodes() -> usize {
+    std::env::var("TORC_PRESPLIT_NODES").map_or(30, |nodes| nodes.parse().unwrap())
+}
+
+#[test]
+fn one_machine_has_a_range_spread_evenly_within_a_minute() {
+    let mut job = Job::new(Layout::even(nodes(), 5), 11 * nodes(), 1);
+    job.spread_within(MINUTE);
+    job.assert_even();
+}
+
+#[test]
+fn many_machines_have_their_parts_spread_at_once() {
+    let mut job = Job::new(Layout { nodes_per_host: 2, ..Layout::even(nodes(), 5) }, 11 * nodes(), nodes());
+    job.spread_within(MINUTE);
+    job.assert_even();
+}
+
+#[test]
+fn small_disks_get_what_they_have_room_for_and_all_share_a_shortage() {
+    for (usual, most_percent) in [(40_000_000_000, 80), (20_000_000_000, 125)] {
+        let mut job = Job::new(Layout::even(12, 5), 132, 1);
+        let room = |id: MachineId| if id.0 < 3 { usual / 4 } else { usual };
+        for id in job.ring.running() {
+            job.ring.set_room(id, Room { spare: room(id), ..Room::default() });
+        }
+        job.spread_within(MINUTE);
+        let fullest =
+            job.bytes_to_come().into_iter().map(|(id, bytes)| 100 * bytes / room(id)).max().unwrap();
+        assert!(fullest <= most_percent, "{:?}", job.bytes_to_come());
+        assert_eq!(u64::from(job.tools[0].fullest_percent), fullest);
+    }
+}
+
+#[test]
+fn segments_stay_put_during_a_load_and_merge_once_it_is_abandoned() {
+    let mut job = Job::new(Layout::even(12, 5), 48, 2);
+    job.spread_within(MINUTE);
+    let seats =
+        |job: &Job| Vec::from_iter(Topology::of(&job.ring).groups.iter().map(|it| it.holding_machines()));
+    let before = seats(&job);
+    job.run_for(2 * REPEAT_EVERY);
+    job.ring.add_machine();
+    job.ring.kill(MachineId(1));
+    job.ring.start(MachineId(1));
+    job.run_for(2 * PLAN_LASTS);
+    assert_eq!(seats(&job), before);
+
+    job.tools.clear();
+    let deadline = job.ring.now() + 20 * MINUTE;
+    while let segments @ 2.. = seats(&job).len() {
+        assert!(job.ring.now() < deadline, "{segments} segments are left");
+        job.run_for(MINUTE / 4);
+    }
+}

@@ -163,7 +163,7 @@ impl From<AnswerBody> for Body {
 
 /// Marks a response whose body pays for itself, and may never end.
 #[derive(Clone)]
-struct IsStreamed;
+pub struct IsStreamed;
 
 /// Marks the answer to a call that has changed nothing.
 #[derive(Clone)]

@@ -19,6 +19,7 @@ mod members;
 mod memory;
 mod meters;
 mod pace;
+pub mod pages;
 mod reachability;
 mod recent_trouble;
 mod run;

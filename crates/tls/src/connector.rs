@@ -98,10 +98,15 @@ impl Connector {
         open(self.http2.as_ref(), &node.to_string()).await
     }
 
+    /// The same for HTTP/1, for a caller that has to reach the socket before it begins a [`Visit`].
+    pub async fn http1_stream(&self, node: &str) -> io::Result<Stream> {
+        open(self.http1.as_ref(), node).await
+    }
+
     /// An HTTP/1 connection, for a caller that asks too often to shake hands each time.
     pub async fn visit(&self, node: impl Display) -> Result<Visit> {
         let node = node.to_string();
-        Visit::begin(open(self.http1.as_ref(), &node).await?, node).await
+        Visit::begin(self.http1_stream(&node).await?, node).await
     }
 
     /// The body of a successful answer. This and [`Connector::post`] use a connection of their own.

@@ -33,4 +33,4 @@ pub use prefixes::Prefixes;
 pub use refusal::explain_refusal;
 pub use revocations::Revocations;
 pub use stream::Stream;
-pub use visit::{Forbidden, Visit};
+pub use visit::{Forbidden, Pieces, Visit};

@@ -17,6 +17,7 @@ use torc_protocol::keys::KeyRange;
 use torc_tls::{Certificate, Role};
 
 use crate::gate::Trust;
+use crate::pages::{BORDERS, PAGES};
 
 const OPEN_TO_ALL: [&str; 7] = [
     // These two judge each call by the keys in it.
@@ -30,7 +31,7 @@ const OPEN_TO_ALL: [&str; 7] = [
     "/version",
 ];
 /// Whoever may read keys may back them up.
-const FOR_BACKUPS: [&str; 3] = ["/hold/", "/given-up", "/eras"];
+const FOR_BACKUPS: [&str; 5] = ["/hold/", "/given-up", "/eras", PAGES, BORDERS];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Access {

@@ -19,7 +19,7 @@ use crate::driver::Handle;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Two keys, with up to four characters for each byte.
-const MAX_BODY_BYTES: usize = 9 * MAX_KEY_BYTES;
+pub(super) const MAX_BODY_BYTES: usize = 9 * MAX_KEY_BYTES;
 
 /// `node` must have the caller's rights.
 pub fn routes(node: Handle) -> Router {
@@ -31,13 +31,7 @@ pub fn routes(node: Handle) -> Router {
 /// A majority of each of the range's segments has to answer.
 async fn given_up(State(node): State<Handle>, uri: Uri, Json(range): Json<KeyRange>) -> impl IntoResponse {
     check_ring(&node, &uri)?;
-    let range = escape_range(&range);
-    if range.is_empty() {
-        return Err((StatusCode::BAD_REQUEST, "that range is empty"));
-    }
-    if !node.rights().may_read(&range) {
-        return Err((StatusCode::FORBIDDEN, "this certificate may not read those keys"));
-    }
+    let range = readable(&node, &range)?;
     let follow = Follow {
         topic: Topic { range, with_previous: false, with_ranges: false },
         position: FollowFrom::Now,
@@ -46,4 +40,16 @@ async fn given_up(State(node): State<Handle>, uri: Uri, Json(range): Json<KeyRan
     present
         .map(|present| Json(present.given_up_at))
         .map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "this node cannot read the ring"))
+}
+
+/// A caller's range as the ring stores it, if the caller may read it.
+pub(super) fn readable(node: &Handle, range: &KeyRange) -> Result<KeyRange, (StatusCode, &'static str)> {
+    let range = escape_range(range);
+    if range.is_empty() {
+        return Err((StatusCode::BAD_REQUEST, "that range is empty"));
+    }
+    if !node.rights().may_read(&range) {
+        return Err((StatusCode::FORBIDDEN, "this certificate may not read those keys"));
+    }
+    Ok(range)
 }

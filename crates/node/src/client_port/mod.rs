@@ -12,16 +12,19 @@ mod hold;
 mod http2;
 mod metrics;
 mod operator;
+mod pages;
 mod presplit;
 mod recover;
 mod relay;
 mod ring;
+mod yielding;
 
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::io::{self, Cursor};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -44,11 +47,13 @@ use torc_tls::{Certificate, Stream};
 
 use crate::driver::Handle;
 use crate::gate::{Admitted, ConnectionGate, Slot};
+use crate::pages::PAGES;
 use crate::usage;
 use access::Access;
 use counted::Counted;
 pub use hold::HOLD_OF_FUTURE;
 pub use recover::ORDER_TIMEOUT;
+use yielding::Yielding;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
@@ -78,6 +83,7 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
             let by_rights = json::routes(node.clone())
                 .merge(hold::routes(node.clone()))
                 .merge(presplit::routes(node.clone()))
+                .merge(pages::routes(node.clone()))
                 .merge(given_up::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };
@@ -145,7 +151,8 @@ impl<B: Backend> Client<B> {
     ) -> Result<(), BoxError> {
         let mut opening = [0; HTTP2_OPENING.len()];
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
-        let (reader, writer) = tokio::io::split(stream);
+        let is_for_backup = AtomicBool::new(false);
+        let (reader, writer) = tokio::io::split(Yielding::new(stream, &is_for_backup));
         let reader = Counted(Cursor::new(opening).chain(reader), usage.received_bytes.clone());
         let writer = Counted(writer, usage.sent_bytes.clone());
         if opening == HTTP2_OPENING {
@@ -159,6 +166,7 @@ impl<B: Backend> Client<B> {
             return http2::serve(stream, self, select(parting, becoming_unfit).map(drop)).await;
         }
         let service = service_fn(|request: Request<_>| {
+            is_for_backup.fetch_or(request.uri().path() == PAGES, Ordering::Relaxed);
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
         });
         let mut http = http1::Builder::new();

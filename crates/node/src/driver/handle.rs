@@ -40,6 +40,7 @@ pub enum Command {
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
     CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
     Borders(KeyRange, oneshot::Sender<Vec<Key>>),
+    Divide(KeyRange, u64, oneshot::Sender<Vec<Key>>),
     Synced(SyncTicket),
     Loaded(FinishedLoad),
     SetCopyBandwidth(u64),
@@ -128,6 +129,12 @@ impl Handle {
 
     pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {
         self.command(Command::SetCopyBandwidth(bytes_per_second)).await;
+    }
+
+    pub async fn divide(&self, range: KeyRange, bytes: u64) -> Vec<Key> {
+        let (reply, borders) = oneshot::channel();
+        self.command(Command::Divide(range, bytes, reply)).await;
+        borders.await.unwrap_or_default()
     }
 
     pub async fn leave(&self) {

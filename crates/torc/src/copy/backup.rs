@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> Result<()> {
     if args.file.is_dir() || args.file.as_os_str().as_encoded_bytes().ends_with(b"/") {
         return tokio::select! {
             outcome = to_folder::run(&args.full, &args.file, &range, args.part.unwrap_or(Part::WHOLE)) => outcome,
-            how = stopped => bail!("{how}; the same command goes on from here"),
+            how = stopped => bail!("{how}; {}", to_folder::HOW_TO_RESUME),
         };
     }
     ensure!(args.part.is_none(), "--part needs a folder; write its name with a / at the end");
@@ -47,7 +47,8 @@ pub async fn run(args: Args) -> Result<()> {
     let copy = async {
         let (ring, topology) = Store::of_ring(&args.full.entrance).await?;
         let caller = Caller::new(&args.full.entrance.certificates)?;
-        Snapshot::take(&caller, &ring, topology, &range).await?.copy(&ring, &args.full, output.file()?).await
+        let snapshot = Snapshot::take(&caller, &ring, topology.as_ref(), &range).await?;
+        snapshot.copy(&ring, &args.full, topology, output.file()?).await
     };
     let Summary { revision, tally } = tokio::select! {
         summary = copy => summary.context("no backup was made")?,

@@ -4,10 +4,8 @@
 //! its last record only when every page has been written.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
-use std::pin::pin;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -17,19 +15,19 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use torc_bench::Progress;
 use torc_etcd_api::COMPACTED;
 use torc_node::HOLD_OF_FUTURE;
 use torc_protocol::api::{HOLD_LASTS, MAX_KEY_BYTES};
 use torc_protocol::keys::{Key, KeyRange};
-use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
-use torc_topology::{Segment, Topology};
+use torc_topology::Topology;
 
-use super::archive::{Origin, Summary, Writer, divide};
-use super::pager::{Glance, glance, pages_at};
+use super::archive::{Origin, PackedPage, Summary, Writer, divide};
+use super::borders::{borders, sizes};
+use super::fetch::{Task, fetch};
+use super::pager::{Glance, glance};
 use super::selection::describe;
 use super::store::{Store, is_compacted};
-use super::{Page, Tally, count_keys, pace};
+use super::{Tally, pace};
 use crate::caller::Caller;
 use crate::flags::Entrance;
 
@@ -50,11 +48,11 @@ pub struct Args {
     /// Include the keys that have a lease. They are restored without one, and so never expire
     #[arg(long)]
     pub keep_leased: bool,
-    /// How many segments to read at once
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
-    parallel: u8,
+    /// How many ranges to read at once, at most. No replica is asked for more than three
+    #[arg(long, value_name = "N", default_value_t = 96, value_parser = value_parser!(u8).range(1..))]
+    pub parallel: u8,
     #[command(flatten)]
-    pace: pace::Args,
+    pub pace: pace::Args,
     #[command(flatten)]
     pub entrance: Entrance,
 }
@@ -64,20 +62,19 @@ pub struct Snapshot {
     pub origin: Origin,
     pub range: KeyRange,
     pub borders: Vec<Key>,
-    pub estimated_bytes: u64,
 }
 
 impl Snapshot {
     pub async fn take(
         caller: &Caller,
         ring: &Store,
-        topology: Option<Topology>,
+        topology: Option<&Topology>,
         range: &KeyRange,
     ) -> Result<Self> {
-        let segments = topology.iter().flat_map(|topology| &topology.segments);
-        let segments =
-            Vec::from_iter(segments.filter(|segment| segment.range.overlaps(&escape_range(range))));
-        let borders = borders(range, &segments);
+        let borders = match topology {
+            Some(topology) => borders(caller, topology, range).await,
+            None => Vec::new(),
+        };
         let tiles = Vec::from_iter(divide(range, &borders));
         let chosen = choose_and_hold(caller, ring, range, &tiles).await;
         let chosen = chosen.with_context(|| format!("cannot establish a snapshot of {}", describe(range)))?;
@@ -86,38 +83,50 @@ impl Snapshot {
             revision: chosen.revision,
             unix_seconds: UNIX_EPOCH.elapsed()?.as_secs(),
         };
-        let estimated_bytes = segments.iter().map(|segment| segment.bytes).sum();
-        Ok(Self { origin, range: range.clone(), borders, estimated_bytes })
+        Ok(Self { origin, range: range.clone(), borders })
     }
 
-    pub async fn copy(self, ring: &Store, args: &Args, file: File) -> Result<Summary> {
-        let Self { origin, range, borders, estimated_bytes } = self;
-        let tiles = divide(&range, &borders).collect();
-        let revision = origin.revision;
-        let writer = Writer::begin(file, origin, &range, args.compression).context("cannot write")?;
-        let progress = match estimated_bytes {
-            0 => Progress::without_end("backup"),
-            estimate => Progress::new("backup", estimate),
-        };
+    /// Writes all of it into one file.
+    pub async fn copy(
+        self,
+        ring: &Store,
+        args: &Args,
+        topology: Option<Topology>,
+        file: File,
+    ) -> Result<Summary> {
+        let writer = Writer::begin(file, self.origin, &self.range).context("cannot write")?;
         // Writing has a thread of its own, so that the hold is renewed however long a pipe or a disk stalls.
         let (pages, arrivals) = mpsc::channel(1);
         let (done, written) = oneshot::channel();
-        thread::spawn(move || done.send(write_out(writer, arrivals, progress)));
+        thread::spawn(move || done.send(write_out(writer, arrivals)));
 
-        let read_and_write = async {
-            let read = read_tiles(ring, tiles, revision, args, &pages).await;
-            // If the writer has gone, it knows why. If it has not, it is told of the end only when all was read.
-            if !pages.is_closed() {
-                read?;
-                _ = pages.send(None).await;
-            }
-            written.await?.context("cannot write")
-        };
+        let write = async |_, page| pages.send(Some(page)).await.ok().context("the writing has stopped");
+        let read = self.read(ring, args, topology, 0..=self.borders.len(), write).await;
+        // If the writer has gone, it knows why. If it has not, it is told of the end only when all was read.
+        if !pages.is_closed() {
+            read?;
+            _ = pages.send(None).await;
+        }
+        written.await?.context("cannot write")
+    }
+
+    /// Gives `sink` the pages of the ranges with these `indices`, and holds the revision meanwhile.
+    pub async fn read(
+        &self,
+        ring: &Store,
+        args: &Args,
+        topology: Option<Topology>,
+        indices: impl Iterator<Item = usize>,
+        sink: impl AsyncFn(usize, PackedPage) -> Result<()>,
+    ) -> Result<Tally> {
+        let ranges = Vec::from_iter(divide(&self.range, &self.borders));
+        let sizes = sizes(topology.as_ref(), &ranges);
+        let tasks = indices.map(|index| Task::new(index, ranges[index].clone(), sizes[index])).collect();
         let caller = Caller::new(&args.entrance.certificates)?;
-        let held = Cell::new(revision);
+        let held = Cell::new(self.origin.revision);
         tokio::select! {
-            summary = read_and_write => summary,
-            error = keep_holding(&caller, ring, &range, &held) => Err(error),
+            tally = fetch(ring, args, topology, self.origin, tasks, sink) => tally,
+            error = keep_holding(&caller, ring, &self.range, &held) => Err(error),
         }
     }
 }
@@ -187,53 +196,10 @@ pub async fn hold(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64
     }
 }
 
-async fn read_tiles(
-    ring: &Store,
-    tiles: Vec<KeyRange>,
-    revision: i64,
-    args: &Args,
-    writer: &mpsc::Sender<Option<Page>>,
-) -> Result<()> {
-    let (left_out, pace) = (Cell::new(0), args.pace.start());
-    let read_tile = async |tile| {
-        let mut pages = pin!(pages_at(ring, tile, revision));
-        while let Some(mut page) = pages.try_next().await? {
-            if !args.keep_leased {
-                left_out
-                    .set(left_out.get() + page.pairs.extract_if(.., |entry| entry.lease != 0).count() as u64);
-            }
-            let page = Page::from(page);
-            pace.spend(Tally::of(&page.pairs).bytes).await;
-            writer.send(Some(page)).await?;
-        }
-        anyhow::Ok(())
-    };
-    stream::iter(tiles).map(Ok).try_for_each_concurrent(usize::from(args.parallel), read_tile).await?;
-    if left_out.get() > 0 {
-        eprintln!("Left out {} with a lease; --keep-leased includes such keys.", count_keys(left_out.get()));
-    }
-    Ok(())
-}
-
 /// `None` stands for the end of the pages.
-fn write_out(
-    mut writer: Writer<File>,
-    mut pages: mpsc::Receiver<Option<Page>>,
-    progress: Progress,
-) -> Result<Summary> {
+fn write_out(mut writer: Writer<File>, mut pages: mpsc::Receiver<Option<PackedPage>>) -> Result<Summary> {
     while let Some(page) = pages.blocking_recv().context("the reading has stopped")? {
         writer.add(page)?;
-        let tally = writer.summary.tally;
-        progress.show(tally.bytes, tally.to_string());
     }
-    progress.finish(writer.summary.tally.to_string());
     writer.end()
-}
-
-/// They divide `range`, however out of date the segments are.
-fn borders(range: &KeyRange, segments: &[&Segment]) -> Vec<Key> {
-    let borders = segments.iter().map(|segment| segment.range.start.clone());
-    let borders = borders.filter(|border| CLIENT_KEYS.contains(border)).map(|border| unescape(border).into());
-    let borders = BTreeSet::from_iter(borders.filter(|border| range.is_divided_by(border)));
-    borders.into_iter().collect()
 }

@@ -4,10 +4,12 @@
 
 mod archive;
 pub mod backup;
+mod borders;
 mod changes;
 pub mod delete_range;
 mod dropper;
 pub mod dump;
+mod fetch;
 mod full;
 pub mod import;
 mod input;

@@ -57,7 +57,16 @@ impl Draft {
     const PREFIX: &str = "unfinished-backup-";
 
     pub fn in_folder(folder: &Path) -> io::Result<Self> {
-        NamedTempFile::with_prefix_in(Self::PREFIX, folder).map(Self)
+        Self::labelled(folder, "")
+    }
+
+    /// Commands that share a folder tell their drafts apart by a label.
+    pub fn labelled(folder: &Path, label: &str) -> io::Result<Self> {
+        NamedTempFile::with_prefix_in([Self::PREFIX, label].concat(), folder).map(Self)
+    }
+
+    pub fn is_one(entry: &fs::DirEntry, label: &str) -> bool {
+        entry.file_name().as_encoded_bytes().starts_with([Self::PREFIX, label].concat().as_bytes())
     }
 
     pub fn file(&self) -> io::Result<File> {
@@ -67,14 +76,14 @@ impl Draft {
     pub fn keep_as(self, path: &Path) -> Result<()> {
         self.0.as_file().sync_all()?;
         self.0.persist_noclobber(path)?;
-        Ok(File::open(folder_of(path))?.sync_all()?)
+        Ok(sync_name(path)?)
     }
 
     /// Removes those that a killed command has left.
-    pub fn remove_all_in(folder: &Path) -> io::Result<()> {
+    pub fn remove_all_in(folder: &Path, label: &str) -> io::Result<()> {
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(Self::PREFIX.as_bytes()) {
+            if Self::is_one(&entry, label) {
                 fs::remove_file(entry.path())?;
             }
         }
@@ -92,6 +101,10 @@ pub fn stop_signal() -> io::Result<impl Future<Output = &'static str>> {
             _ = terminate.recv() => "terminated",
         }
     })
+}
+
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(folder_of(path))?.sync_all()
 }
 
 fn folder_of(path: &Path) -> &Path {

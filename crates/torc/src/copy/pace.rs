@@ -36,7 +36,7 @@ impl Args {
 
 /// Any number of tasks may share it.
 pub struct Pace {
-    bytes_per_second: Option<f64>,
+    pub bytes_per_second: Option<f64>,
     paid_until: Mutex<Instant>,
 }
 

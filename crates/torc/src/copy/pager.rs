@@ -3,15 +3,12 @@
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::stream::{self, Stream};
 use torc_etcd_api::pb;
+use torc_node::pages::{FIRST_KEYS, MOST_KEYS, next_limit};
 use torc_protocol::keys::{End, KeyRange, successor};
 
 use super::Page;
 use super::selection::{ZERO, quote};
 use super::store::{Store, is_compacted};
-
-const PAGE_BYTES: usize = 1 << 20;
-const MOST_KEYS: usize = 8192;
-const FIRST_KEYS: usize = 32;
 
 /// A range as of one instant during this call.
 pub struct Glance {
@@ -60,7 +57,7 @@ fn pages(store: &Store, end: End, first: pb::RangeRequest) -> impl Stream<Item =
         }
         let border = successor(&kvs.last().context("an empty page says that there is more")?.key);
         let bytes: usize = kvs.iter().map(|entry| entry.key.len() + entry.value.len()).sum();
-        let limit = (kvs.len() * PAGE_BYTES / bytes.max(1)).clamp(1, MOST_KEYS.min(4 * kvs.len()));
+        let limit = next_limit(kvs.len(), bytes);
         let range = KeyRange::new(request.key.clone(), border.clone());
         let next = pb::RangeRequest { key: border.into(), limit: limit as i64, ..request };
         Ok(Some((Page { range, pairs: kvs }, Some((next, end)))))

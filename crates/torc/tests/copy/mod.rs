@@ -3,6 +3,7 @@
 mod backup;
 mod bank;
 mod delete_range;
+mod folder;
 mod follow;
 mod import;
 mod leases;

@@ -29,7 +29,7 @@ use bytes::Bytes;
 pub use edits::{ClockReading, Edit, EditReader, EditWriter, EditsSummary};
 pub use folder_reader::FolderReader;
 pub use manifest::{Manifest, RangeFile, divide};
-use packed::Packed;
+pub use packed::{Packed, PackedPage};
 pub use reader::Reader;
 use serde::{Deserialize, Serialize};
 use torc_protocol::keys::{End, KeyRange};

@@ -7,9 +7,9 @@ use torc_protocol::keys::{KeyRange, successor};
 
 use super::coverage::Gaps;
 use super::frames::Frames;
-use super::{LATEST_MICROS, MAGIC, Origin, Packed, Record, Summary, VERSION};
+use super::{LATEST_MICROS, MAGIC, Origin, Packed, PackedPage, Record, Summary, VERSION};
 use crate::copy::selection::EVERY_KEY;
-use crate::copy::{Page, Pair, Tally};
+use crate::copy::{Page, Tally};
 
 pub struct Reader<R> {
     frames: Frames<R>,
@@ -45,23 +45,20 @@ impl<R: BufRead> Reader<R> {
 
     /// The next page that has to do with `wanted`, cut down to that. Together they cover all of `wanted`.
     pub fn next_page(&mut self, wanted: &KeyRange) -> Result<Option<Page>> {
-        while let Some((range, packed)) = self.next_packed_page()? {
-            if !range.overlaps(wanted) {
+        while let Some(page) = self.next_packed_page()? {
+            if !page.range.overlaps(wanted) {
                 continue;
             }
-            let mut pairs = packed.unpack()?;
-            let is_in_order = pairs.is_sorted_by(|pair, next| pair.key < next.key);
-            let is_inside = pairs.iter().all(|pair| range.contains(&pair.key));
-            ensure!(is_in_order && is_inside, "the page of the keys {range:?} has a key out of place");
+            let Page { range, mut pairs } = page.unpack()?;
             pairs.retain(|pair| wanted.contains(&pair.key));
             return Ok(Some(Page { range: range.intersect(wanted), pairs }));
         }
         Ok(None)
     }
 
-    fn next_packed_page(&mut self) -> Result<Option<(KeyRange, Packed<Pair>)>> {
+    fn next_packed_page(&mut self) -> Result<Option<PackedPage>> {
         while self.summary.is_none() {
-            let (range, tally, packed) = match decode(&self.frames.read()?)? {
+            let (range, tally, pairs) = match decode(&self.frames.read()?)? {
                 Record::Page { range, tally, pairs } if self.origin.is_some() => (range.into(), tally, pairs),
                 Record::BarePage(pairs) if self.origin.is_none() => {
                     let Some((first, last)) = pairs.first().zip(pairs.last()) else { continue };
@@ -76,10 +73,14 @@ impl<R: BufRead> Reader<R> {
             };
             self.gaps.cover(&range)?;
             self.tally += tally;
-            return Ok(Some((range, packed)));
+            return Ok(Some(PackedPage { range, tally, pairs }));
         }
         // Format 1 says only by reaching its end that there were no keys between its pages.
-        Ok(self.gaps.take_first().map(|gap| (gap, Packed::Plain(Vec::new()))))
+        Ok(self.gaps.take_first().map(|range| PackedPage {
+            range,
+            tally: Tally::default(),
+            pairs: Packed::Plain(Vec::new()),
+        }))
     }
 
     fn end(&mut self, summary: Summary) -> Result<()> {

@@ -2,7 +2,7 @@ use anyhow::Result;
 use torc_protocol::keys::{End, KeyRange};
 
 use super::frames::Frames;
-use super::{Origin, Reader, Writer};
+use super::{Origin, PackedPage, Reader, Writer};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, Pair};
 
@@ -25,9 +25,9 @@ fn pages() -> [Page; 2] {
 
 fn write(pages: &[Page], compression: u8) -> Result<Vec<u8>> {
     let mut file = Vec::new();
-    let mut writer = Writer::begin(&mut file, ORIGIN, &EVERY_KEY, compression)?;
+    let mut writer = Writer::begin(&mut file, ORIGIN, &EVERY_KEY)?;
     for page in pages {
-        writer.add(page.clone())?;
+        writer.add(PackedPage::new(page.clone(), compression)?)?;
     }
     writer.end()?;
     Ok(file)

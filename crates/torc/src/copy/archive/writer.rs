@@ -7,31 +7,27 @@ use torc_protocol::keys::KeyRange;
 
 use super::coverage::Gaps;
 use super::frames::Frames;
-use super::{MAGIC, Origin, Packed, Record, Summary, VERSION};
-use crate::copy::{Page, Tally};
+use super::{MAGIC, Origin, PackedPage, Record, Summary, VERSION};
+use crate::copy::Tally;
 
 pub struct Writer<W> {
     frames: Frames<W>,
-    /// zstd's level, or 0 for none.
-    compression: u8,
     gaps: Gaps,
-    pub summary: Summary,
+    summary: Summary,
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut file: W, origin: Origin, range: &KeyRange, compression: u8) -> Result<Self> {
+    pub fn begin(mut file: W, origin: Origin, range: &KeyRange) -> Result<Self> {
         writeln!(file, "{MAGIC}{VERSION}")?;
         let summary = Summary { revision: origin.revision, tally: Tally::default() };
-        let mut writer = Self { frames: Frames::new(file, 0), compression, gaps: Gaps::new(range), summary };
+        let mut writer = Self { frames: Frames::new(file, 0), gaps: Gaps::new(range), summary };
         writer.frames.write_record(&Record::Begin { origin, range: range.into() })?;
         Ok(writer)
     }
 
-    pub fn add(&mut self, Page { range, pairs }: Page) -> Result<()> {
+    pub fn add(&mut self, PackedPage { range, tally, pairs }: PackedPage) -> Result<()> {
         self.gaps.cover(&range)?;
-        let tally = Tally::of(&pairs);
         self.summary.tally += tally;
-        let pairs = Packed::new(pairs, self.compression)?;
         self.frames.write_record(&Record::Page { range: (&range).into(), tally, pairs })
     }
 

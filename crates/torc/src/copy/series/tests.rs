@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use super::Past;
 use super::folder::{changes_path, full_path};
 use super::past::time_in_utc;
-use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin, Writer};
+use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin, PackedPage, Writer};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, restore};
 
@@ -30,8 +30,8 @@ impl Backups {
     fn full(&self, revision: i64) -> PathBuf {
         let path = full_path(self.0.path(), revision * SECOND);
         let file = File::create(&path).unwrap();
-        let mut writer = Writer::begin(file, Self::origin(revision), &EVERY_KEY, 0).unwrap();
-        writer.add(Page { range: EVERY_KEY, pairs: Vec::new() }).unwrap();
+        let mut writer = Writer::begin(file, Self::origin(revision), &EVERY_KEY).unwrap();
+        writer.add(PackedPage::new(Page { range: EVERY_KEY, pairs: Vec::new() }, 0).unwrap()).unwrap();
         writer.end().unwrap();
         path
     }

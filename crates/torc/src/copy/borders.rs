@@ -1,0 +1,66 @@
+//! Divides the keys of a backup into ranges that can be read side by side.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tokio::time::timeout;
+use torc_node::pages::{BORDERS, BordersQuery};
+use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::reserved::{escape_range, unescape};
+use torc_topology::{ReplicaStatus, Segment, Topology};
+
+use crate::caller::Caller;
+
+/// A large ring has more segments than that. In a small one they are divided, so that every node has work to the end.
+const RANGES_PER_NODE: u64 = 8;
+const LEAST_BYTES: u64 = 4 << 20;
+const QUESTIONS_AT_ONCE: usize = 64;
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// They lie inside `range` and are in order, however out of date the topology is.
+pub async fn borders(caller: &Caller, topology: &Topology, range: &KeyRange) -> Vec<Key> {
+    let stored = escape_range(range);
+    let segments = topology.segments.iter().filter(|segment| segment.range.overlaps(&stored));
+    let total: u64 = segments.clone().map(|segment| segment.bytes).sum();
+    let bytes = LEAST_BYTES.max(total / RANGES_PER_NODE / topology.nodes.len().max(1) as u64);
+    let borders_of = async |segment: &Segment| {
+        let KeyRange { start, end } = segment.range.intersect(&stored);
+        let end = end.key().map_or(End::Open, |end| End::Before(unescape(end.clone()).into()));
+        let range = KeyRange { start: unescape(start).into(), end };
+        let mut borders = vec![range.start.clone()];
+        if segment.bytes > 2 * bytes {
+            let inside = ask_a_replica(caller, topology, segment, &BordersQuery { range, bytes }).await;
+            borders.extend(inside.into_iter().flatten().map(Key::from));
+        }
+        borders
+    };
+    let borders = stream::iter(segments).map(borders_of).buffer_unordered(QUESTIONS_AT_ONCE).concat().await;
+    BTreeSet::from_iter(borders).into_iter().filter(|border| range.is_divided_by(border)).collect()
+}
+
+async fn ask_a_replica(
+    caller: &Caller,
+    topology: &Topology,
+    segment: &Segment,
+    query: &BordersQuery,
+) -> Option<Vec<Bytes>> {
+    let in_reach =
+        segment.with(ReplicaStatus::Voting).filter(|member| !topology.relayed.contains(&member.peer.id));
+    let node = fastrand::choice(Vec::from_iter(in_reach))?.client?;
+    let answer = caller.0.post(node, BORDERS, "application/json", serde_json::to_vec(query).ok()?);
+    serde_json::from_slice(&timeout(TIMEOUT, answer).await.ok()?.ok()?).ok()
+}
+
+/// A guess at the bytes in each of the `ranges`, which are in key order. Those that lie in one segment share it evenly.
+pub fn sizes(topology: Option<&Topology>, ranges: &[KeyRange]) -> Vec<u64> {
+    let ranges = Vec::from_iter(ranges.iter().map(escape_range));
+    let mut sizes = vec![0; ranges.len()];
+    for segment in topology.iter().flat_map(|topology| &topology.segments) {
+        let first = ranges.partition_point(|range| !range.end.is_above(&segment.range.start));
+        let count = ranges[first..].iter().take_while(|range| range.overlaps(&segment.range)).count();
+        sizes[first..][..count].iter_mut().for_each(|size| *size += segment.bytes / count as u64);
+    }
+    sizes
+}

@@ -295,3 +295,21 @@ fn history_that_only_an_absent_member_may_have_is_waited_for() {
     assert_eq!(has_history(&mut ring, damaged, revision), [true; 2]);
     ring.judge().unwrap();
 }
+
+#[test]
+fn a_source_for_one_hole_is_not_asked_for_another_that_it_has_too() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let [sound, _, unheard, damaged @ ..]: [MachineId; 5] =
+        ring.settle().group_of("").machines().try_into().unwrap();
+    write_keys(&mut ring, sound);
+    lose(&mut ring, move |packet| packet.to == unheard && packet.carries(RequestKind::SourceStatus));
+    for (node, own) in damaged.into_iter().zip(["k00", "k01"]) {
+        ring.damage(node, &KeyRange::single(own.as_bytes()));
+        ring.damage(node, &KeyRange::new("k05", "k06"));
+    }
+    damaged.into_iter().for_each(|node| ring.start(node));
+    assert!(ring.step_until(PROMISE, |ring| ring.events().get(Event::HolesMended) == 2), "no hole is filled");
+    heal(&mut ring);
+    ring.settle();
+    ring.assert_equal_copies();
+}

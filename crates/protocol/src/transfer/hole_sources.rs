@@ -61,11 +61,13 @@ impl<'a> HoleSources<'a> {
             let of_this_era = self.quorum_for(&first.keys);
             let sources = of_this_era.as_ref().or_else(|| self.old_quorum_for(first))?;
             let copies = Vec::from_iter(sound_copies(sources, &first.keys).cloned());
+            // A roll call needs every sound copy, and those differ from hole to hole.
+            let matters =
+                |(from, _): &&Answer| sources.is_roll_call() || copies.iter().any(|(it, _)| it == from);
             let shares_sources = |hole: &&Hole| {
                 let is_alike = |(_, it): &Answer| it.has_hole_in(&hole.keys) == it.has_hole_in(&first.keys);
-                // A roll call needs every sound copy, and those differ from hole to hole.
-                let concerned = if sources.is_roll_call() { &self.statuses } else { &copies };
-                (of_this_era.is_some() || hole.is_in_history()) && concerned.iter().all(is_alike)
+                (of_this_era.is_some() || hole.is_in_history())
+                    && self.statuses.iter().filter(matters).all(is_alike)
             };
             let holes = replica.holes[index..].iter().filter(shares_sources).take(HOLES_AT_ONCE);
             Some(Supply { holes: holes.cloned().collect(), copies })

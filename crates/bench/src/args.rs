@@ -58,6 +58,11 @@ pub struct Args {
     /// Requests in flight while loading and auditing [default: two for each endpoint, from 32 to 96]
     #[arg(long)]
     pub bulk_requests: Option<NonZero<usize>>,
+    // Loads as an ordinary client would, into a range that nobody has split. It is off because that takes several times as
+    // long. Turn it on to test how the ring keeps up with such a client. See journal/bulk-load.md.
+    /// Load by ordinary transactions, as etcd is loaded, and not by bulk files
+    #[arg(long)]
+    pub load_by_puts: bool,
     // This and the next flag measure the delay of watches and what they cost the site. They are off because
     // watchers add load. Set them after a change to watches. At 5,000 edits a second, 1,000 watchers of
     // recent changes had a median delay of 109 ms. See journal/watches.md.
@@ -101,7 +106,7 @@ pub struct Sharing {
     /// Keep the keys under NAME/. All who use it must give the same seed and data flags [default: a new name]
     #[arg(long, value_name = "NAME", requires = "seed")]
     pub data_set: Option<String>,
-    /// Be one of N processes: load, edit and audit an Nth of the articles, read all, offer an Nth of the rate
+    /// Be one of N processes: load an Nth of the keys, edit and audit an Nth of the articles, read all, offer an Nth of the rate
     #[arg(long, value_name = "I/N", default_value = "1/1", requires = "data_set")]
     pub share: Share,
     /// Without `load`, carry on from what earlier runs have left
@@ -155,8 +160,8 @@ impl Args {
         ensure!(self.shape.bots || !self.habits.needs_bots(), "busy, bot and purge need --bots");
         ensure!(self.has(Phase::Load) || data_set.is_some(), "without the load phase, give --data-set");
         ensure!(
-            share.count() == 1 || !(self.has(Phase::Load) && self.has(Phase::Traffic)),
-            "every share must be loaded before any traffic: run all with --phases load, then with --phases traffic,audit"
+            share.count() == 1 || !(self.has(Phase::Load) && self.has_more_than_load()),
+            "every share must be loaded before any traffic or audit: run all with --phases load, then with --phases traffic,audit"
         );
         Ok(())
     }
@@ -171,6 +176,10 @@ impl Args {
         kinds.retain(|&it| self.count_edits == Some(it) || self.habits.mix[it.kind() as usize] > 0);
         let each = if self.has(Phase::Traffic) { self.counters } else { 0 };
         Counters::new(&format!("{name}.counters/"), &kinds, each, self.count_edits.filter(|_| each > 0))
+    }
+
+    pub(crate) fn has_more_than_load(&self) -> bool {
+        self.has(Phase::Traffic) || self.has(Phase::Audit)
     }
 
     pub(crate) fn endpoints(&self) -> Endpoints {

@@ -56,19 +56,38 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
         args.sharing.data_set.clone().unwrap_or_else(|| format!("tallgrass-{:08x}", rand::random::<u32>()));
     let key_prefix = format!("{name}/");
     let share = args.sharing.share;
-    let mut oracle = Oracle::new(Site::new(key_prefix.clone(), rng.random(), args.shape), share);
+    let site = Site::new(key_prefix.clone(), rng.random(), args.shape);
+
+    let started = Instant::now();
+    phases::expect_a_store(args)?;
+    if args.has(Phase::Load) {
+        phases::load(args, &site)?;
+    }
+    let mut report = Report {
+        seed,
+        key_prefix,
+        articles: args.shape.articles,
+        shares: vec![share.to_string()],
+        rate: args.rate,
+        duration_seconds: args.duration.as_secs_f64(),
+        load_seconds: started.elapsed().as_secs_f64(),
+        audit: None,
+        traffic: None,
+    };
+    // The oracle of a large site takes gigabytes.
+    if !args.has_more_than_load() {
+        return Ok(report);
+    }
+    let mut oracle = Oracle::new(site, share);
     oracle.counters = args.counters(&name);
     let oracle = Arc::new(oracle);
     let mix = Mix::new(&oracle.site, args.habits, share, rng);
     // Up to here, all shares have drawn the same.
     let rng = &mut SmallRng::seed_from_u64(rng.random::<u64>() ^ u64::from(share.index()));
-
-    let started = Instant::now();
-    phases::expect_a_store(args)?;
-    if args.has(Phase::Load) { phases::load(args, &oracle, rng) } else { phases::recall(args, &oracle) }?;
-    let load_seconds = started.elapsed().as_secs_f64();
-
-    let mut traffic = None;
+    if !args.has(Phase::Load) {
+        phases::recall(args, &oracle)?;
+        report.load_seconds = started.elapsed().as_secs_f64();
+    }
     if args.has(Phase::Traffic) {
         let phases::Offered { tally, cpu, watchers, job } = phases::traffic(args, &oracle, &mix, rng)?;
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
@@ -81,19 +100,8 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
         measured
             .retain(|commit| oracle.owns(commit.stamp) && (tally.start..tally.end).contains(&commit.known));
         figures.add_watchers(watchers, measured);
-        traffic = Some(Traffic { job, ..figures });
+        report.traffic = Some(Traffic { job, ..figures });
     }
-    let mut report = Report {
-        seed,
-        key_prefix,
-        articles: args.shape.articles,
-        shares: vec![share.to_string()],
-        rate: args.rate,
-        duration_seconds: args.duration.as_secs_f64(),
-        load_seconds,
-        audit: None,
-        traffic,
-    };
     if args.has(Phase::Audit) {
         // A long run's figures should not be lost with an audit that is cut short.
         save(args, &report)?;

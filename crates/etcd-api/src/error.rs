@@ -8,6 +8,7 @@ use torc_protocol::api::{
     MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_OPERATIONS, MAX_RANGES_TIMES_OPERATIONS,
     MAX_REQUEST_BYTES, MAX_VALUE_BYTES, MIN_OPERATION_BYTES, Refusal,
 };
+use torc_protocol::bulk_file::BadFile;
 use torc_protocol::refusals::RefusalReason;
 use torc_protocol::trace::Cause;
 
@@ -60,6 +61,10 @@ pub enum Invalid {
     KeyTooLarge,
     #[error("torc: value is too large; the limit is {MAX_VALUE_BYTES} bytes")]
     ValueTooLarge,
+    #[error("torc: {0}")]
+    BulkFile(BadFile),
+    #[error("torc: a bulk file must be the only operation of its request")]
+    LoadAmongOthers,
 }
 
 impl From<Invalid> for Status {

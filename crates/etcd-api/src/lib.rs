@@ -20,6 +20,7 @@ mod host;
 pub mod json;
 mod keep_alive;
 mod lease;
+mod load;
 mod lock;
 mod memory;
 mod named;

@@ -50,6 +50,7 @@ impl Rights {
                 is_writable(key)
             }
             Operation::Delete { range } | Operation::DropRange { range, .. } => self.may_write(range),
+            Operation::Load(file) => self.may_write(&file.range()),
             Operation::Nested(nested) => self.allow(nested),
             Operation::ReadAndPinFirst(..) | Operation::Record { .. } => false,
         };

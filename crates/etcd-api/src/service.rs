@@ -18,6 +18,7 @@ use crate::error::{
     Invalid, lease_failure, name_expired, no_leader, permission_denied, refused, refused_for, requires_leader,
 };
 use crate::host::OnRuntime;
+use crate::load::check_rows;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
 use crate::queue::{Adoptions, Lookups, pin_fronts};
@@ -48,6 +49,7 @@ impl<B: Backend> Service<'_, B> {
         remarks: &mut HeaderMap,
     ) -> Reply<C::Response> {
         let mut transaction = self.admit(&call)?;
+        check_rows(&transaction).await?;
         relax::<C>(&mut transaction, headers, remarks)?;
         let is_stale = transaction.is_stale_read();
         let only_reads = !transaction.may_write();

@@ -156,6 +156,7 @@ impl Kind {
             | Operation::Atomic { .. }
             | Operation::Delete { .. }
             | Operation::DropRange { .. }
+            | Operation::Load(_)
             | Operation::Record { .. } => Kind::Write,
         });
         kinds.max().unwrap_or(Kind::Read)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torc_protocol::keys::KeyRange;
 
-pub use crate::transport::{clamp_window, widen_receive_buffer};
+pub use torc_tls::pacing::{clamp_window, widen_receive_buffer};
 
 pub const PAGES: &str = "/pages";
 pub const BORDERS: &str = "/borders";

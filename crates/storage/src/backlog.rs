@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use torc_wal::Contents;
 
+use crate::overlay::Layer;
 use crate::rest::Rests;
 use crate::tables::Tables;
 
@@ -20,6 +21,8 @@ pub struct Logged {
     pub contents: Contents,
     /// The whole value of each put that refers to another row.
     pub values: Vec<Bytes>,
+    /// Those of each bulk file.
+    pub layers: Vec<[Arc<Layer>; 2]>,
 }
 
 pub struct FullFile {

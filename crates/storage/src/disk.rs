@@ -19,6 +19,7 @@ use crate::cache::Cache;
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
 use crate::options::Sizes;
+use crate::overlay::Layer;
 use crate::reclaim::Reclaimer;
 use crate::recovery::Recovered;
 use crate::reserve::Measurement;
@@ -85,6 +86,8 @@ pub struct Unwritten {
     pub entries: EntryBuffer,
     /// The whole value of each put that refers to another row.
     pub values: Vec<Bytes>,
+    /// Those of each bulk file.
+    pub layers: Vec<[Arc<Layer>; 2]>,
     /// What the changes take in memory until they are checkpointed, as entries and as rows.
     weight: usize,
     wants_checkpoint: bool,
@@ -169,7 +172,11 @@ impl Disk {
     /// Spans in which the engine had no rows when it had the WAL up to `checkpointed`, if that is still known.
     pub fn empty_ends_at(&self, checkpointed: Lsn) -> Vec<(Table, Span)> {
         let (as_of, ends) = &*self.tables.empty_ends.lock();
-        if *as_of == checkpointed { ends.clone() } else { Vec::new() }
+        let mut ends = if *as_of == checkpointed { ends.clone() } else { Vec::new() };
+        for (_, span) in ends.iter_mut().filter(|(table, _)| *table == Table::ChangeIndex) {
+            span.start = self.engine().overlay.end_of_changes().max(span.start.clone());
+        }
+        ends
     }
 
     /// Buffers the entries that `fill` adds, whose rows take `weight` in memory. Returns their size. No sync divides them.
@@ -334,6 +341,7 @@ impl Disk {
         self.wal_bytes.fetch_add(wal.offset() - before, Ordering::Relaxed);
         logged.contents.take_from(&mut taken.entries);
         logged.values.append(&mut taken.values);
+        logged.layers.append(&mut taken.layers);
         active.weight += mem::take(&mut taken.weight);
         Ok(())
     }
@@ -342,7 +350,7 @@ impl Disk {
     fn begin_next_file(&self, active: &mut ActiveFile, is_busy: bool) -> Result<(), OpenError> {
         let (start, end) = (active.wal.start(), active.wal.end());
         active.wal = self.insist(0, || Ok(files::create(&self.folder().store(), end)?))?;
-        let mut next = Logged { contents: self.tables.backlog.take_spare_memory(), values: Vec::new() };
+        let mut next = Logged { contents: self.tables.backlog.take_spare_memory(), ..Logged::default() };
         next.contents.begin_at(end);
         let logged = mem::replace(&mut active.logged, next);
         // Replicas take the same writes, and should not all checkpoint at the same moment.

@@ -1,5 +1,5 @@
 //! The tables as RocksDB column families, with their large values in [files of their own](crate::values). They hold the
-//! WAL up to some LSN, and change only in a checkpoint.
+//! WAL up to some LSN, and change only in a checkpoint. The caches read them through the [overlay](crate::overlay).
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -19,7 +19,9 @@ use torc_protocol::store::{Extent, LostRows, Table, Visitor};
 use torc_wal::Lsn;
 
 use crate::folder::OpenError;
+use crate::manifest;
 use crate::options::{self, BLOCK_BYTES, Sizes};
+use crate::overlay::Overlay;
 use crate::span::{Key, Span, successor};
 use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
 
@@ -29,6 +31,7 @@ const LEDGER_KEY: &[u8] = b"values";
 
 pub struct Engine {
     db: DB,
+    pub overlay: Overlay,
     pub value_files: ValueFiles,
     /// What a salvage has found to be lost, and the WAL may still refer to.
     pub lost: Vec<LostRows>,
@@ -36,6 +39,15 @@ pub struct Engine {
     is_writable: AtomicBool,
     block_cache: Cache,
     from_memory: ReadOptions,
+}
+
+/// Where a scan may go for its rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Memory,
+    Disk,
+    /// To the disk, without keeping the blocks.
+    PastCache,
 }
 
 pub struct TableFile {
@@ -75,6 +87,7 @@ impl Engine {
         Self {
             value_files: ValueFiles::new(db.path()),
             db,
+            overlay: Overlay::default(),
             lost: Vec::new(),
             is_writable: is_writable.into(),
             block_cache,
@@ -101,8 +114,9 @@ impl Engine {
     /// The files that are complete, and will not change.
     pub fn settled_files(&self) -> Result<BTreeSet<PathBuf>, OpenError> {
         let manifest = self.db.path().join(fs::read_to_string(self.db.path().join("CURRENT"))?.trim_end());
+        let manifest = (!manifest::is_pinned(self.path())?).then_some(manifest);
         let values = Vec::from_iter(self.ledger()?.sizes().map(|(file, _)| self.value_files.path(file)));
-        Ok(self.table_files()?.into_iter().map(|file| file.path).chain(values).chain([manifest]).collect())
+        Ok(self.table_files()?.into_iter().map(|file| file.path).chain(values).chain(manifest).collect())
     }
 
     /// Every flush makes a new manifest. The engine is in a state that a crash may keep between any two batches.
@@ -124,6 +138,10 @@ impl Engine {
     pub fn replace_table(&mut self, table: Table, files: Vec<PathBuf>) -> Result<(), Error> {
         self.db.drop_cf(table.into())?;
         self.db.create_cf(<&str>::from(table), &options::for_table_file(table))?;
+        self.move_in(table, files)
+    }
+
+    fn move_in(&self, table: Table, files: Vec<PathBuf>) -> Result<(), Error> {
         let mut moving = IngestExternalFileOptions::default();
         moving.set_move_files(true);
         if files.is_empty() {
@@ -131,6 +149,36 @@ impl Engine {
         } else {
             self.db.ingest_external_file_cf_opts(self.family(table), &moving, files)
         }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.db.path()
+    }
+
+    /// Moves table files into `Current`, and has `conclude` flush whatever goes with them. A crash keeps both or neither.
+    pub fn ingest(
+        &self,
+        files: Vec<PathBuf>,
+        conclude: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), OpenError> {
+        let steps = || {
+            self.db.disable_file_deletions()?;
+            manifest::pin(self.path())?;
+            // An ingestion appends to the manifest whatever the options say, and must not touch the pinned one.
+            self.renew_manifest()?;
+            self.move_in(Table::Current, files)?;
+            conclude()?;
+            manifest::unpin(self.path())?;
+            Ok(self.db.enable_file_deletions()?)
+        };
+        steps().inspect_err(|_| self.is_writable.store(false, Relaxed))
+    }
+
+    pub fn delete_span(&self, batch: &mut WriteBatch, table: Table, span: &Span) -> Result<(), Error> {
+        // RocksDB deletes only closed ranges.
+        let end = if span.end.is_some() { span.end.clone() } else { self.end_of_rows(table, span)? };
+        end.inspect(|end| batch.delete_range_cf(self.family(table), &span.start, end));
+        Ok(())
     }
 
     pub fn empty_block_cache(&self, sizes: Sizes) {
@@ -169,6 +217,9 @@ impl Engine {
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, OpenError> {
+        if let Some(layer) = self.overlay.layer_at(table, key) {
+            return Ok(layer.get(key).map(Bytes::copy_from_slice));
+        }
         self.value_files.while_kept(|| {
             let row = self.db.get_pinned_cf(self.family(table), key)?;
             let value = row.map(|row| match stored(table, &row) {
@@ -190,6 +241,9 @@ impl Engine {
 
     /// The row as an encoded [`Stored`], without following its pointer.
     pub fn get_head(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        if let Some(layer) = self.overlay.layer_at(table, key) {
+            return Ok(layer.get(key).map(|value| Stored::Inline(value).to_bytes()));
+        }
         Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|row| stored(table, &row).to_bytes()))
     }
 
@@ -207,6 +261,13 @@ impl Engine {
         key: &[u8],
         extent: Extent,
     ) -> Result<Option<Option<Bytes>>, Error> {
+        if let Some(layer) = self.overlay.layer_at(table, key) {
+            let encode = |value| match extent {
+                Extent::Head => Stored::Inline(value).to_bytes(),
+                Extent::Whole => Bytes::copy_from_slice(value),
+            };
+            return Ok(layer.is_unpacked().then(|| layer.get(key).map(encode)));
+        }
         match self.db.get_pinned_cf_opt(self.family(table), key, &self.from_memory) {
             Ok(None) => Ok(Some(None)),
             Ok(Some(row)) => match (stored(table, &row), extent) {
@@ -230,13 +291,12 @@ impl Engine {
     ) -> Result<(), OpenError> {
         let mut failure = None;
         // These rows go to the store's own cache. Their blocks would push out those with the pointers to large values.
-        let mut options = ReadOptions::default();
-        options.fill_cache(table != Table::Current);
+        let reach = if table == Table::Current { Reach::PastCache } else { Reach::Disk };
         if direction == Direction::Descending {
             self.read_ahead_if_short(table, span);
         }
         self.value_files.while_kept(|| {
-            self.scan_stored(options, table, span, direction, |key, row| match row {
+            self.scan_overlaid(reach, table, span, direction, |key, row| match row {
                 _ if extent == Extent::Head => visit(key, &row.to_bytes()),
                 Stored::Inline(value) => visit(key, value),
                 Stored::Pointer(pointer) => match self.value_files.read(pointer) {
@@ -274,7 +334,7 @@ impl Engine {
         visit: Visitor,
     ) -> Result<bool, Error> {
         let mut is_in_memory = true;
-        let scanned = self.scan_stored(from_memory(), table, span, direction, |key, row| match row {
+        let scanned = self.scan_overlaid(Reach::Memory, table, span, direction, |key, row| match row {
             _ if extent == Extent::Head => visit(key, &row.to_bytes()),
             Stored::Inline(value) => visit(key, value),
             Stored::Pointer(_) => {
@@ -284,7 +344,7 @@ impl Engine {
         });
         match scanned {
             Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
-            other => other.map(|()| is_in_memory),
+            other => other.map(|was_unpacked| was_unpacked && is_in_memory),
         }
     }
 
@@ -300,21 +360,18 @@ impl Engine {
         span: &Span,
         mut visit: impl FnMut(&[u8], Pointer),
     ) -> Result<(), Error> {
-        self.scan_uncached(table, span, |key, row| {
+        self.scan_stored(Reach::PastCache, table, span, Direction::Ascending, |key, row| {
             row.pointer().inspect(|&pointer| visit(key, pointer));
             ControlFlow::Continue(())
         })
     }
 
-    pub fn scan_uncached(
+    pub fn scan_for_export(
         &self,
-        table: Table,
         span: &Span,
         visit: impl FnMut(&[u8], Stored) -> ControlFlow<()>,
     ) -> Result<(), Error> {
-        let mut uncached = ReadOptions::default();
-        uncached.fill_cache(false);
-        self.scan_stored(uncached, table, span, Direction::Ascending, visit)
+        self.scan_overlaid(Reach::PastCache, Table::Current, span, Direction::Ascending, visit).map(drop)
     }
 
     /// For each table that grows at its end, the keys beyond its last row.
@@ -332,21 +389,51 @@ impl Engine {
     /// The lowest key above all the rows of `span`, if it has any.
     pub fn end_of_rows(&self, table: Table, span: &Span) -> Result<Option<Key>, Error> {
         let mut end = None;
-        self.scan_stored(ReadOptions::default(), table, span, Direction::Descending, |key, _| {
+        self.scan_stored(Reach::Disk, table, span, Direction::Descending, |key, _| {
             end = Some(successor(key));
             ControlFlow::Break(())
         })?;
         Ok(end)
     }
 
+    /// Returns false if it has stopped at a bulk file that is out of its reach.
+    fn scan_overlaid(
+        &self,
+        reach: Reach,
+        table: Table,
+        span: &Span,
+        direction: Direction,
+        mut visit: impl FnMut(&[u8], Stored) -> ControlFlow<()>,
+    ) -> Result<bool, Error> {
+        let (mut next, mut flow) = (Some(span.clone()), ControlFlow::Continue(()));
+        while let Some(rest) = next.filter(|_| flow.is_continue()) {
+            let mut visit = |key: &[u8], row: Stored| {
+                flow = visit(key, row);
+                flow
+            };
+            let (part, layer) = self.overlay.nearest_part(table, &rest, direction);
+            match layer {
+                Some(layer) if reach == Reach::Memory && !layer.is_unpacked() => return Ok(false),
+                Some(layer) => {
+                    _ = layer.scan(&part, direction, &mut |key, row| visit(key, Stored::Inline(row)))
+                }
+                None => self.scan_stored(reach, table, &part, direction, visit)?,
+            }
+            next = rest.around(&part, direction).1;
+        }
+        Ok(true)
+    }
+
     fn scan_stored(
         &self,
-        mut bounds: ReadOptions,
+        reach: Reach,
         table: Table,
         span: &Span,
         direction: Direction,
         mut visit: impl FnMut(&[u8], Stored) -> ControlFlow<()>,
     ) -> Result<(), Error> {
+        let mut bounds = if reach == Reach::Memory { from_memory() } else { ReadOptions::default() };
+        bounds.fill_cache(reach != Reach::PastCache);
         bounds.set_iterate_lower_bound(&span.start[..]);
         if let Some(end) = &span.end {
             bounds.set_iterate_upper_bound(&end[..]);

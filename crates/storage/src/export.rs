@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use torc_protocol::store::{Table, Visitor};
+use torc_protocol::store::Visitor;
 use torc_wal::Lsn;
 
 use crate::engine::Engine;
@@ -26,7 +26,7 @@ type Rows = Vec<(Vec<u8>, Bytes)>;
 pub fn read(engine: &Engine, span: &mut Span) -> Result<Rows, OpenError> {
     engine.value_files.while_kept(|| {
         let (mut rows, mut pointers, mut bytes) = (Vec::new(), Vec::new(), 0);
-        engine.scan_uncached(Table::Current, &span.clone(), |key, stored| {
+        engine.scan_for_export(&span.clone(), |key, stored| {
             let (value, length) = match stored {
                 Stored::Inline(value) => (Bytes::copy_from_slice(value), value.len()),
                 Stored::Pointer(pointer) => {
@@ -73,8 +73,11 @@ impl Pieces {
     }
 
     pub fn find(&self, key: &[u8], checkpointed: Lsn) -> Option<&Piece> {
-        let has_key = |span: &Span| span.start[..] <= *key && span.reaches(key);
-        self.0.iter().find(|piece| piece.as_of == checkpointed && has_key(&piece.span))
+        self.0.iter().find(|piece| piece.as_of == checkpointed && piece.span.contains(key))
+    }
+
+    pub fn forget(&mut self, span: &Span) {
+        self.0.retain(|piece| piece.span.intersect(span).is_empty());
     }
 
     pub fn drop_older_half(&mut self) {

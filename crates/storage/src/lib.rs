@@ -20,6 +20,7 @@ mod lost;
 mod manifest;
 mod meter;
 mod options;
+mod overlay;
 mod parity;
 mod reclaim;
 mod recovery;

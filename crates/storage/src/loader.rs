@@ -62,7 +62,7 @@ fn read(
     most_rows: usize,
     scan: impl FnOnce(&Engine, Table, &Span, Direction, Extent, Visitor) -> Result<(), OpenError>,
 ) -> Result<Loaded, OpenError> {
-    let as_of = disk.checkpointed();
+    let (as_of, ingested_to) = (disk.checkpointed(), disk.engine().overlay.last_written_at());
     let mut rows = Vec::new();
     match &mut miss {
         Miss::Row { table, key, extent } => {
@@ -94,5 +94,5 @@ fn read(
             })?;
         }
     }
-    Ok(Loaded { miss, rows, as_of })
+    Ok(Loaded { miss, rows, as_of, ingested_to })
 }

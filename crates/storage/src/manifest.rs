@@ -16,6 +16,34 @@ const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 const WHOLE_RECORD: u8 = 1;
 const LAST_PART: u8 = 4;
+/// A copy of `CURRENT`, to which the next start goes back.
+const PINNED: &str = "PINNED";
+
+/// Until [`unpin`], a restart finds the engine as it is now. RocksDB must not delete files meanwhile.
+pub fn pin(store: &Path) -> io::Result<()> {
+    let draft = store.join(PINNED).with_extension("draft");
+    fs::write(&draft, fs::read(store.join("CURRENT"))?)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, store.join(PINNED))?;
+    File::open(store)?.sync_all()
+}
+
+pub fn unpin(store: &Path) -> io::Result<()> {
+    fs::remove_file(store.join(PINNED))?;
+    File::open(store)?.sync_all()
+}
+
+pub fn is_pinned(store: &Path) -> io::Result<bool> {
+    store.join(PINNED).try_exists()
+}
+
+pub fn return_to_pinned(store: &Path) -> io::Result<()> {
+    if is_pinned(store)? {
+        fs::rename(store.join(PINNED), store.join("CURRENT"))?;
+        File::open(store)?.sync_all()?;
+    }
+    Ok(())
+}
 
 /// Cuts the manifest off at its first flaw, if it has one and `is_harmless` approves of the store that this leaves.
 pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<bool> {

@@ -4,7 +4,7 @@
 //! await theirs.
 
 use bytes::Bytes;
-use torc_protocol::store::{Extent, Table};
+use torc_protocol::store::{Extent, Ingestion, Table};
 use torc_wal::{Action, Contents, Entry};
 
 use crate::backlog::Logged;
@@ -12,6 +12,7 @@ use crate::cache::{Cache, Retired, Row};
 use crate::engine::Engine;
 use crate::folder::OpenError;
 use crate::lost;
+use crate::overlay::Layer;
 use crate::span::Span;
 use crate::value_ref::{self, LoggedChange, ValueRef};
 
@@ -20,17 +21,24 @@ pub fn replay(engine: &Engine, caches: &mut [Cache], contents: Contents) -> Resu
     if contents.corrected() > 0 {
         tracing::warn!("corrected a flipped bit in {} frames of the WAL", contents.corrected());
     }
-    let (at, mut values) = (contents.end(), Vec::new());
+    let (at, mut values, mut layers) = (contents.end(), Vec::new(), Vec::new());
     for LoggedChange { entry, source } in value_ref::changes(&contents) {
         let Entry { action, table, key, operand } = entry;
         match action {
             Action::Put | Action::Create | Action::Update => {
-                let value = match source {
-                    Some(source) => resolve(engine, caches, operand, source)?,
-                    None => Bytes::copy_from_slice(operand),
-                };
+                let value = resolve(engine, caches, operand, source)?;
                 values.extend(source.map(|_| value.clone()));
                 caches[table as usize].put(key, value, at, |_, _| ());
+            }
+            Action::Ingest => {
+                let file = resolve(engine, caches, operand, source)?;
+                let ingestion = Ingestion::decode(key, file).ok_or_else(OpenError::wal_refers_to_nothing)?;
+                let both = Layer::both_of(&ingestion, at);
+                for layer in &both {
+                    caches[layer.table as usize].forget(&layer.span);
+                    engine.overlay.add(layer.clone());
+                }
+                layers.push(both);
             }
             Action::Retire => match row_of(engine, caches, Table::Current, operand, Extent::Head)? {
                 Row::Unread(digest) => {
@@ -47,11 +55,17 @@ pub fn replay(engine: &Engine, caches: &mut [Cache], contents: Contents) -> Resu
             Action::ValueRef => unreachable!("a reference comes with its put"),
         }
     }
-    Ok(Logged { contents, values })
+    Ok(Logged { contents, values, layers })
 }
 
-/// The whole value of a put that begins with `prefix`, and refers to another row for the rest.
-fn resolve(engine: &Engine, caches: &mut [Cache], prefix: &[u8], source: Entry) -> Result<Bytes, OpenError> {
+/// The whole value of a put that begins with `prefix`, and may refer to another row for the rest.
+fn resolve(
+    engine: &Engine,
+    caches: &mut [Cache],
+    prefix: &[u8],
+    source: Option<Entry>,
+) -> Result<Bytes, OpenError> {
+    let Some(source) = source else { return Ok(Bytes::copy_from_slice(prefix)) };
     // The protocol deletes all the versions of a lost key before it reads any.
     if lost::includes(&engine.lost, source.table, source.key) {
         return Ok(Bytes::new());

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use torc_protocol::keys::Direction;
 use torc_protocol::room::{Room, Space};
 use torc_protocol::store::{
-    Change, Extent, Head, Loaded, LostRows, Miss, Source, Store, Table, Tidied, Visitor,
+    Change, Extent, Head, Ingestion, Loaded, LostRows, Miss, Source, Store, Table, Tidied, Visitor,
 };
 use torc_wal::{Action, Entry, Lsn};
 
@@ -27,6 +27,7 @@ use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
 use crate::meter::Meter;
 use crate::options::Sizes;
+use crate::overlay::Layer;
 use crate::scrub::Scrubber;
 use crate::span::{Span, successor};
 use crate::tables::frees_room;
@@ -51,6 +52,8 @@ pub struct DiskStore {
     pieces: Pieces,
     /// The rows that copies have written, each with the checkpoint after which they can leave the cache.
     cold_spans: VecDeque<(Lsn, Span)>,
+    /// Where the bulk files since the last checkpoint lie, each with its place in the WAL.
+    ingested: Vec<(Lsn, Table, Span)>,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
 }
@@ -73,6 +76,7 @@ impl DiskStore {
             freed_at: 0,
             pieces: Pieces::default(),
             cold_spans: VecDeque::new(),
+            ingested: Vec::new(),
             idleness: IdleDetector::new(written),
             blocking_reads: Arc::default(),
         };
@@ -274,6 +278,33 @@ impl DiskStore {
         Ok(row)
     }
 
+    fn has_missed_a_bulk_file(&self, Loaded { miss, ingested_to, .. }: &Loaded) -> bool {
+        let mut later =
+            self.ingested.iter().filter(|(at, table, _)| at > ingested_to && *table == miss.table());
+        later.any(|(.., span)| match miss {
+            Miss::Row { key, .. } | Miss::Retired { key, .. } => span.contains(key),
+            Miss::Scan { start, end, .. } | Miss::Export { start, end } => {
+                !span.intersect(&Span::new(start, end.as_deref())).is_empty()
+            }
+        })
+    }
+
+    /// No row of the file is touched here. The caches forget its spans, and so ask the overlay.
+    fn ingest(&mut self, ingestion: &Ingestion, source: Option<Source>, wal: &mut Unwritten, at: Lsn) {
+        let file = ingestion.file.bytes();
+        let length = source.and_then(|source| log_value_ref(file, &source, &self.caches, wal));
+        let (key, operand) = (&ingestion.encode_commit(), &file[..length.unwrap_or(file.len())]);
+        wal.entries.add(Entry { action: Action::Ingest, table: Table::Current, key, operand });
+        let both = Layer::both_of(ingestion, at);
+        self.pieces.forget(&both[0].span);
+        for layer in &both {
+            self.caches[layer.table as usize].get_mut().forget(&layer.span);
+            self.ingested.push((at, layer.table, layer.span.clone()));
+            self.disk.engine().overlay.add(layer.clone());
+        }
+        wal.layers.push(both);
+    }
+
     fn remember_row(&self, table: Table, key: &[u8], row: Row) {
         // The cache is taken while a scan of this table is under way.
         if let Ok(mut cache) = self.caches[table as usize].try_borrow_mut() {
@@ -377,7 +408,8 @@ impl Store for DiskStore {
     }
 
     fn learn(&mut self, mut loads: Vec<Loaded>) {
-        loads.retain_mut(|Loaded { miss, rows, as_of }| {
+        loads.retain(|loaded| !self.has_missed_a_bulk_file(loaded));
+        loads.retain_mut(|Loaded { miss, rows, as_of, .. }| {
             let Miss::Export { start, end } = miss else { return true };
             self.pieces.add(Piece {
                 span: Span::new(start, end.as_deref()),
@@ -406,20 +438,24 @@ impl Store for DiskStore {
         let checkpointed = self.disk.checkpointed();
         if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
             self.learn_empty_ends(checkpointed);
+            self.ingested.retain(|(at, ..)| *at > checkpointed);
         }
         if let Some((_, span)) = self.cold_spans.pop_front_if(|(written, _)| *written <= checkpointed) {
             self.caches[Table::Current as usize].get_mut().evict(&span, checkpointed);
         }
         // Intents are gone by the time of their checkpoint.
         let lasting = batch.iter().filter(|change| table_of(change) != Table::Intents);
-        let weight = lasting.map(|change| change.weight() + SLOT_BYTES).sum();
+        let weight = lasting.map(memory_until_checkpoint).sum();
         let frees = batch.iter().any(|change| {
             matches!(change, Change::Delete { .. } | Change::DeleteRange { .. })
                 && frees_room(table_of(change), Action::Delete)
         });
-        let size = self.disk.append(weight, |wal| {
+        let size = self.disk.clone().append(weight, |wal| {
             for change in batch {
-                apply(change, &self.disk, &mut self.caches, wal, changed_at, checkpointed);
+                match change {
+                    Change::Ingest { ingestion, source } => self.ingest(&ingestion, source, wal, changed_at),
+                    _ => apply(change, &self.disk, &mut self.caches, wal, changed_at, checkpointed),
+                }
             }
         });
         self.written += size as u64;
@@ -478,6 +514,15 @@ impl DiskStore {
     }
 }
 
+fn memory_until_checkpoint(change: &Change) -> usize {
+    match change {
+        Change::Ingest { ingestion, .. } => {
+            ingestion.file.plain_bytes() + ingestion.file.keys() * 2 * SLOT_BYTES
+        }
+        _ => change.weight() + SLOT_BYTES,
+    }
+}
+
 fn table_of(change: &Change) -> Table {
     match *change {
         Change::Put { table, .. }
@@ -485,6 +530,7 @@ fn table_of(change: &Change) -> Table {
         | Change::Delete { table, .. }
         | Change::DeleteRange { table, .. } => table,
         Change::Retire { .. } => Table::History,
+        Change::Ingest { .. } => Table::Current,
     }
 }
 
@@ -498,7 +544,9 @@ fn apply(
 ) {
     let table = table_of(&change);
     let prefix_length = match &change {
-        Change::Repeat { value, source, .. } => log_value_ref(value, source, caches, wal),
+        Change::Repeat { value, source, .. } => {
+            log_value_ref(value, source, caches, wal).inspect(|_| wal.values.push(value.clone()))
+        }
         _ => None,
     };
     let retiring = match &change {
@@ -527,6 +575,7 @@ fn apply(
             Row::Absent => {}
             Row::Unknown | Row::Retired(_) => unreachable!("a newest version is known, and is never retired"),
         },
+        Change::Ingest { .. } => unreachable!("it is not of one table"),
         Change::Delete { key, .. } => {
             cache.delete(&key, at);
             log(Action::Delete, &key, &[]);
@@ -571,6 +620,5 @@ fn log_value_ref(
         key: &source.key,
         operand: &value_ref.to_bytes(),
     });
-    wal.values.push(value.clone());
     Some(prefix.len())
 }

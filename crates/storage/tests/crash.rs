@@ -93,7 +93,9 @@ impl Model {
             Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
                 drop(self.0.insert((table, key), value))
             }
-            Change::Retire { .. } => unreachable!("heads.rs tests those"),
+            Change::Retire { .. } | Change::Ingest { .. } => {
+                unreachable!("heads.rs and ingestion.rs test those")
+            }
             Change::Delete { table, key } => drop(self.0.remove(&(table, key))),
             Change::DeleteRange { table, start, end } => {
                 for (key, _) in self.rows(table, &start, end.as_deref()) {

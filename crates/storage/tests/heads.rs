@@ -53,6 +53,7 @@ fn apply(model: &mut Model, change: Change) {
             let value = model.get(&(Table::Current, from)).cloned();
             model.extend(value.map(|value| ((Table::History, key), value)));
         }
+        Change::Ingest { .. } => unreachable!("ingestion.rs tests those"),
         Change::Delete { table, key } => drop(model.remove(&(table, key))),
         Change::DeleteRange { table, start, end } => model.retain(|(of, key), _| {
             *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)

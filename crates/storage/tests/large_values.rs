@@ -129,7 +129,9 @@ fn agrees_with_ordered_maps_and_leaves_no_file_behind() {
                 Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
                     drop(model[rows_of(table)].insert(key, value))
                 }
-                Change::Retire { .. } => unreachable!("heads.rs tests those"),
+                Change::Retire { .. } | Change::Ingest { .. } => {
+                    unreachable!("heads.rs and ingestion.rs test those")
+                }
                 Change::Delete { table, key } => drop(model[rows_of(table)].remove(&key)),
                 Change::DeleteRange { table, start, end } => model[rows_of(table)]
                     .retain(|key, _| *key < start || end.as_ref().is_some_and(|end| key >= end)),

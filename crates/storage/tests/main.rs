@@ -6,6 +6,7 @@ mod damage;
 mod export;
 mod garbled_write;
 mod heads;
+mod ingestion;
 mod large_values;
 mod model;
 mod noise;

@@ -56,6 +56,7 @@ fn apply(model: &mut Model, change: Change) {
         Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
             drop(model.insert((table, key), value))
         }
+        Change::Ingest { .. } => unreachable!("ingestion.rs tests those"),
         Change::Retire { .. } => unreachable!("only large values are worth retiring"),
         Change::Delete { table, key } => drop(model.remove(&(table, key))),
         Change::DeleteRange { table, start, end } => {

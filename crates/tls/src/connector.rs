@@ -70,12 +70,18 @@ impl Flags {
 pub struct Connector {
     http1: Option<Dialler>,
     http2: Option<Dialler>,
+    yields: bool,
 }
 
 impl Connector {
     pub fn with(credentials: &Credentials) -> Result<Self> {
         let dialler = |protocol| credentials.dialler(protocol, None).map(Some);
-        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)? })
+        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)?, yields: false })
+    }
+
+    /// For a bulk job. Its HTTP/2 connections send only at the rate that other traffic leaves, as copies between nodes do.
+    pub fn yielding(self) -> Self {
+        Self { yields: true, ..self }
     }
 
     /// `http` or `https`.
@@ -95,7 +101,8 @@ impl Connector {
 
     /// A bare connection to `node`, which is `HOST:PORT`, for a caller that speaks HTTP/2 by itself.
     pub async fn http2_stream(&self, node: impl Display) -> io::Result<Stream> {
-        open(self.http2.as_ref(), &node.to_string()).await
+        let stream = open(self.http2.as_ref(), &node.to_string()).await?;
+        if self.yields { stream.yielding() } else { Ok(stream) }
     }
 
     /// The same for HTTP/1, for a caller that has to reach the socket before it begins a [`Visit`].
@@ -121,12 +128,12 @@ impl Connector {
     fn service(
         &self,
     ) -> impl tower::Service<Uri, Response = TokioIo<Stream>, Error = io::Error, Future: Send> + use<> {
-        let dialler = self.http2.clone();
+        let connector = self.clone();
         tower::service_fn(move |uri: Uri| {
-            let dialler = dialler.clone();
+            let connector = connector.clone();
             async move {
                 let node = uri.authority().ok_or(io::ErrorKind::InvalidInput)?;
-                open(dialler.as_ref(), node.as_str()).await.map(TokioIo::new)
+                connector.http2_stream(node.as_str()).await.map(TokioIo::new)
             }
         })
     }

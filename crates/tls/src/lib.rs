@@ -14,9 +14,11 @@ mod connector;
 mod credentials;
 pub mod files;
 mod invitation;
+pub mod pacing;
 mod prefixes;
 mod refusal;
 mod revocations;
+mod scavenger;
 mod stream;
 mod terms;
 #[cfg(test)]

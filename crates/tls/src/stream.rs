@@ -3,6 +3,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -11,13 +12,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::pacing::Pacer;
+
 /// The most that one system call moves under TLS.
 const READ_BYTES: usize = 64 << 10;
 const WRITE_BYTES: usize = 256 << 10;
 /// Several times what an honest handshake needs, and too little for a chain that takes long to check.
 const HANDSHAKE_BYTES: usize = 8 << 10;
 
-pub struct Stream(Kind);
+pub struct Stream(Kind, Option<Pacer>);
 
 enum Kind {
     Plain(TcpStream),
@@ -29,7 +32,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 
 impl Stream {
     pub fn plain(socket: TcpStream) -> Self {
-        Self(Kind::Plain(socket))
+        Self(Kind::Plain(socket), None)
     }
 
     pub(crate) fn tls(mut tls: TlsStream<ReadAhead>) -> Self {
@@ -38,7 +41,7 @@ impl Stream {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
             TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES)),
         }
-        Self(Kind::Tls(Box::new(tls)))
+        Self(Kind::Tls(Box::new(tls)), None)
     }
 
     /// The socket underneath, for setting its options.
@@ -49,7 +52,14 @@ impl Stream {
         }
     }
 
+    /// From now on it sends only at the rate that other traffic leaves of its path.
+    pub(crate) fn yielding(self) -> io::Result<Self> {
+        let pacer = Pacer::start(self.socket().as_fd().try_clone_to_owned()?);
+        Ok(Self(self.0, Some(pacer)))
+    }
+
     fn inner(&mut self) -> Pin<&mut dyn Duplex> {
+        self.1.iter().for_each(|pacer| pacer.written.notify_one());
         match &mut self.0 {
             Kind::Plain(socket) => Pin::new(socket),
             Kind::Tls(tls) => Pin::new(&mut **tls),

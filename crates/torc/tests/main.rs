@@ -1,6 +1,7 @@
 //! Tests of the `torc` binary, on real processes.
 
 mod bad_input;
+mod bulk_load;
 mod clients;
 mod command_line;
 mod copy;

@@ -6,6 +6,7 @@ mod bots;
 mod day;
 mod hex;
 mod layout;
+mod lots;
 mod mix;
 mod news;
 mod page;
@@ -21,6 +22,7 @@ use rand_distr::{LogNormal, Zipf};
 
 pub use day::{Churn, Day, FLEET_NODES, Sickness, Target, Victim};
 pub use layout::Layout;
+pub use lots::Lot;
 pub use mix::{CounterWrite, Habits, Kind, Mix, Operation, PAGE_ENTRIES, Weights, parse_weights};
 pub use page::Page;
 pub use record::{Listing, Record, Stamp};
@@ -46,6 +48,9 @@ pub struct Shape {
     /// The median size of an article; the largest are 200 times that, up to 4 MiB
     #[arg(long, default_value_t = 1_500, value_parser = value_parser!(u32).range(64..=1 << 20))]
     pub article_bytes: u32,
+    /// Revisions that an ordinary article is loaded with; 47 give the real site's 50 keys an article
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..200))]
+    pub revisions: u32,
     /// Keys that an edit writes; those beyond five are small, and lie far apart
     #[arg(long, default_value_t = PLAIN_EDIT_KEYS, value_parser = value_parser!(u32).range(5..=1_000))]
     pub edit_keys: u32,
@@ -103,7 +108,11 @@ impl Site {
                 Article {
                     bytes: (bytes.sample(rng) as u32).clamp(SHORTEST_ARTICLE_BYTES, longest),
                     categories,
-                    loaded_version: if has_long_history { rng.random_range(LONG_HISTORY) } else { 1 },
+                    loaded_version: if has_long_history {
+                        rng.random_range(LONG_HISTORY)
+                    } else {
+                        shape.revisions
+                    },
                 }
             })
             .collect();
@@ -188,6 +197,7 @@ impl Shape {
         Self {
             articles,
             article_bytes: 1_500,
+            revisions: 1,
             edit_keys: PLAIN_EDIT_KEYS,
             layout: Layout::ByKind,
             bots: false,

@@ -14,7 +14,7 @@ pub struct Share {
 
 impl Share {
     /// An edit's number ends with its share's index.
-    pub const MOST: u32 = 256;
+    pub const MOST: u32 = 1024;
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     /// From zero.

@@ -36,6 +36,8 @@ pub enum Kind {
     /// Any compares, with reads and writes mixed in both branches.
     Mixed,
     Append,
+    /// Creates some neighbouring cells or entries of the listing, if there are none among them.
+    Load,
     NewestPage,
     /// The next page of a scan, at the first page's revision.
     NextPage,
@@ -45,7 +47,7 @@ pub enum Kind {
 
 impl Kind {
     /// The kinds that need no earlier response, and how often each is drawn.
-    const WEIGHTS: [(Self, u32); 11] = [
+    const WEIGHTS: [(Self, u32); 12] = [
         (Self::Get, 14),
         (Self::Put, 12),
         (Self::Delete, 4),
@@ -56,6 +58,7 @@ impl Kind {
         (Self::Edit, 14),
         (Self::Mixed, 14),
         (Self::Append, 8),
+        (Self::Load, 4),
         (Self::NewestPage, 8),
     ];
 
@@ -123,6 +126,7 @@ impl Workload {
                 Step::Drop(Span::new(&start, format!("{start}{kept:02}")))
             }
             Kind::Edit => return (kind, self.edit()),
+            Kind::Load => return (kind, self.load()),
             Kind::Mixed => return (kind, self.mixed()),
             Kind::MultiRead => {
                 let reads = self.rng.random_range(2..=4);
@@ -197,6 +201,19 @@ impl Workload {
             success: vec![self.put(key), self.append(), read_back.clone()],
             failure: vec![read_back],
         }
+    }
+
+    fn load(&mut self) -> Request {
+        let count = self.rng.random_range(1..=3);
+        let steps = if self.rng.random_ratio(1, 3) {
+            Vec::from_iter((0..count).map(|_| self.append()))
+        } else {
+            let absent = Vec::from_iter((0..self.cells.len()).filter(|&cell| self.cells[cell].1.is_none()));
+            let first = absent.choose(&mut self.rng).copied().unwrap_or_default();
+            (first..self.cells.len()).take(count).map(|cell| self.put(self.cells[cell].0.clone())).collect()
+        };
+        let entry = |step| if let Step::Put { key, value, .. } = step { Some((key, value)) } else { None };
+        Request::load(steps.into_iter().filter_map(entry).collect()).expect("there is an entry")
     }
 
     fn mixed(&mut self) -> Request {

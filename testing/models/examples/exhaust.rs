@@ -4,6 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use torc_models::bulk_load::BulkLoad;
 use torc_models::choice::Choice;
 use torc_models::commit::Commit;
 use torc_models::count::Count;
@@ -43,6 +44,7 @@ enum Command {
     EraPlan(Plan),
     EraOrphan(Orphan),
     Vacancy(Vacancy),
+    BulkLoad(BulkLoad),
     ReadLocks(ReadLocks),
     /// A count by one replica
     Count(Count),
@@ -87,6 +89,7 @@ fn main() -> ExitCode {
         Command::Vacancy(model) => exhaust(model),
         Command::Mending(model) => exhaust(model),
         Command::SharedReads(model) => exhaust(model),
+        Command::BulkLoad(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
         Command::Count(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),

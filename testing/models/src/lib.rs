@@ -13,6 +13,7 @@
 //! - [`era`]: a recovery keeps what it says it keeps, and gives no transaction a second outcome;
 //! - [`expiry`]: the first majority to answer is enough to release an expired intent, and to resolve a timestamp;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
+//! - [`bulk_load`]: a file in an intent is loaded whole or not at all, and only into an empty range;
 //! - [`count`]: one replica may count the keys that no member of a majority has lately locked or written;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
@@ -31,6 +32,7 @@
 // that it is about. The gain was not measured. See journal/holes-found-by-attack.md and
 // journal/thin-voters.md.
 
+pub mod bulk_load;
 pub mod choice;
 pub mod commit;
 pub mod count;

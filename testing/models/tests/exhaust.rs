@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use torc_models::bulk_load::{self, BulkLoad};
 use torc_models::choice::{self, Choice};
 use torc_models::commit::{self, Commit};
 use torc_models::count::{self, Count};
@@ -84,6 +85,14 @@ fn a_view_stays_ended_when_milestones_are_passed_on() {
     check(&flaws, |flaw| {
         exhaust(Witness { witnesses: 2, starts: 2, other_milestones: 1, helper: true, flaw })
     });
+}
+
+#[test]
+fn a_bulk_file_is_loaded_whole_or_not_at_all() {
+    use bulk_load::Flaw::*;
+    let flaws =
+        [IntentOnlyNamesFile, IngestOverRows, OneRowMeansAll, UnlockBeforeIngestion, EmptinessUnchecked];
+    check(&flaws, |flaw| exhaust(BulkLoad { flaw }));
 }
 
 const HANDOVER: Handover = Handover {

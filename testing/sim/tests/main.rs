@@ -3,6 +3,7 @@
 mod balance;
 mod blind_spots;
 mod bulk;
+mod bulk_files;
 mod cold_rows;
 mod contention;
 mod coordinator_crash;

@@ -67,7 +67,7 @@ impl Pool {
 
     /// Repeats `attempt` until it is answered, or the store has been out of service for too long.
     pub async fn persist<T>(&self, attempt: impl AsyncFn(&Node) -> Result<T, Failure>) -> Result<T, Failure> {
-        let give_up = Instant::now() + RETRY_FOR;
+        let give_up = Instant::now() + RETRY_FOR.max(2 * self.timeout);
         loop {
             match attempt(&self.choose()).await {
                 Err(_) if Instant::now() < give_up => sleep(RETRY_PAUSE).await,

@@ -22,6 +22,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::task::LocalSet;
 use torc_etcd_api::pb::{KeyValue, RangeRequest};
+use torc_tls::Connector;
 
 use crate::Args;
 use crate::client::{Failure, Pool};
@@ -58,14 +59,12 @@ fn on_threads(threads: usize, work: impl AsyncFn(usize) -> Result<()> + Sync) ->
 }
 
 async fn connect(args: &Args, thread: usize, threads: usize) -> Result<Rc<Pool>> {
+    connect_by(args.certificates.connector()?, args, thread, threads).await
+}
+
+async fn connect_by(connector: Connector, args: &Args, thread: usize, threads: usize) -> Result<Rc<Pool>> {
     let border = |thread| thread as f64 / threads as f64;
-    Pool::connect(
-        args.endpoints(),
-        border(thread)..border(thread + 1),
-        args.certificates.connector()?,
-        args.timeout,
-    )
-    .await
+    Pool::connect(args.endpoints(), border(thread)..border(thread + 1), connector, args.timeout).await
 }
 
 /// Does `work` for every item, a bounded number at a time, and stops at the first error.

@@ -7,9 +7,9 @@ use torc_protocol::time::Timestamp;
 
 use super::{Call, Effects, Pinnable, Step, compare, overlap};
 use crate::error::Invalid;
-use crate::pb;
 use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
+use crate::{load, pb};
 
 impl Call for pb::TxnRequest {
     type Response = pb::TxnResponse;
@@ -26,6 +26,10 @@ impl Call for pb::TxnRequest {
         }
         if [&self.success, &self.failure].iter().any(|it| drops_a_range(it) && size(it) > 1) {
             return Err(Invalid::UnchangedSince);
+        }
+        if let Some(file) = load::file_in(self) {
+            let conditions = self.compare.iter().map(compare::condition).collect::<Result<_, _>>()?;
+            return Ok(Transaction { conditions, ..load::operation(file)?.into() });
         }
         let transaction = translate(self, &|_| Vec::new())?;
         overlap::check(&self.success)?;
@@ -47,6 +51,9 @@ impl Call for pb::TxnRequest {
             Request::RequestPut(put) => Response::ResponsePut(put.respond(inner_header, effects)),
             Request::RequestDeleteRange(delete) => {
                 Response::ResponseDeleteRange(delete.respond(inner_header, effects))
+            }
+            Request::RequestLoad(_) => {
+                Response::ResponsePut(pb::PutRequest::default().respond(inner_header, effects))
             }
             Request::RequestTxn(nested) => {
                 Response::ResponseTxn(nested.answer(inner_header, effects.nested()))
@@ -90,7 +97,7 @@ fn ranges(branch: &[pb::RequestOp]) -> usize {
         | Request::RequestDeleteRange(pb::DeleteRangeRequest { range_end, .. }) => {
             usize::from(!range_end.is_empty())
         }
-        Request::RequestPut(_) => 0,
+        Request::RequestPut(_) | Request::RequestLoad(_) => 0,
         Request::RequestTxn(txn) => ranges(&txn.success) + ranges(&txn.failure),
     });
     ranges.sum()
@@ -144,6 +151,7 @@ fn plan(steps: &[pb::RequestOp], pinnable: Pinnable) -> Result<Vec<Operation>, I
             }
             Request::RequestPut(put) => put.plan(&mut branch)?,
             Request::RequestDeleteRange(delete) => delete.plan(&mut branch)?,
+            Request::RequestLoad(_) => return Err(Invalid::LoadAmongOthers),
             Request::RequestTxn(nested) => branch.push(Operation::Nested(translate(nested, pinnable)?)),
         }
     }

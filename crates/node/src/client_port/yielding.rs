@@ -3,18 +3,14 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
 use torc_tls::Stream;
-
-use crate::transport::keep_pacing;
+use torc_tls::pacing::Pacer;
 
 /// The kernel must not run dry while the next page is being read.
 const UNSENT_BYTES: u32 = 512 << 10;
@@ -22,7 +18,7 @@ const UNSENT_BYTES: u32 = 512 << 10;
 pub struct Yielding<'a> {
     stream: Stream,
     is_told: &'a AtomicBool,
-    pacing: Option<(Arc<Notify>, JoinSet<io::Result<()>>)>,
+    pacing: Option<Pacer>,
 }
 
 impl<'a> Yielding<'a> {
@@ -32,10 +28,7 @@ impl<'a> Yielding<'a> {
 
     fn begin_pacing(&mut self) -> io::Result<()> {
         SockRef::from(self.stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        let socket = self.stream.socket().as_fd().try_clone_to_owned()?;
-        let (written, task) = self.pacing.get_or_insert_default();
-        let written = written.clone();
-        task.spawn(async move { keep_pacing(&socket, &written).await });
+        self.pacing = Some(Pacer::start(self.stream.socket().as_fd().try_clone_to_owned()?));
         Ok(())
     }
 }
@@ -51,8 +44,8 @@ impl AsyncWrite for Yielding<'_> {
         if self.pacing.is_none() && self.is_told.load(Relaxed) {
             self.begin_pacing()?;
         }
-        if let Some((written, _)) = &self.pacing {
-            written.notify_one();
+        if let Some(pacer) = &self.pacing {
+            pacer.written.notify_one();
         }
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }

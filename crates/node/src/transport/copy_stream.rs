@@ -12,11 +12,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use torc_tls::Stream;
+use torc_tls::pacing::{clamp_window, keep_pacing, widen_receive_buffer};
 use zstd::bulk::{Compressor, decompress};
 use zstd::zstd_safe::compress_bound;
 
 use super::Traffic;
-use super::pacing::{clamp_window, keep_pacing, widen_receive_buffer};
 
 /// Before compression.
 pub const BLOCK_BYTES: usize = 512 << 10;

@@ -8,8 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use serde::Deserializer;
-use serde::de::value::{Error, U32Deserializer};
+use serde::de::value::{BytesDeserializer, Error, U32Deserializer};
 use serde::de::{DeserializeOwned, DeserializeSeed, EnumAccess, SeqAccess, VariantAccess, Visitor};
+
+use crate::types::bulk_file::BulkWriter;
+use crate::types::packing::Packing;
 
 const ROUNDS: usize = 40_000;
 
@@ -113,6 +116,13 @@ impl<'de> Deserializer<'de> for &mut Shapes {
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Made<'de, V> {
+        // Its checksum is tested as it is decoded.
+        if name == "BulkFile" {
+            self.line += name;
+            let mut writer = BulkWriter::new(Packing::Never);
+            writer.push(b"key", b"value").unwrap();
+            return visitor.visit_newtype_struct(BytesDeserializer::new(writer.cut().unwrap().bytes()));
+        }
         self.define(name, format!("{name} = "), |shapes| visitor.visit_newtype_struct(shapes))
     }
 

@@ -172,6 +172,10 @@ impl FactLog {
         })
     }
 
+    pub fn is_recording(&self) -> bool {
+        self.0.is_some()
+    }
+
     pub fn switch_on(&mut self) {
         self.0.get_or_insert_default();
     }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::load_queue::Incoming;
+use crate::io::Io;
 use crate::types::{Instant, encoded_size};
-use crate::wire::{Decision, Prepare, Reply, Request, UploadId, Write};
+use crate::wire::{Decision, Payload, Prepare, Reply, Request, UploadId, Write};
 
 const MAX_BYTES: usize = 64 << 20;
 /// Each upload and each waiting prepare counts for this much more.
@@ -18,10 +19,14 @@ const OVERHEAD_BYTES: usize = 16 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// The largest request takes half as long to reach four members at 10 Mbit/s.
 const MAX_WAIT: Duration = Duration::from_secs(60);
+/// Bulk files may come faster than the rate for copies for so long.
+const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 struct Stored {
-    writes: Arc<[Write]>,
+    payload: Payload,
+    /// The coordinator hears nothing before then, and that slows a bulk load down.
+    confirmed_from: Instant,
     bytes: usize,
     until: Instant,
 }
@@ -44,24 +49,32 @@ pub(super) struct UploadStore {
 
 impl UploadStore {
     /// Returns the reply, and the requests that have been waiting for these writes.
-    pub fn store(&mut self, now: Instant, id: UploadId, writes: Arc<[Write]>) -> (Reply, Vec<Incoming>) {
-        let mut released = Vec::new();
+    pub fn store(&mut self, io: &mut Io, id: UploadId, payload: Payload) -> (Option<Reply>, Vec<Incoming>) {
+        let (now, mut released) = (io.now, Vec::new());
         for waiting in self.waiting.extract_if(.., |waiting| waiting.upload == id) {
-            released.push(complete(waiting.prepare, &writes));
+            released.push(complete(waiting.prepare, &payload));
             released.extend(waiting.decision);
         }
-        let bytes = Write::weigh(&writes) + OVERHEAD_BYTES;
+        let bytes = Write::weigh(&payload.writes) + payload.file_bytes() + OVERHEAD_BYTES;
         if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
-            return (Reply::NoRoom, released);
+            return (Some(Reply::NoRoom), released);
         }
-        self.stored.insert(id, Stored { writes, bytes, until: now + KEPT_FOR });
-        (Reply::Uploaded, released)
+        let mut confirmed_from = now;
+        if payload.file.is_some() {
+            confirmed_from = now + (io.downlink.next_at - now).saturating_sub(BURST);
+            // Coordinators go on without a member that is far behind, and its repairs must not wait for ever.
+            if confirmed_from < now + MAX_WAIT {
+                io.downlink.spend(io.copy_rate(), now, payload.file_bytes() as u64);
+            }
+        }
+        self.stored.insert(id, Stored { payload, confirmed_from, bytes, until: now + KEPT_FOR });
+        (self.query(now, id), released)
     }
 
-    pub fn query(&mut self, now: Instant, id: UploadId) -> Reply {
-        let Some(stored) = self.stored.get_mut(&id) else { return Reply::WritesMissing };
+    pub fn query(&mut self, now: Instant, id: UploadId) -> Option<Reply> {
+        let Some(stored) = self.stored.get_mut(&id) else { return Some(Reply::WritesMissing) };
         stored.until = now + KEPT_FOR;
-        Reply::Uploaded
+        (now >= stored.confirmed_from).then_some(Reply::Uploaded)
     }
 
     /// Returns the decisions that were behind prepares whose writes will now never come.
@@ -80,7 +93,7 @@ impl UploadStore {
         match &incoming.request {
             &Request::PrepareUploaded { upload, .. } => {
                 if let Some(stored) = self.stored.get(&upload) {
-                    return Some(complete(incoming, &stored.writes));
+                    return Some(complete(incoming, &stored.payload));
                 }
                 let bytes = encoded_size(&incoming.request) + OVERHEAD_BYTES;
                 let is_repeat = self.waiting.iter().any(|it| it.prepare.caller == incoming.caller);
@@ -124,11 +137,12 @@ impl UploadStore {
     }
 }
 
-fn complete(mut incoming: Incoming, writes: &[Write]) -> Incoming {
+fn complete(mut incoming: Incoming, Payload { writes, file }: &Payload) -> Incoming {
     if let Request::PrepareUploaded { prepare, .. } = incoming.request {
         let mut prepare: Prepare = Arc::unwrap_or_clone(prepare);
         let part = &mut prepare.part;
         part.writes = writes.iter().filter(|write| part.scope.contains(&write.key)).cloned().collect();
+        part.set_file(file.clone());
         incoming.request = Request::Prepare(Arc::new(prepare));
     }
     incoming

@@ -10,7 +10,7 @@ use super::participant::Participant;
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
 use crate::io::Io;
-use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Value};
+use crate::types::{Direction, Key, KeyRange, Source, Space, Store, Table, Timestamp, Value};
 use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
 
 /// A drop rewrites the records of all the earlier ones that it overlaps, so beyond this many it waits for them to be collected.
@@ -34,6 +34,9 @@ impl Participant {
     }
 
     pub(super) fn objection_to(&self, io: &Io, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
+        if write.file.is_some() {
+            return (io.disk.space() >= Space::Low).then_some(Reply::NoRoom);
+        }
         let dropped_after = |after| self.range_tombstones.within(&write.range, after, Timestamp::MAX);
         if write.since < replica.watermarks.tombstone_gc_ts
             || dropped_after(write.since).next().is_some()
@@ -49,9 +52,13 @@ impl Participant {
         io: &mut Io,
         replicas: &mut Replicas,
         write: &RangeWrite,
+        source: Option<Source>,
         decision: &Decision,
     ) {
         let Decision::Commit { at, .. } = *decision else { return };
+        if let Some(file) = &write.file {
+            return self.apply_file(io, replicas, (file, source), &write.range, at);
+        }
         let tombstone = RangeTombstone { range: write.range.clone(), at };
         #[cfg(feature = "invariants")]
         io.facts.note(|| crate::io::Fact::Dropped { range: write.range.clone(), at });

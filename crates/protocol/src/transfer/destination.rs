@@ -1,13 +1,12 @@
 //! What every job that copies from other nodes works with.
 
-use crate::replica::{Server, Throttle};
+use crate::replica::Server;
 use crate::types::Key;
 
-/// Where a copy goes: into the replica at `key`, as fast as the throttle allows.
+/// Where a copy goes: into the replica at `key`.
 pub(crate) struct Destination<'a> {
     pub server: &'a mut Server,
     pub key: &'a Key,
-    pub throttle: &'a mut Throttle,
     /// Set when a chunk brings rows or leads on to another, and while a wipe makes room for them.
     pub has_advanced: bool,
 }

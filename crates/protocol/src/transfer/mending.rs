@@ -96,7 +96,7 @@ impl Mending {
 
 impl Copying {
     fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, throttle, has_advanced } = destination;
+        let Destination { server, key, has_advanced } = destination;
         while let Some(&source) = self.sources.last() {
             let Some(download) = &mut self.download else {
                 if cx.io.disk.space() == Space::Exhausted {
@@ -104,7 +104,7 @@ impl Copying {
                 }
                 // A small hole does not wait behind other copies, since its segment may be waiting for it.
                 if matches!(&self.step, Step::Versions(PullPosition::Keys(from, _)) if !from.is_empty()) {
-                    ready!(cx.io.sleep_until(throttle.next_at));
+                    ready!(cx.io.sleep_until(cx.io.downlink.next_at));
                 }
                 let replica = server.replicas.get(key).ok_or(Failed)?;
                 self.download = Some(Download::begin(cx, replica, key, source, self.request()));
@@ -122,7 +122,7 @@ impl Copying {
                     }
                 }
                 Reply::Chunk(chunk) => {
-                    throttle.spend(&cx.io, cx.io.now, chunk.file.size());
+                    cx.io.downlink.spend(cx.io.copy_rate(), cx.io.now, chunk.file.size());
                     *has_advanced |= !chunk.file.is_empty();
                     self.filling.absorb(
                         &mut cx.io,
@@ -160,6 +160,7 @@ impl Copying {
                 collected_to: Timestamp::ZERO,
                 until: Timestamp::MAX,
                 have: Vec::new(),
+                files: Vec::new(),
                 listed_to: None,
                 scale: CHUNK_SCALE,
                 is_background: matches!(from, PullPosition::Keys(key, _) if !key.is_empty()),

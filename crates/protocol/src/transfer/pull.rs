@@ -85,7 +85,7 @@ impl Pull {
     }
 
     pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, throttle, has_advanced } = destination;
+        let Destination { server, key, has_advanced } = destination;
         loop {
             let replica = server.replicas.get(key).ok_or(Failed)?;
             // The task runs again when the wipe has ended, or the rows have been loaded.
@@ -108,9 +108,9 @@ impl Pull {
                 if (self.ingest.until == Timestamp::MAX || self.has_backlog)
                     && !self.is_urgent
                     && !self.has_spent_nothing
-                    && cx.io.sleep_until(throttle.next_at.max(self.not_before)).is_pending()
+                    && cx.io.sleep_until(cx.io.downlink.next_at.max(self.not_before)).is_pending()
                 {
-                    self.busy_until = self.busy_until.max(throttle.next_at);
+                    self.busy_until = self.busy_until.max(cx.io.downlink.next_at);
                     return Poll::Pending;
                 }
                 if self.ingest.walks_far(replica) && !cx.flow.walk_budget.take() {
@@ -148,7 +148,7 @@ impl Pull {
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     self.has_spent_nothing = chunk.file.is_empty();
-                    throttle.spend(&cx.io, asked_at, chunk.file.size());
+                    cx.io.downlink.spend(cx.io.copy_rate(), asked_at, chunk.file.size());
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.arrived = Some(Box::new((chunk, rows)));

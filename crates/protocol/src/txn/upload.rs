@@ -2,7 +2,8 @@
 //!
 //! On a slow line they travel for longer than any lock may be held, and longer than the managers wait for a commit. An upload
 //! holds no lock, so it may take until the client's deadline, and it serves all the attempts in every view. It goes on the
-//! connection for bulk packets with queries behind it, and is repeated only if a query finds it missing.
+//! connection for bulk packets with queries behind it, and is repeated only if a query finds it missing. A bulk file goes on
+//! the connection for copies instead, and within their rate.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,13 +14,15 @@ use super::tiles::touched_tiles;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{Instant, KeyRange, NodeId, Peer};
-use crate::wire::{CallId, Message, Prepare, Reply, Request, TxnPart, UploadId, View, Write};
+use crate::wire::{CallId, Message, Payload, Prepare, Reply, Request, TxnPart, UploadId, View, Write};
 
 /// A query also keeps the member from dropping what it has.
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Five copies of this keep a donor's link busy for 26 ms, for which the key's readers would wait behind its lock.
 const LARGE_VALUE: usize = 64 << 10;
+/// A member that a commit leaves without its bulk file fetches the rows one by one, which costs far more than to wait for it.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
@@ -42,7 +45,10 @@ struct Delivery {
 struct Upload {
     id: UploadId,
     scope: KeyRange,
-    writes: Arc<[Write]>,
+    payload: Payload,
+    not_before: Instant,
+    /// Until then a majority is not enough.
+    waits_for_all_until: Instant,
     deliveries: BTreeMap<NodeId, Delivery>,
 }
 
@@ -55,20 +61,48 @@ pub(crate) struct Uploads {
 
 impl Uploads {
     /// Begins whichever uploads `whole` needs, and ends those of an earlier plan. Ready once every view is known.
-    pub fn plan(&mut self, cx: &mut Context, whole: &TxnPart) -> Poll<()> {
-        let is_large = Write::weigh(&whole.writes) >= cx.io.tuning.upload_bytes
+    pub fn plan(&mut self, cx: &mut Context, whole: &TxnPart, deadline: Instant) -> Poll<()> {
+        let is_large = whole.file().is_some()
+            || Write::weigh(&whole.writes) >= cx.io.tuning.upload_bytes
             || whole.writes.iter().flat_map(|write| &write.value).any(|value| value.len() >= LARGE_VALUE);
         let tiles = if is_large { ready!(touched_tiles(cx, whole)) } else { Vec::new() };
         let is_outdated = |upload: &mut Upload| {
-            !whole.writes.iter().filter(|write| upload.scope.contains(&write.key)).eq(upload.writes.iter())
+            !whole
+                .writes
+                .iter()
+                .filter(|write| upload.scope.contains(&write.key))
+                .eq(upload.payload.writes.iter())
+                || upload.payload.file.as_ref() != whole.within(&upload.scope).file()
         };
         self.uploads.extract_if(.., is_outdated).for_each(|upload| upload.end(&mut cx.io));
         for tile in tiles {
-            let writes = whole.within(&tile.range).writes;
-            if !writes.is_empty() && self.with_all_of(&writes).is_none() {
+            let part = whole.within(&tile.range);
+            let is_wanted =
+                if whole.file().is_some() { part.file().is_some() } else { !part.writes.is_empty() };
+            if is_wanted && self.with_all_of(&part).is_none() {
                 let id = UploadId { run: cx.io.me.incarnation, serial: cx.io.next_serial() };
                 let deliveries = BTreeMap::new();
-                self.uploads.push(Upload { id, scope: tile.range, writes: writes.into(), deliveries });
+                let payload = Payload { file: part.file().cloned(), writes: part.writes.into() };
+                let (io, [mut not_before, mut waits_for_all_until]) = (&mut cx.io, [Instant(0); 2]);
+                if payload.file.is_some() {
+                    not_before = io.uplink.next_at;
+                    waits_for_all_until = io.now + WAIT_FOR_ALL.min((deadline - io.now) / 3);
+                    if not_before < deadline {
+                        io.uplink.spend(
+                            io.copy_rate(),
+                            io.now,
+                            (payload.file_bytes() * tile.view.members.len()) as u64,
+                        );
+                    }
+                }
+                self.uploads.push(Upload {
+                    id,
+                    scope: tile.range,
+                    payload,
+                    not_before,
+                    waits_for_all_until,
+                    deliveries,
+                });
                 self.next_query = cx.io.now + QUERY_INTERVAL;
             }
         }
@@ -95,25 +129,29 @@ impl Uploads {
             if is_query_due {
                 upload.query(cx);
             }
-            upload.send_where_missing(cx);
+            if cx.io.sleep_until(upload.not_before).is_ready() {
+                upload.send_where_missing(cx);
+            }
         }
     }
 
     /// Whether a majority of every segment is ready for its prepare.
     pub fn have_arrived(&self, cx: &Context) -> bool {
-        let has_arrived =
-            |upload: &Upload| cx.peers.views.views_in(&upload.scope).all(|view| upload.has_arrived_in(view));
+        let has_arrived = |upload: &Upload| {
+            cx.peers.views.views_in(&upload.scope).all(|view| upload.has_arrived_in(cx, view))
+        };
         self.uploads.iter().all(has_arrived)
     }
 
     /// What each member of `view` is to be sent in order to lock `prepare`.
     pub(super) fn requests(&self, view: &View, prepare: &Arc<Prepare>) -> Vec<(Peer, Request)> {
         let whole = Request::Prepare(prepare.clone());
-        let Some(upload) = self.with_all_of(&prepare.part.writes) else {
+        let Some(upload) = self.with_all_of(&prepare.part) else {
             return view.peers().map(|peer| (peer, whole.clone())).collect();
         };
         let mut bare = Prepare::clone(prepare);
         bare.part.writes.clear();
+        bare.part.set_file(None);
         let bare = Request::PrepareUploaded { upload: upload.id, prepare: Arc::new(bare) };
         let is_refused = |peer: Peer| upload.progress_at(peer) == Progress::Refused;
         view.peers().map(|peer| (peer, if is_refused(peer) { &whole } else { &bare }.clone())).collect()
@@ -123,10 +161,17 @@ impl Uploads {
         self.uploads.drain(..).for_each(|upload| upload.end(io));
     }
 
-    /// An upload whose scope includes all of these writes. It then has the very same, since `plan` has compared them.
-    fn with_all_of(&self, writes: &[Write]) -> Option<&Upload> {
-        let ends = [writes.first()?, writes.last()?];
-        self.uploads.iter().find(|upload| ends.iter().all(|write| upload.scope.contains(&write.key)))
+    /// An upload whose scope includes all the writes of `part`. It then has the very same, since `plan` has compared them.
+    fn with_all_of(&self, part: &TxnPart) -> Option<&Upload> {
+        let ends = part
+            .writes
+            .first()
+            .into_iter()
+            .chain(part.writes.last())
+            .map(|write| KeyRange::single(&write.key));
+        let loaded = part.file().map(|file| file.range().intersect(&part.scope));
+        let written = ends.chain(loaded).reduce(|one, other| one.hull(&other))?;
+        self.uploads.iter().find(|upload| upload.scope.covers(&written))
     }
 }
 
@@ -135,8 +180,11 @@ impl Upload {
         self.deliveries.get(&member.id).map_or(Progress::OnItsWay, |delivery| delivery.progress)
     }
 
-    fn has_arrived_in(&self, view: &View) -> bool {
-        view.peers().filter(|&peer| self.progress_at(peer) != Progress::OnItsWay).count() >= view.majority()
+    fn has_arrived_in(&self, cx: &Context, view: &View) -> bool {
+        let is_ready = |peer: &Peer| self.progress_at(*peer) != Progress::OnItsWay;
+        view.peers().filter(is_ready).count() >= view.majority()
+            && (cx.io.now >= self.waits_for_all_until
+                || view.peers().all(|peer| is_ready(&peer) || cx.peers.detector.is_doubtful(peer.id)))
     }
 
     fn take_replies(&mut self, io: &mut Io) {
@@ -154,7 +202,7 @@ impl Upload {
     fn query(&mut self, cx: &mut Context) {
         let views = Vec::from_iter(cx.peers.views.views_in(&self.scope).cloned());
         for view in views {
-            if !self.has_arrived_in(&view) {
+            if !self.has_arrived_in(cx, &view) {
                 // The members may be gone, with nobody left among them to say so.
                 cx.peers.views.look_up(cx.io.now, &view.range.intersect(&self.scope).start);
             }
@@ -164,7 +212,8 @@ impl Upload {
                 {
                     *to = cx.peers.detector.locate(cx.io.now, peer);
                     let is_behind = *progress == Progress::OnItsWay;
-                    cx.io.send(*to, Message::UploadQuery { call: *call, id: self.id, is_behind });
+                    let query = Message::UploadQuery { call: *call, id: self.id, is_behind };
+                    cx.io.send_long(*to, query, is_behind && self.payload.file.is_some());
                 }
             }
         }
@@ -174,13 +223,16 @@ impl Upload {
         for member in cx.peers.views.views_in(&self.scope).flat_map(View::peers) {
             self.deliveries.entry(member.id).or_insert_with(|| {
                 let (to, call) = (cx.peers.detector.locate(cx.io.now, member), cx.io.new_call_id());
-                cx.io.send(to, Message::Upload { call, id: self.id, writes: self.writes.clone() });
+                let upload = Message::Upload { call, id: self.id, payload: self.payload.clone() };
+                cx.io.send_long(to, upload, self.payload.file.is_some());
                 Delivery { to, call, progress: Progress::OnItsWay }
             });
         }
     }
 
     fn end(self, io: &mut Io) {
-        self.deliveries.values().for_each(|delivery| io.send(delivery.to, Message::UploadDone(self.id)));
+        for delivery in self.deliveries.values() {
+            io.send_long(delivery.to, Message::UploadDone(self.id), self.payload.file.is_some());
+        }
     }
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::atomic::{Atomic, MAX_APPENDED_BYTES};
+use super::bulk_file::BulkFile;
 use super::keys::{Direction, Key, KeyRange, Value};
+pub use super::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use super::reserved::LeaseId;
 use super::time::Timestamp;
 
-pub const MAX_KEY_BYTES: usize = 4 << 10;
-pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// However small an operation is, it counts as this much of a request.
 pub const MIN_OPERATION_BYTES: usize = 128;
@@ -73,6 +74,11 @@ impl Transaction {
         self.stale_read().is_some()
     }
 
+    /// The file that it loads, if that is all it does.
+    pub fn bulk_file(&self) -> Option<&BulkFile> {
+        if let [Operation::Load(file)] = &self.then[..] { Some(file) } else { None }
+    }
+
     /// Roughly what it touches.
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let operations = self.then.iter().filter_map(|operation| match operation {
@@ -81,6 +87,7 @@ impl Transaction {
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
                 Some(KeyRange::single(key))
             }
+            Operation::Load(file) => Some(file.range()),
             Operation::Nested(_) | Operation::Record { .. } => None,
         });
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
@@ -96,6 +103,7 @@ impl Transaction {
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
                 Some(key.clone())
             }
+            Operation::Load(file) => Some(file.range().start),
             Operation::Nested(nested) => nested.fronts().next(),
             Operation::Record { .. } => None,
         })
@@ -112,6 +120,7 @@ impl Transaction {
             | Operation::Atomic { .. }
             | Operation::Delete { .. }
             | Operation::DropRange { .. }
+            | Operation::Load(_)
             | Operation::Record { .. } => true,
         })
     }
@@ -183,6 +192,9 @@ pub enum Operation {
         range: KeyRange,
         since: Timestamp,
     },
+    /// Creates all the keys of a file. It must be the only operation of `then`, and adds the condition that no key exists in
+    /// the file's range. No other operation may touch that range.
+    Load(BulkFile),
     Nested(Transaction),
     /// Runs `transaction`, and puts `label` at `key`, followed by the result as [`Answer::recorded`] reads it. If
     /// the transaction is refused for what it finds, that is its result, and it writes nothing else.
@@ -200,14 +212,6 @@ pub struct Pinning {
     pub created: RangeInclusive<i64>,
     pub modified: RangeInclusive<i64>,
     pub writable: Vec<KeyRange>,
-}
-
-/// Names a lease. Clients may choose any number but zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LeaseId(pub i64);
-
-impl LeaseId {
-    pub const NONE: LeaseId = LeaseId(0);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

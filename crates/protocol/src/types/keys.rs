@@ -11,6 +11,9 @@ pub use super::key::Key;
 
 pub type Value = Bytes;
 
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
+
 /// The smallest key that is greater than `key`.
 pub fn successor(key: &[u8]) -> Key {
     Key::joined(key, &[0])

@@ -41,6 +41,7 @@ impl Store for Memory {
                     let value = self.rows.get(&(Table::Current, from)).cloned();
                     self.rows.extend(value.map(|value| ((Table::History, key), value)));
                 }
+                Change::Ingest { ingestion, .. } => self.write(Change::puts_of(&ingestion)),
                 Change::Delete { table, key } => drop(self.rows.remove(&(table, key))),
                 Change::DeleteRange { table, start, end } => self.rows.retain(|(of, key), _| {
                     *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)

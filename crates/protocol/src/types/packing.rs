@@ -9,8 +9,7 @@ use std::cell::RefCell;
 
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::api::MAX_VALUE_BYTES;
-use super::keys::Value;
+use super::keys::{MAX_VALUE_BYTES, Value};
 
 pub(crate) const HEADER_BYTES: usize = 4;
 /// A longer packet is sent as it is. So a receiver needs no budget for what it unpacks.

@@ -4,8 +4,8 @@
 //! its place. That keeps the keys' order, and leaves free all those that begin with `0 0`. No client's range reaches
 //! them, so a client neither sees these rows nor conflicts with their writers.
 
-use super::api::LeaseId;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::keys::{End, Key, KeyRange, prefix_range};
 
@@ -58,7 +58,13 @@ pub(crate) fn read_write_queue_of(key: &[u8]) -> Option<Key> {
     Some([QUEUES, name, b"/"].concat().into())
 }
 
+/// Names a lease. Clients may choose any number but zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseId(pub i64);
+
 impl LeaseId {
+    pub const NONE: LeaseId = LeaseId(0);
+
     pub fn key(self) -> Key {
         self.row_in(LEASES, &[])
     }

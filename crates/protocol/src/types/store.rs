@@ -11,6 +11,7 @@ use postcard::experimental::serialized_size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use super::ingestion::{BulkCommit, Ingestion};
 use super::keys::Direction;
 use super::room::Room;
 
@@ -240,6 +241,8 @@ pub struct Loaded {
     pub rows: Vec<(Vec<u8>, Bytes)>,
     /// The store's own record of the state that was read, by which it tells whether the rows may be out of date.
     pub as_of: u64,
+    /// The same for the bulk files that it had been given.
+    pub ingested_to: u64,
 }
 
 /// Matches the result of a load with whoever waits for it.
@@ -298,6 +301,12 @@ pub enum Change {
         start: Vec<u8>,
         end: Option<Vec<u8>>,
     },
+    /// Puts all the rows of a bulk file, where neither `Current` nor `ChangeIndex` has any. `source` is a hint at a row that
+    /// holds the file.
+    Ingest {
+        ingestion: Box<Ingestion>,
+        source: Option<Source>,
+    },
 }
 
 /// A value reference: the value that is being written ends with these bytes of another row.
@@ -323,7 +332,19 @@ impl Change {
             Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => key.len() + value.len(),
             Change::Retire { key, from } => key.len() + from.len(),
             Change::Delete { key, .. } | Change::DeleteRange { start: key, .. } => key.len(),
+            Change::Ingest { ingestion, .. } => ingestion.file.bytes().len(),
         }
+    }
+
+    /// The puts that an ingestion stands for.
+    pub fn puts_of(ingestion: &Ingestion) -> Vec<Self> {
+        let mut puts = Vec::new();
+        let mut put = |table, key: &[u8], value: &[u8]| {
+            puts.push(Change::Put { table, key: key.to_vec(), value: Bytes::copy_from_slice(value) })
+        };
+        ingestion.visit_versions(|key, record| put(Table::Current, key, record));
+        ingestion.visit_changes(|key, nothing| put(Table::ChangeIndex, key, nothing));
+        puts
     }
 
     pub(crate) fn put_from(table: Table, key: Vec<u8>, value: Bytes, source: Option<Source>) -> Self {

@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 
-use bytes::Bytes;
 use strum::VariantArray;
 use torc_protocol::store::Table;
-use torc_wal::{Action, Contents, Entry};
+use torc_wal::{Action, Entry};
 
+use crate::backlog::Logged;
 use crate::span::Span;
 use crate::value_ref::{self, LoggedChange};
+
+/// A smaller bulk file goes into the batch like any other rows, so that the engine does not get countless tiny files.
+const LEAST_INGESTED_BYTES: usize = 256 << 10;
 
 /// A put or a deletion of one row.
 #[derive(Clone, Copy)]
@@ -27,21 +30,35 @@ pub struct RowChange<'a> {
 pub struct TableChanges<'a> {
     /// In order, and none overlaps another.
     pub deleted_spans: Vec<Span>,
+    /// Likewise, those of the bulk files that are worth a table file each.
+    pub bulk_spans: Vec<Span>,
     /// By key, and then in the WAL's order.
     rows: Vec<RowChange<'a>>,
 }
 
 impl<'a> TableChanges<'a> {
-    /// One for each table. `values` has the whole value of each put that refers to another row.
-    pub fn of(contents: &'a Contents, values: &'a [Bytes]) -> Vec<Self> {
+    /// One for each table.
+    pub fn of(Logged { contents, values, layers }: &'a Logged) -> Vec<Self> {
         let mut tables: Vec<Self> = Table::VARIANTS.iter().map(|_| Self::default()).collect();
         let mut ranges = Vec::new();
-        let mut values = values.iter();
+        let (mut values, mut layers, mut large_layers) = (values.iter(), layers.iter(), Vec::new());
         for (order, LoggedChange { entry, source }) in value_ref::changes(contents).enumerate() {
             let Entry { action, table, key, operand } = entry;
             match action {
                 Action::DeleteRange => ranges.push((table, Span::new(key, Some(operand)), order)),
                 Action::DeleteOnward => ranges.push((table, Span::new(key, None), order)),
+                Action::Ingest => {
+                    for layer in layers.next().expect("every bulk file has its layers") {
+                        let mut bytes = 0;
+                        tables[layer.table as usize].rows.extend(layer.rows_in(&layer.span).map(
+                            |(key, value)| {
+                                bytes += key.len() + value.len();
+                                RowChange { action: Action::Create, key, value, source: None, order }
+                            },
+                        ));
+                        large_layers.extend((bytes >= LEAST_INGESTED_BYTES).then_some(layer));
+                    }
+                }
                 _ => {
                     let value = match source {
                         Some(_) => values.next().expect("every reference has its value"),
@@ -59,6 +76,10 @@ impl<'a> TableChanges<'a> {
         ranges.sort_by(|(_, one, _), (_, other, _)| one.start.cmp(&other.start));
         for (table, span, order) in ranges {
             tables[table as usize].delete(span, order);
+        }
+        large_layers.sort_by_key(|layer| &layer.span.start);
+        for layer in large_layers {
+            layer.span.clone().add_to(&mut tables[layer.table as usize].bulk_spans);
         }
         tables
     }
@@ -100,11 +121,6 @@ impl<'a> TableChanges<'a> {
                 row.action = Action::DeleteRange;
             }
         }
-        match self.deleted_spans.last_mut() {
-            Some(last) if last.reaches(&span.start) => {
-                last.end = last.end.take().zip(span.end).map(|(one, other)| one.max(other));
-            }
-            _ => self.deleted_spans.push(span),
-        }
+        span.add_to(&mut self.deleted_spans);
     }
 }

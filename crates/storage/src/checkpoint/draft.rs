@@ -7,10 +7,12 @@ use torc_protocol::store::Table;
 use torc_wal::{Action, Lsn};
 
 use super::changes::{RowChange, TableChanges};
+use super::ingest::TableFiles;
 use crate::engine::Engine;
 use crate::folder::OpenError;
 use crate::parity::{Check, Finding};
 use crate::rest::Rests;
+use crate::span::Span;
 use crate::values::{Emptying, LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
 
 pub struct Draft<'a> {
@@ -19,6 +21,8 @@ pub struct Draft<'a> {
     /// Where the checkpoint begins, which also names its file of values.
     start: Lsn,
     batch: WriteBatch,
+    /// These take some rows of `Current` in the place of the batch, which must not touch their spans.
+    files: TableFiles<'a>,
     ledger: Ledger,
     new_values: ValueWriter,
     /// The pointers that the batch takes from their rows, by table and key. Those that go only with a range are left
@@ -31,6 +35,7 @@ impl<'a> Draft<'a> {
     pub fn new(
         engine: &'a Engine,
         changes: &'a [TableChanges],
+        files: TableFiles<'a>,
         start: Lsn,
         rests: Rests,
     ) -> Result<Self, OpenError> {
@@ -39,6 +44,7 @@ impl<'a> Draft<'a> {
             changes,
             start,
             batch: WriteBatch::default(),
+            files,
             ledger: engine.ledger()?,
             new_values: engine.value_files.writer(start, rests),
             released: vec![HashMap::new(); changes.len()],
@@ -53,18 +59,16 @@ impl<'a> Draft<'a> {
     pub fn delete_spans(&mut self, table: Table) -> Result<(), OpenError> {
         let engine = self.engine;
         let changes = &self.changes[table as usize];
-        for span in &changes.deleted_spans {
+        let left_of =
+            |span: &Span| if table == Table::Current { self.files.left_of(span) } else { vec![span.clone()] };
+        for span in &Vec::from_iter(changes.deleted_spans.iter().flat_map(left_of)) {
             if may_point(table) {
                 engine.scan_pointers(table, span, |key, pointer| match changes.first_change_of(key) {
                     Some(_) => self.release(table, key, pointer),
                     None => self.ledger.release(table, pointer),
                 })?;
             }
-            // RocksDB deletes only closed ranges.
-            let end = if span.end.is_some() { span.end.clone() } else { engine.end_of_rows(table, span)? };
-            if let Some(end) = end {
-                self.batch.delete_range_cf(engine.family(table), &span.start, &end);
-            }
+            engine.delete_span(&mut self.batch, table, span)?;
         }
         Ok(())
     }
@@ -87,13 +91,16 @@ impl<'a> Draft<'a> {
                     table,
                     last.key,
                     Stored::Pointer(pointer.ok_or_else(OpenError::wal_refers_to_nothing)?),
-                );
+                )?;
             } else if last.action.is_put() && may_point(table) {
                 let stored = self.place_value(table, last)?;
-                self.put(table, last.key, stored);
+                self.put(table, last.key, stored)?;
             } else if last.action.is_put() {
                 self.batch.put_cf(family, last.key, last.value);
-            } else if last.action == Action::Delete && first.action != Action::Create {
+            } else if last.action == Action::Delete
+                && first.action != Action::Create
+                && !(table == Table::Current && self.files.takes(last.key))
+            {
                 self.batch.delete_cf(family, last.key);
             }
         }
@@ -120,7 +127,7 @@ impl<'a> Draft<'a> {
                 {
                     let moved = self.new_values.add_copy(record, former)?;
                     self.release(TABLE, key, former);
-                    self.put(TABLE, key, Stored::Pointer(moved));
+                    self.put(TABLE, key, Stored::Pointer(moved))?;
                 }
             }
             self.ledger.note_emptied(file);
@@ -132,8 +139,10 @@ impl<'a> Draft<'a> {
     pub fn commit(mut self, checkpointed: Lsn) -> Result<(), OpenError> {
         self.new_values.finish()?;
         let unused = self.ledger.take_unused();
-        self.engine.write(self.batch, &self.ledger, checkpointed)?;
-        self.engine.flush()?;
+        self.files.ingest_with(|| {
+            self.engine.write(self.batch, &self.ledger, checkpointed)?;
+            self.engine.flush()
+        })?;
         Ok(self.engine.value_files.remove(&unused)?)
     }
 
@@ -168,13 +177,16 @@ impl<'a> Draft<'a> {
             .then_some(pointer)
     }
 
-    fn put(&mut self, table: Table, key: &[u8], stored: Stored) {
+    fn put(&mut self, table: Table, key: &[u8], stored: Stored) -> Result<(), OpenError> {
         if let Stored::Pointer(pointer) = stored {
             self.ledger.hold(table, pointer);
         }
         self.row.clear();
         stored.encode(&mut self.row);
-        self.batch.put_cf(self.engine.family(table), key, &self.row);
+        if table != Table::Current || !self.files.offer(key, &self.row)? {
+            self.batch.put_cf(self.engine.family(table), key, &self.row);
+        }
+        Ok(())
     }
 
     fn release(&mut self, table: Table, key: &[u8], pointer: Pointer) {

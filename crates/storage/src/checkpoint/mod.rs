@@ -5,6 +5,7 @@
 
 mod changes;
 mod draft;
+pub mod ingest;
 
 use torc_protocol::store::Table;
 use torc_wal::Lsn;
@@ -12,10 +13,12 @@ use torc_wal::Lsn;
 use crate::backlog::Logged;
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::options;
 use crate::rest::Rests;
 use crate::values::Emptying;
 use changes::TableChanges;
 use draft::Draft;
+use ingest::TableFiles;
 
 /// A put may take its value from a row of these tables.
 pub const SOURCES: [Table; 2] = [Table::Intents, Table::Current];
@@ -32,8 +35,8 @@ pub struct Checkpoint<'a> {
 
 impl<'a> Checkpoint<'a> {
     /// The file must be synced, and begin where the last checkpoint ended.
-    pub fn of(Logged { contents, values }: &'a Logged) -> Self {
-        Self { changes: TableChanges::of(contents, values), end: contents.end() }
+    pub fn of(logged: &'a Logged) -> Self {
+        Self { changes: TableChanges::of(logged), end: logged.contents.end() }
     }
 
     /// The room that its rows take with their parity, if they do not compress.
@@ -49,18 +52,23 @@ impl<'a> Checkpoint<'a> {
             return Err(OpenError::Damaged("RocksDB has met damage, and takes no more writes".into()));
         }
         let start = engine.checkpointed()?;
+        let options = options::for_table_file(Table::Current);
+        let files_in = |spans| TableFiles::new(engine, &options, spans);
         // In a table that is ordered by time these lie far below the new rows, and one file for both would overlap all between.
-        let mut expiry = Draft::new(engine, &self.changes, start, rests)?;
+        let mut expiry = Draft::new(engine, &self.changes, files_in(&[])?, start, rests)?;
         OTHERS.into_iter().try_for_each(|table| expiry.delete_spans(table))?;
         if !expiry.is_empty() {
             expiry.commit(start)?;
         }
 
-        let mut rows = Draft::new(engine, &self.changes, start, rests)?;
+        let files = files_in(&self.changes[Table::Current as usize].bulk_spans)?;
+        let mut rows = Draft::new(engine, &self.changes, files, start, rests)?;
         SOURCES.into_iter().try_for_each(|table| rows.delete_spans(table))?;
         // History comes after the newest versions, so that it can inherit their pointers.
         SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rows.write_rows(table))?;
         rows.empty_sparse_files(emptying)?;
-        rows.commit(self.end)
+        rows.commit(self.end)?;
+        engine.overlay.remove_up_to(self.end);
+        Ok(())
     }
 }

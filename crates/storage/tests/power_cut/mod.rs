@@ -21,6 +21,15 @@ pub fn child_folder() -> Option<PathBuf> {
 /// contains `files`, one run garbles all its blocks and further runs garble each alone. After each, `check` is given the
 /// folder and the child's output. Returns how many writes there were.
 pub fn during_each_write(original: &Path, files: &str, check: impl Fn(&Path, &str)) -> usize {
+    garble(original, files, usize::MAX, check)
+}
+
+/// The same without the further runs, for large writes.
+pub fn during_each_whole_write(original: &Path, files: &str, check: impl Fn(&Path, &str)) -> usize {
+    garble(original, files, 0, check)
+}
+
+fn garble(original: &Path, files: &str, blocks_alone: usize, check: impl Fn(&Path, &str)) -> usize {
     let build = TempDir::new().unwrap();
     let library = build.path().join("garble.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/power_cut/garble.c");
@@ -50,7 +59,7 @@ pub fn during_each_write(original: &Path, files: &str, check: impl Fn(&Path, &st
     let mut write = 0;
     while was_garbled(write, None) {
         let mut block = 0;
-        while was_garbled(write, Some(block)) {
+        while block < blocks_alone && was_garbled(write, Some(block)) {
             block += 1;
         }
         write += 1;

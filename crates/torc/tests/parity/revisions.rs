@@ -89,7 +89,7 @@ impl Revisions {
                 let steps = txn.success.iter_mut().chain(&mut txn.failure);
                 steps.flat_map(|step| &mut step.request).for_each(|request| self.rewrite_for_torc(request));
             }
-            Request::RequestPut(_) | Request::RequestDeleteRange(_) => {}
+            Request::RequestPut(_) | Request::RequestDeleteRange(_) | Request::RequestLoad(_) => {}
         }
     }
 }

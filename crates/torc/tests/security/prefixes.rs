@@ -53,6 +53,7 @@ fn over_both_transports(request: &Request) -> [Route; 2] {
         Request::RequestRange(call) => routes("KV/Range", "POST /v3/kv/range", call),
         Request::RequestPut(call) => routes("KV/Put", "POST /v3/kv/put", call),
         Request::RequestDeleteRange(call) => routes("KV/DeleteRange", "POST /v3/kv/deleterange", call),
+        Request::RequestLoad(_) => unreachable!("it has no call of its own"),
         Request::RequestTxn(call) => routes("KV/Txn", "POST /v3/kv/txn", call),
     }
 }

@@ -58,6 +58,7 @@ impl Client {
             Request::RequestRange(range) => from_grpc(kv.range(range).await),
             Request::RequestPut(put) => from_grpc(kv.put(put).await),
             Request::RequestDeleteRange(delete) => from_grpc(kv.delete_range(delete).await),
+            Request::RequestLoad(_) => unreachable!("it has no call of its own"),
             Request::RequestTxn(txn) => from_grpc(kv.txn(txn).await),
         }
     }
@@ -67,6 +68,7 @@ impl Client {
             Request::RequestRange(range) => ("/v3/kv/range", serde_json::to_string(range)),
             Request::RequestPut(put) => ("/v3/kv/put", serde_json::to_string(put)),
             Request::RequestDeleteRange(delete) => ("/v3/kv/deleterange", serde_json::to_string(delete)),
+            Request::RequestLoad(_) => unreachable!("it has no call of its own"),
             Request::RequestTxn(txn) => ("/v3/kv/txn", serde_json::to_string(txn)),
         };
         self.post(path, &body.unwrap()).await

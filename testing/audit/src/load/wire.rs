@@ -139,7 +139,7 @@ impl Line<'_> {
                         self.ask("/etcdserverpb.KV/DeleteRange", delete).await?;
                     (told.header, Told::ResponseDeleteRange(told))
                 }
-                Asked::RequestTxn(_) => unreachable!("no operation is a transaction"),
+                Asked::RequestTxn(_) | Asked::RequestLoad(_) => unreachable!("no operation is a transaction"),
             },
             _ => {
                 let branch =

@@ -22,6 +22,24 @@ impl Request {
         Self { success: steps.into_iter().collect(), ..Self::default() }
     }
 
+    /// Puts these entries, which are in key order, if no key exists from the first to the last.
+    pub fn load(entries: Vec<(Key, Value)>) -> Option<Self> {
+        let span = Span::new(&entries.first()?.0, Span::key(&entries.last()?.0).end);
+        let puts = entries.into_iter().map(|(key, value)| Step::Put { key, value, previous: false });
+        let is_empty = Compare { span, relation: Relation::Equal, operand: Operand::Version(0) };
+        Some(Self { compares: vec![is_empty], ..Self::of(puts) })
+    }
+
+    /// Its entries, if it does what a bulk file with them would.
+    pub fn as_load(&self) -> Option<Vec<(Key, Value)>> {
+        let entry = |step: &Step| match step {
+            Step::Put { key, value, .. } => Some((key.clone(), value.clone())),
+            _ => None,
+        };
+        let entries: Vec<_> = self.success.iter().map(entry).collect::<Option<_>>()?;
+        (entries.is_sorted() && Self::load(entries.clone())? == *self).then_some(entries)
+    }
+
     pub fn branch(&self, succeeded: bool) -> &[Step] {
         if succeeded { &self.success } else { &self.failure }
     }

@@ -171,7 +171,7 @@ impl Clients {
 pub async fn load(fleet: &Fleet, data: &[String]) -> Result<()> {
     let status = bench(fleet, 0, None, "load")?
         .args(data)
-        .args(["--phases=load", "--bulk-requests=96"])
+        .args(["--phases=load", "--load-by-puts", "--bulk-requests=96"])
         .status()
         .await?;
     ensure!(status.success(), "the load failed: {}", last_words(fleet, "load"));

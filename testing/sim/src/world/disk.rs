@@ -72,6 +72,7 @@ impl Image {
                     let value = self.0[Table::Current as usize].get(&from).cloned();
                     self.0[Table::History as usize].extend(value.map(|value| (key, value)));
                 }
+                Change::Ingest { ingestion, .. } => self.apply(Change::puts_of(&ingestion)),
                 Change::Delete { table, key } => drop(self.0[table as usize].remove(&key)),
                 Change::DeleteRange { table, start, end } => {
                     let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.clone());

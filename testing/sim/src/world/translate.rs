@@ -5,14 +5,23 @@ use torc_checker::{self as checker, Request, Response, Span, Step};
 use torc_protocol::api::{
     Answer, Condition, Detail, Effect, Entry, Operand, Operation, Page, Read, Relation, Transaction,
 };
+use torc_protocol::bulk_file::BulkWriter;
 use torc_protocol::changes::KeyChange;
 use torc_protocol::keys::{Direction, KeyRange};
+use torc_protocol::packing::Packing;
 use torc_protocol::time::Timestamp;
 
 /// As the revision of a read of one key, this asks for what the nearest replica has.
 pub const POSSIBLY_STALE: i64 = Read::POSSIBLY_STALE.0.cast_signed();
 
 pub fn transaction(request: &Request) -> Transaction {
+    if let Some(entries) = request.as_load() {
+        let mut writer = BulkWriter::new([Packing::Always, Packing::Never][entries.len() % 2]);
+        for (key, value) in entries {
+            assert_eq!(writer.push(key.as_bytes(), value.as_bytes()), Ok(None));
+        }
+        return Operation::Load(writer.cut().expect("a load has entries")).into();
+    }
     Transaction {
         conditions: request.compares.iter().map(condition).collect(),
         then: request.success.iter().flat_map(operations).collect(),
@@ -22,8 +31,10 @@ pub fn transaction(request: &Request) -> Transaction {
 
 /// Panics if the answer does not have the shape of the request.
 pub fn response(request: &Request, Answer { timestamp, outcome }: Answer) -> Response {
-    let mut effects = outcome.effects.into_iter();
     let steps = request.branch(outcome.conditions_held);
+    // The one effect of a load stands for each of its puts.
+    let count = if request.as_load().is_some() { steps.len() } else { outcome.effects.len() };
+    let mut effects = outcome.effects.into_iter().cycle().take(count);
     let answers: Option<_> = steps.iter().map(|step| answer(step, &mut effects)).collect();
     match (answers, effects.next()) {
         (Some(answers), None) => {

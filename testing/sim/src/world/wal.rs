@@ -4,7 +4,7 @@
 
 use std::{io, mem};
 
-use torc_protocol::store::{Change, Table};
+use torc_protocol::store::{Change, Ingestion, Table};
 use torc_wal::{Action, BLOCK_BYTES, BlockFile, Contents, Entry, EntryBuffer, Writer};
 
 use crate::dice::Dice;
@@ -56,7 +56,7 @@ impl Wal {
     /// Writes the batches of one sync.
     pub fn append<'a>(&mut self, batches: impl Iterator<Item = &'a Vec<Change>>) {
         let mut entries = EntryBuffer::default();
-        batches.flatten().for_each(|change| entries.add(entry_of(change)));
+        batches.flatten().for_each(|change| entries.add(entry_of(change, &mut Vec::new())));
         self.0.append(&mut entries).and_then(|()| self.0.sync()).expect("memory does not fail");
     }
 
@@ -91,8 +91,12 @@ impl Wal {
     }
 }
 
-fn entry_of(change: &Change) -> Entry<'_> {
+fn entry_of<'a>(change: &'a Change, key: &'a mut Vec<u8>) -> Entry<'a> {
     match change {
+        Change::Ingest { ingestion, .. } => {
+            *key = ingestion.encode_commit();
+            Entry { action: Action::Ingest, table: Table::Current, key, operand: ingestion.file.bytes() }
+        }
         Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
             Entry { action: Action::Put, table: *table, key, operand: value }
         }
@@ -117,6 +121,10 @@ fn change_of(Entry { action, table, key, operand }: Entry) -> Change {
         Action::Delete => Change::Delete { table, key },
         Action::DeleteRange => Change::DeleteRange { table, start: key, end: Some(operand.to_vec()) },
         Action::DeleteOnward => Change::DeleteRange { table, start: key, end: None },
+        Action::Ingest => {
+            let ingestion = Ingestion::decode(&key, operand.to_vec().into()).expect("its frame is sound");
+            Change::Ingest { ingestion: ingestion.into(), source: None }
+        }
         Action::Create | Action::Update | Action::ValueRef => {
             unreachable!("the simulator logs no {action:?}")
         }

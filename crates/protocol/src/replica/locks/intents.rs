@@ -358,6 +358,13 @@ impl Intent {
         }
     }
 
+    /// Its bulk file ends its record, which has the same fields as on the wire in another order.
+    pub fn logged_file(&self) -> Option<Source> {
+        let length = self.part.file()?.bytes().len();
+        let end = encoded_size(self);
+        Source::of(Table::Intents, &self.table_key(), end - length..end)
+    }
+
     /// Its writes, and where their values lie in its record.
     pub fn logged_writes(&self) -> impl Iterator<Item = (&Write, Option<Source>)> {
         let Intent { id, anchor, epoch, part: TxnPart { scope, reads, writes, .. }, .. } = self;

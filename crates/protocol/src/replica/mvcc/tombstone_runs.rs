@@ -97,6 +97,13 @@ impl TombstoneRuns {
         self.known.take_unsaved()
     }
 
+    /// The same for a range without any rows, which is about to be filled.
+    #[must_use]
+    pub fn before_ingesting(&mut self, range: &KeyRange) -> Vec<Change> {
+        self.known.carve(range);
+        self.known.take_unsaved()
+    }
+
     /// Looks for new runs. The batch saves them.
     #[must_use]
     pub fn after_storing(&mut self, store: &dyn Store, within: &KeyRange, rows: &[Row]) -> Vec<Change> {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use super::throttle::Throttle;
 use crate::io::Io;
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
@@ -11,7 +10,9 @@ use crate::replica::mvcc::range_tombstones::RangeTombstones;
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
-use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, RangeTombstone, Reply, RowWriter, Watermarks};
+use crate::wire::{
+    Chunk, IngestedFile, MAX_SCALE, PullCursor, PullPosition, RangeTombstone, Reply, RowWriter, Watermarks,
+};
 
 /// What a chunk is made of.
 struct Found {
@@ -56,6 +57,15 @@ impl PullCursor {
         ranges.iter().flat_map(|range| dropped.within(range, Timestamp::ZERO, Timestamp::MAX)).collect()
     }
 
+    fn files_shared_with(&self, replica: &Replica) -> Vec<IngestedFile> {
+        let is_shared = |ours: &&IngestedFile| {
+            self.files
+                .iter()
+                .any(|it| it.at == ours.at && it.range.covers(&ours.range.intersect(&replica.range)))
+        };
+        replica.ingested.iter().filter(is_shared).cloned().collect()
+    }
+
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
         let scale = usize::from(self.scale.clamp(1, MAX_SCALE));
         rows >= tuning.chunk_rows * scale || bytes >= tuning.chunk_bytes * scale
@@ -67,7 +77,6 @@ pub(crate) fn next_chunk(
     replica: &Replica,
     dropped: &RangeTombstones,
     cursor: &PullCursor,
-    uplink: &mut Throttle,
 ) -> Reply {
     if !replica.is_source(io.me)
         || cursor.ranges_from(replica, &Key::new()).any(|range| replica.has_hole_in(&range))
@@ -78,8 +87,8 @@ pub(crate) fn next_chunk(
         return Reply::ChangeIndexTruncated;
     };
     let file = rows.finish();
-    uplink.spend(io, io.now, file.size());
-    let pause = uplink.next_at - io.now;
+    io.uplink.spend(io.copy_rate(), io.now, file.size());
+    let pause = io.uplink.next_at - io.now;
     Reply::Chunk(Box::new(Chunk {
         file,
         range_tombstones: cursor.range_tombstones(replica, dropped, next.as_ref()),
@@ -106,7 +115,7 @@ pub(in crate::replica) fn touch_chunk(
                 after: cursor.after,
                 until: cursor.until,
             };
-            index.touch(store, start, 2 * most_rows);
+            index.touch(&cursor.files_shared_with(replica), store, start, 2 * most_rows);
         }
         PullPosition::Keys(first, _) => {
             let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
@@ -184,13 +193,14 @@ fn missing_from_change_index(
         until: cursor.until,
     };
     let mut visited = 0;
-    let stopped_at = change_index.scan(store, start, |entry| {
+    let stopped_at = change_index.scan_around(&cursor.files_shared_with(replica), store, start, |entry| {
         let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.table_key >= &end[..]);
         if is_unlisted || cursor.is_full(tuning, visited / 2, bytes) {
             return ControlFlow::Break(());
         }
         visited += 1;
         if !have.contains(&u64::from_le_bytes(fingerprint(entry.table_key)))
+            && !cursor.files.iter().any(|file| file.at == entry.at && file.range.contains(&entry.key()))
             && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();

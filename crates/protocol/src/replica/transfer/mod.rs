@@ -9,6 +9,5 @@ mod model;
 pub(super) mod sources;
 #[cfg(test)]
 mod sources_tests;
-pub(super) mod throttle;
 pub(super) mod txn_state;
 pub(super) mod vote;

@@ -11,7 +11,6 @@ use fastrand::Rng;
 use super::chunks::next_chunk;
 use super::failed::Failed;
 use super::ingest::Ingest;
-use super::throttle::Throttle;
 use crate::io::{Disk, Io};
 use crate::replica::gc::GarbageCollector;
 use crate::replica::mvcc::history;
@@ -202,7 +201,6 @@ impl Group {
             source.server.replicas.get(key).unwrap(),
             &source.server.participant.range_tombstones,
             &cursor,
-            &mut Throttle::default(),
         ) {
             Reply::ChangeIndexTruncated => pull.begin_full_copy(),
             Reply::Chunk(chunk) => match pull.absorb(io, server, key, pull.open(*chunk).unwrap()) {

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use tonic::Status;
 use tonic::transport::Channel;
+use torc_bulk::Cutter;
 use torc_checker::{
     Answer, Compare, Entry, Event, Key, Operand, Page, Read, Relation, Request, Response, Span, Step,
 };
@@ -31,6 +32,14 @@ pub struct Wire {
 
 impl Wire {
     pub async fn call(&self, kv: &mut KvClient<Channel>, request: &Request) -> Result<Response, Status> {
+        if let Some(entries) = request.as_load() {
+            let entries = entries.iter().map(|(key, value)| (self.key(key), self.value(key, value)));
+            let piece = Cutter::new(Vec::new()).cut(entries).flatten().next().expect("a few small entries");
+            let pb::TxnResponse { header, succeeded, .. } =
+                kv.txn(with_deadline(piece.transaction())).await?.into_inner();
+            let answers = vec![Answer::Put { previous: None }; request.branch(succeeded).len()];
+            return Ok(Response { revision: header.map_or(0, |header| header.revision), succeeded, answers });
+        }
         let (header, succeeded, told) = match request.lone_step().map(|step| self.step(step)) {
             Some(Asked::RequestRange(range)) => {
                 let response = kv.range(with_deadline(range)).await?.into_inner();
@@ -48,7 +57,7 @@ impl Wire {
                 }
                 (response.header, true, vec![Told::ResponseDeleteRange(response)])
             }
-            Some(Asked::RequestTxn(_)) | None => {
+            Some(Asked::RequestTxn(_) | Asked::RequestLoad(_)) | None => {
                 let response = kv.txn(with_deadline(self.txn(request))).await?.into_inner();
                 (
                     response.header,

@@ -5,11 +5,13 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::scavenger::{Sample, Scavenger};
@@ -51,6 +53,22 @@ pub fn widen_receive_buffer(socket: &OwnedFd) -> io::Result<()> {
 /// The kernel undoes this whenever the packets' size changes.
 pub fn clamp_window(socket: &OwnedFd) -> io::Result<()> {
     Ok(setsockopt(socket, WindowClamp, &WINDOW_BYTES)?)
+}
+
+/// Paces a socket for as long as it is kept.
+pub struct Pacer {
+    pub written: Arc<Notify>,
+    _task: JoinSet<io::Result<()>>,
+}
+
+impl Pacer {
+    pub fn start(socket: OwnedFd) -> Self {
+        let written = Arc::new(Notify::new());
+        Self {
+            written: written.clone(),
+            _task: JoinSet::from_iter([async move { keep_pacing(&socket, &written).await }]),
+        }
+    }
 }
 
 /// Ends only with an error. `written` must be notified whenever bytes are given to the socket.

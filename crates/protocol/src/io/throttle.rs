@@ -1,8 +1,7 @@
-//! Holds copies below their ceiling.
+//! Holds copies and bulk loads below their ceiling.
 
 use std::time::Duration;
 
-use crate::io::Io;
 use crate::types::Instant;
 
 /// Keeps all that a node fetches, or all that it sends, within its present rate for copies.
@@ -12,7 +11,7 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub fn spend(&mut self, io: &Io, from: Instant, bytes: u64) {
-        self.next_at = self.next_at.max(from) + Duration::from_micros(bytes * 1_000_000 / io.copy_rate());
+    pub fn spend(&mut self, rate: u64, from: Instant, bytes: u64) {
+        self.next_at = self.next_at.max(from) + Duration::from_micros(bytes * 1_000_000 / rate);
     }
 }

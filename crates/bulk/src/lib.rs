@@ -1,0 +1,10 @@
+//! The client's side of a bulk load.
+//!
+//! A [`Cutter`] turns a sorted stream of keys into [`Piece`]s. Each is one transaction of etcd's API, which any node or gateway
+//! takes, and which writes all the piece's keys at one revision if no key exists between its first and its last. So a piece
+//! may be sent again after any failure, and many machines can share a load.
+
+mod piece;
+
+pub use piece::{Cutter, DEADLINE, Piece};
+pub use torc_protocol::bulk_file::BadFile;

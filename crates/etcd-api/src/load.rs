@@ -1,0 +1,32 @@
+//! A bulk load is a `Txn` whose only operation is a file of sorted keys.
+
+use bytes::Bytes;
+use torc_protocol::api::{Operation, Transaction};
+use torc_protocol::bulk_file::BulkFile;
+
+use crate::error::Invalid;
+use crate::pb;
+use crate::pb::request_op::Request;
+use crate::service::Reply;
+
+pub fn file_in(txn: &pb::TxnRequest) -> Option<&Bytes> {
+    match (&txn.success[..], &txn.failure[..]) {
+        ([pb::RequestOp { request: Some(Request::RequestLoad(file)) }], []) => Some(file),
+        _ => None,
+    }
+}
+
+/// The file's rows have yet to be [checked](check_rows).
+pub fn operation(file: &Bytes) -> Result<Operation, Invalid> {
+    BulkFile::try_from(file.clone()).map(Operation::Load).map_err(Invalid::BulkFile)
+}
+
+/// That takes tens of milliseconds, so another thread does it.
+pub async fn check_rows(transaction: &Transaction) -> Reply<()> {
+    let Some(bytes) = transaction.bulk_file().map(|file| file.bytes().clone()) else { return Ok(()) };
+    let checked = tokio::task::spawn_blocking(|| BulkFile::check(bytes)).await;
+    checked
+        .map_err(|_| tonic::Status::unavailable("torc: the node is stopping"))?
+        .map_err(Invalid::BulkFile)?;
+    Ok(())
+}

@@ -82,6 +82,7 @@ pub struct Workload {
     appended: u64,
     is_crowd: bool,
     may_drop: bool,
+    last_revision: Revision,
 }
 
 impl Workload {
@@ -96,6 +97,7 @@ impl Workload {
             appended: 0,
             is_crowd: false,
             may_drop: false,
+            last_revision: Revision::MAX,
         }
     }
 
@@ -119,11 +121,13 @@ impl Workload {
             *weights.choose_weighted(&mut self.rng, |(_, weight)| *weight).expect("positive weights");
         let kind = if self.may_drop && self.rng.random_ratio(1, 30) { Kind::Drop } else { kind };
         let step = match kind {
-            Kind::Drop if self.rng.random() => Step::Drop(self.some_cells(8)),
+            Kind::Drop if self.rng.random() => {
+                Step::Drop { span: self.some_cells(8), since: self.any_since() }
+            }
             Kind::Drop => {
                 let (start, kept) =
                     (self.listing().start, self.rng.random_range(0..=self.appended % LISTING_LENGTH) + 1);
-                Step::Drop(Span::new(&start, format!("{start}{kept:02}")))
+                Step::Drop { span: Span::new(&start, format!("{start}{kept:02}")), since: self.any_since() }
             }
             Kind::Edit => return (kind, self.edit()),
             Kind::Load => return (kind, self.load()),
@@ -149,6 +153,7 @@ impl Workload {
 
     pub fn learn(&mut self, operation: &Operation) {
         let Some(response) = operation.response() else { return };
+        self.last_revision = response.revision;
         for (step, answer) in operation.request.branch(response.succeeded).iter().zip(&response.answers) {
             if let Step::Read(Read { span, count_only: false, revision: None, .. }) = step {
                 let first = self.cells.partition_point(|(key, _)| *key < span.start);
@@ -291,6 +296,10 @@ impl Workload {
     fn listing(&self) -> Span {
         let name = format!("{}l{:06}", self.prefix, self.appended / LISTING_LENGTH);
         Span::new(format!("{name}/"), format!("{name}0"))
+    }
+
+    fn any_since(&mut self) -> Revision {
+        if self.rng.random() { self.last_revision } else { Revision::MAX }
     }
 
     fn any_cell(&mut self) -> usize {

@@ -10,6 +10,7 @@ use torc_models::commit::Commit;
 use torc_models::count::Count;
 use torc_models::cover::Cover;
 use torc_models::descent::Descent;
+use torc_models::drops::Drops;
 use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
 use torc_models::era::repeat::Repeat;
@@ -48,6 +49,8 @@ enum Command {
     ReadLocks(ReadLocks),
     /// A count by one replica
     Count(Count),
+    /// A range that is deleted as a whole
+    Drops(Drops),
     Residues(Residues),
     Mending(Mending),
     /// Callers that share a read, and nodes that keep hot values
@@ -91,6 +94,7 @@ fn main() -> ExitCode {
         Command::SharedReads(model) => exhaust(model),
         Command::BulkLoad(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
+        Command::Drops(model) => exhaust(model),
         Command::Count(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

@@ -14,6 +14,7 @@
 //! - [`expiry`]: the first majority to answer is enough to release an expired intent, and to resolve a timestamp;
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`bulk_load`]: a file in an intent is loaded whole or not at all, and only into an empty range;
+//! - [`drops`]: a range tombstone hides a key that only other replicas have, and no key returns once it is collected;
 //! - [`count`]: one replica may count the keys that no member of a majority has lately locked or written;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
@@ -38,6 +39,7 @@ pub mod commit;
 pub mod count;
 pub mod cover;
 pub mod descent;
+pub mod drops;
 pub mod era;
 pub mod expiry;
 pub mod handover;

@@ -8,6 +8,7 @@ use torc_models::commit::{self, Commit};
 use torc_models::count::{self, Count};
 use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
+use torc_models::drops::{self, Drops};
 use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
 use torc_models::era::repeat::{self, Repeat};
@@ -467,6 +468,21 @@ fn one_replica_can_count_the_keys_that_a_majority_has_not_named() {
     use count::Flaw::*;
     let flaws = [ListWithoutMark, LocksAreNotListed, VersionsAreNotListed, OneListIsEnough, CounterMayLag];
     check(&flaws, |flaw| exhaust(Count { flaw }));
+}
+
+#[test]
+fn a_dropped_range_is_empty_for_every_majority_and_stays_so() {
+    use drops::Flaw::*;
+    let flaws = [
+        LockOnlyStoredKeys,
+        IgnoreLaterWrites,
+        PassRangeLocks,
+        HideOnlyOwnRows,
+        PullOnlyRows,
+        CollectAlone,
+        ForgetBeforeRows,
+    ];
+    check(&flaws, |flaw| exhaust(Drops { flaw }));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Read, Request, Revision, Span, Step};
 use torc_protocol::Kind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::LossKind;
@@ -33,6 +33,10 @@ pub fn get(key: &str) -> Step {
 
 pub fn range(start: &str, end: &str) -> Step {
     Step::Read(Read::of(Span::new(start, end)))
+}
+
+pub fn drop_of(span: Span) -> Request {
+    Request::of([Step::Drop { span, since: Revision::MAX }])
 }
 
 /// Segments split at a few kilobytes, and the past is let go within seconds.

@@ -386,9 +386,9 @@ fn stays_listed(bug: Option<Bug>) -> bool {
     done(&mut ring, attach("key", 1));
     ring.run_for(SECOND);
     write(&mut ring, MachineId(1), |attempt| torc_checker::Request::of([put("key", attempt.to_string())]));
-    match call(&mut ring, Request::Inspect { lease: 1 }) {
-        Reply::Keys(keys) => !keys.is_empty(),
-        other => panic!("the lease is gone: {other:?}"),
+    match call(&mut ring, Request::Scan(Span::new("\0\0attached/", "\0\0attached0"))) {
+        Reply::Entries { entries, .. } => !entries.is_empty(),
+        other => panic!("a scan gets {other:?}"),
     }
 }
 

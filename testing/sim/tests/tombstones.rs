@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use torc_checker::{Outcome, Read, Request, Response, Span, Step};
 use torc_protocol::config::Tuning;
-use torc_sim::script::{PROMISE, SECOND, put};
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_protocol::keys::Key;
+use torc_sim::script::{PROMISE, SECOND, drop_of, put, small_and_forgetful};
+use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const VIA: MachineId = MachineId(0);
 const LIMIT: usize = 5;
@@ -141,4 +142,88 @@ fn a_key_that_is_written_among_tombstones_is_found_after_a_power_cut() {
         assert_eq!(read(&mut ring, first_page()).0, key(first));
     }
     ring.judge().unwrap();
+}
+
+#[test]
+fn neither_a_drop_nor_the_pages_after_it_nor_its_collection_go_through_its_keys() {
+    let mut ring = filled_ring();
+    let before = ring.keys_scanned();
+    [0..2000, 2100..KEYS]
+        .into_iter()
+        .for_each(|numbers| _ = ask(&mut ring, |_| drop_of(span(numbers.clone()))));
+    assert_eq!(ring.keys_scanned(), before);
+    assert_cheap(&mut ring, first_page(), 2000);
+    assert_cheap(&mut ring, Read { descending: true, ..first_page() }, 2099);
+    fill(&mut ring, 700..701);
+    assert_cheap(&mut ring, first_page(), 700);
+
+    let before = ring.keys_scanned();
+    ring.run_for(Tuning::default().history + 60 * SECOND);
+    assert!(ring.keys_scanned() - before <= FEW_KEYS, "{} keys", ring.keys_scanned() - before);
+    assert_eq!(stored_keys(&ring), Vec::from_iter([700].into_iter().chain(2000..2100)));
+    ring.judge().unwrap();
+}
+
+/// Those of which any disk has a version.
+fn stored_keys(ring: &Scenario) -> Vec<u32> {
+    let nodes = Vec::from_iter(ring.running().into_iter().filter_map(|id| ring.node(id)));
+    (0..KEYS)
+        .filter(|&n| nodes.iter().any(|node| node.newest_version(&Key::from(key(n))).is_some()))
+        .collect()
+}
+
+#[test]
+fn dropped_segments_stay_readable_for_a_hold_and_then_merge() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), small_and_forgetful());
+    fill(&mut ring, 0..400);
+    assert!(ring.settle().groups.len() > 8);
+    let held = read(&mut ring, first_page()).1.revision;
+    ring.hold(VIA, held);
+    ask(&mut ring, |_| drop_of(span(0..399)));
+    ring.run_for(30 * SECOND);
+    assert_eq!(
+        read(&mut ring, Read { revision: Some(held), ..Read::of(span(0..KEYS)) }).1.answers[0]
+            .entries()
+            .len(),
+        400
+    );
+
+    ring.run_for(torc_protocol::api::HOLD_LASTS);
+    let merged = ring.await_that(300 * SECOND, |world| match Topology::of(world).groups.len() {
+        1 => Ok(()),
+        segments => Err(format!("there are still {segments} segments")),
+    });
+    merged.unwrap();
+    assert_eq!(stored_keys(&ring), [399]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_key_that_is_made_again_stays_absent_in_between_once_the_range_tombstone_is_collected() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), small_and_forgetful());
+    fill(&mut ring, 0..3);
+    ask(&mut ring, |_| drop_of(span(0..2)));
+    ring.run_for(2 * SECOND);
+    let between = read(&mut ring, first_page()).1.revision;
+    ring.hold(VIA, between);
+    fill(&mut ring, 0..1);
+    ring.run_for(60 * SECOND);
+    assert_eq!(stored_keys(&ring), [0, 2]);
+    assert_eq!(read(&mut ring, Read { revision: Some(between), ..first_page() }).0, key(2));
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_late_copy_of_a_drop_deletes_no_later_write() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), small_and_forgetful());
+    fill(&mut ring, 0..3);
+    let since = read(&mut ring, first_page()).1.revision;
+    let request = Request::of([Step::Drop { span: span(0..KEYS), since }]);
+    ask(&mut ring, |_| request.clone());
+    fill(&mut ring, 7..8);
+    for _ in 0..30 {
+        assert_eq!(ring.call(VIA, request.clone(), PROMISE), Outcome::Refused);
+        ring.run_for(SECOND);
+    }
+    assert_eq!(read(&mut ring, first_page()).0, key(7));
 }

@@ -124,7 +124,9 @@ fn combine(
         .collect();
     newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
     newest.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
-    newest.retain(|(row, _)| !dropped.iter().any(|tombstone| tombstone.hides(&row.key, row.version.at)));
+    if !io.planted(Bug::PageWithoutRangeTombstones) {
+        newest.retain(|(row, _)| !dropped.iter().any(|tombstone| tombstone.hides(&row.key, row.version.at)));
+    }
 
     let mut rows = Vec::with_capacity(newest.len());
     for (row, with_value) in newest {

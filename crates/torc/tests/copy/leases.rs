@@ -42,6 +42,13 @@ async fn delete_range_deletes_leased_keys_too() {
     let said = run(node, &["delete-range", "--prefix=session/", "--yes"]).await.unwrap();
     assert!(said.contains("Deleted 1 key"), "{said}");
     assert!(contents(node, 0).await.is_empty());
+
+    client.put("session/1", "", None).await.unwrap();
+    client.put("session/2", "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+    let with_keys = etcd_client::LeaseTimeToLiveOptions::new().with_keys();
+    assert_eq!(client.lease_time_to_live(lease, Some(with_keys)).await.unwrap().keys(), [b"session/2"]);
+    client.lease_revoke(lease).await.unwrap();
+    assert_eq!(Vec::from_iter(contents(node, 0).await.into_keys()), ["session/1"]);
 }
 
 #[tokio::test]
@@ -91,7 +98,7 @@ async fn a_key_that_gets_a_lease_at_the_last_moment_is_spared_by_a_restore_but_n
 
     for (key, line, stays) in [
         ("lock/first", &["restore", file, "--overwrite", "--yes"][..], true),
-        ("lock/second", &["delete-range", "--prefix=lock/", "--yes"], false),
+        ("lock/second", &["delete-range", "--prefix=lock/s", "--yes"], false),
     ] {
         client.put(key, "", None).await.unwrap();
         taps.lock().unwrap().stops_at = Some(key);

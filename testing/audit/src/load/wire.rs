@@ -52,6 +52,7 @@ pub fn is_refusal(status: &Status) -> bool {
             is_from("torc: ") || is_from("etcdserver: ")
         }
         Code::Unavailable => is_from("torc: "),
+        Code::FailedPrecondition => is_from("torc: the range has been written"),
         _ => false,
     }
 }

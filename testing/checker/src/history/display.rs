@@ -52,7 +52,7 @@ impl Display for Step {
             Self::Put { key, value, previous: false } => write!(f, "put {key}={value}"),
             Self::Put { key, value, previous: true } => write!(f, "swap {key}={value}"),
             Self::Delete(span) => write!(f, "delete {span}"),
-            Self::Drop(span) => write!(f, "drop {span}"),
+            Self::Drop { span, since } => write!(f, "drop {span} if unchanged since {since}"),
         }
     }
 }

@@ -70,7 +70,11 @@ pub enum Step {
     /// Always asks for the entries that it removes.
     Delete(Span),
     /// Deletes the span without telling what it removes, and has a revision even if that is nothing. It is always a lone step.
-    Drop(Span),
+    Drop {
+        span: Span,
+        /// It must be refused if the span has been written after this.
+        since: Revision,
+    },
 }
 
 impl Step {

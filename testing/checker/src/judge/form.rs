@@ -19,7 +19,7 @@ pub fn check(history: &[Operation]) -> Verdict {
         for (step, answer) in steps.iter().zip(&response.answers) {
             let flaw = match (step, answer) {
                 (Step::Read(read), Answer::Read(page)) => flaw_of_page(read, page),
-                (Step::Drop(_), Answer::Drop) => None,
+                (Step::Drop { .. }, Answer::Drop) => None,
                 (Step::Delete(span), Answer::Delete { count, previous }) => {
                     flaw_of_entries(previous, span, false)
                         .or((*count != previous.len()).then_some("counts other keys than it lists"))

@@ -94,7 +94,7 @@ impl<'h> Suspects<'h> {
                                 .push(PossibleWrite { suspect, value: Some(value) });
                             writes.push((index, true));
                         }
-                        Step::Delete(span) | Step::Drop(span) => {
+                        Step::Delete(span) | Step::Drop { span, .. } => {
                             for index in timelines.within(span) {
                                 timelines[index].possible_writes.push(PossibleWrite { suspect, value: None });
                                 timelines[index].may_vanish = true;

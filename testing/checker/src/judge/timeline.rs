@@ -21,8 +21,8 @@ pub struct Version<'h> {
     pub revision: Revision,
     /// Nothing if the key is absent.
     pub value: Option<&'h str>,
-    /// If so, the key may have been absent before too.
-    pub is_drop: bool,
+    /// Set for a drop. The key may have been absent before it too, but was not written after this.
+    pub dropped_since: Option<Revision>,
     pub counters: Option<Counters>,
     /// The operation that saw this version at the highest revision.
     pub last_seen_by: Option<Op>,
@@ -81,7 +81,7 @@ impl<'h> Version<'h> {
             written_by,
             revision,
             value,
-            is_drop: false,
+            dropped_since: None,
             counters: None,
             last_seen_by: None,
             intact_through: revision,
@@ -131,9 +131,11 @@ impl<'h> Timelines<'h> {
                             Some(Counters { version: entry.version, create_revision: entry.create_revision });
                     }
                     timelines.push(key, version);
-                } else if let Step::Drop(span) = step {
+                } else if let Step::Drop { span, since } = step {
                     for index in timelines.within(span) {
-                        timelines[index].versions.push(Version { is_drop: true, ..version(None) });
+                        timelines[index]
+                            .versions
+                            .push(Version { dropped_since: Some(*since), ..version(None) });
                     }
                 } else if let Some(Answer::Delete { previous, .. }) =
                     operation.response().map(|r| &r.answers[position])
@@ -147,6 +149,13 @@ impl<'h> Timelines<'h> {
             if let Some(pair) = versions.windows(2).find(|pair| pair[0].revision == pair[1].revision) {
                 let explanation = format!("{key} was written twice at revision {}", pair[0].revision);
                 return found(Anomaly::WrongRevision, pair.iter().filter_map(Version::writer), explanation);
+            }
+            if let Some(pair) =
+                versions.windows(2).find(|it| it[1].dropped_since.is_some_and(|since| since < it[0].revision))
+            {
+                let explanation =
+                    format!("{key} was dropped although it had been written at {}", pair[0].revision);
+                return found(Anomaly::MissedWrite, pair.iter().filter_map(Version::writer), explanation);
             }
         }
         Ok(timelines)

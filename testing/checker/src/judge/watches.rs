@@ -137,9 +137,9 @@ fn changes_of(
 ) -> Vec<(Window, Option<Op>)> {
     let mut changes = Vec::new();
     for (before, version) in timeline.versions.iter().zip(&timeline.versions[1..]) {
-        if !version.is_drop || before.value.is_some() {
+        if version.dropped_since.is_none() || before.value.is_some() {
             // A delete of unknown outcome may have come before a drop, and left nothing for it to do.
-            let may_be_earlier = version.is_drop && timeline.may_vanish;
+            let may_be_earlier = version.dropped_since.is_some() && timeline.may_vanish;
             let earliest = if may_be_earlier { before.intact_through + 1 } else { version.revision };
             changes.push((earliest..=version.revision, version.writer()));
         }
@@ -165,7 +165,7 @@ fn check_deletions(timelines: &Timelines, watches: &[Watch], log: &Log) -> Verdi
                     || !timeline.possible_writes.is_empty();
                 let is_known = version.revision == revision
                     && version.value.is_none()
-                    && (!version.is_drop || may_have_existed);
+                    && (version.dropped_since.is_none() || may_have_existed);
                 is_known || timeline.possible_writes.iter().any(|write| write.value.is_none())
             });
             let was_absent = events

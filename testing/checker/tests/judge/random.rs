@@ -30,7 +30,10 @@ impl Run {
             now += 1;
             let slack = rng.random_range(0..3);
             let apply = |store: &mut Store, request: &Request| {
-                store.apply(request, store.lowest_revision(request) + slack)
+                if store.refuses(request) {
+                    return Outcome::Refused;
+                }
+                Outcome::Answered(store.apply(request, store.lowest_revision(request) + slack))
             };
             if !abandoned.is_empty() && rng.random_ratio(1, 8) {
                 let late: usize = abandoned.swap_remove(rng.random_range(0..abandoned.len()));
@@ -61,11 +64,11 @@ impl Run {
                         abandoned.push(op);
                         Outcome::Unknown
                     } else if rng.random_bool(self.stale_share) {
-                        Outcome::Answered(apply(&mut old_copy, request))
+                        apply(&mut old_copy, request)
                     } else if rng.random_ratio(1, 20) {
                         Outcome::Refused
                     } else {
-                        Outcome::Answered(apply(&mut store, request))
+                        apply(&mut store, request)
                     };
                     Some((op, true))
                 }
@@ -94,12 +97,13 @@ fn is_serializable(history: &[Operation], pending: &[usize], store: &Store) -> b
         let revisions = operation
             .response()
             .map_or(1..=highest_revision(history), |response| response.revision..=response.revision);
-        revisions.into_iter().any(|revision| {
-            let mut store = store.clone();
-            let response = store.apply(&operation.request, revision);
-            operation.response().is_none_or(|recorded| agrees(recorded, &response))
-                && is_serializable(history, &rest, &store)
-        })
+        !store.refuses(&operation.request)
+            && revisions.into_iter().any(|revision| {
+                let mut store = store.clone();
+                let response = store.apply(&operation.request, revision);
+                operation.response().is_none_or(|recorded| agrees(recorded, &response))
+                    && is_serializable(history, &rest, &store)
+            })
     })
 }
 

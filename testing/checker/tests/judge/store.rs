@@ -10,14 +10,14 @@ use torc_checker::{
 pub struct Store {
     versions: BTreeMap<Key, Vec<(Revision, Option<Entry>)>>,
     /// Spans that were examined, and the revision up to which they may not change any more.
+    drops: Vec<(Span, Revision)>,
     marks: BTreeMap<(Key, Key), Revision>,
 }
 
 impl Store {
     /// The lowest revision that `request` can take. It ties with the transactions it conflicts with where it can.
     pub fn lowest_revision(&self, request: &Request) -> Revision {
-        let last_write =
-            |span: &Span| self.within(span).filter_map(|versions| versions.last()).map(|last| last.0).max();
+        let last_write = |span: &Span| self.last_write(span);
         let last_mark = |span: &Span| {
             let overlapping =
                 self.marks.iter().filter(|((start, end), _)| *start < span.end && span.start < *end);
@@ -28,6 +28,17 @@ impl Store {
             false => last_write(&span),
         };
         self.footprint(request).into_iter().filter_map(bounds).max().unwrap_or(1).max(1)
+    }
+
+    pub fn refuses(&self, request: &Request) -> bool {
+        let Some(Step::Drop { span, since }) = request.lone_step() else { return false };
+        self.last_write(span) > Some(*since)
+    }
+
+    fn last_write(&self, span: &Span) -> Option<Revision> {
+        let drops =
+            self.drops.iter().filter(|(it, _)| it.start < span.end && span.start < it.end).map(|(_, at)| *at);
+        self.within(span).filter_map(|versions| versions.last()).map(|last| last.0).chain(drops).max()
     }
 
     pub fn apply(&mut self, request: &Request, revision: Revision) -> Response {
@@ -45,7 +56,7 @@ impl Store {
         let steps = request.branch(self.succeeds(request)).iter().filter_map(|step| match step {
             Step::Read(read) => read.revision.is_none().then(|| (read.span.clone(), false)),
             Step::Put { key, .. } => Some((Span::key(key), true)),
-            Step::Delete(span) | Step::Drop(span) => Some((span.clone(), true)),
+            Step::Delete(span) | Step::Drop { span, .. } => Some((span.clone(), true)),
         });
         request.compares.iter().map(|compare| (compare.span.clone(), false)).chain(steps).collect()
     }
@@ -88,8 +99,9 @@ impl Store {
                 self.versions.entry(key.clone()).or_default().push((revision, Some(entry)));
                 Answer::Put { previous: previous.filter(|_| *asked) }
             }
-            Step::Drop(span) => {
+            Step::Drop { span, .. } => {
                 self.mark(span.clone(), revision);
+                self.drops.push((span.clone(), revision));
                 for (_, versions) in self.versions.range_mut(span.start.clone()..span.end.clone()) {
                     versions.push((revision, None));
                 }

@@ -166,8 +166,9 @@ impl History {
             let may_delete = |call: &&Operation| {
                 let mut steps = call.request.success.iter().chain(&call.request.failure);
                 call.outcome != Outcome::Refused
-                    && steps
-                        .any(|it| matches!(it, Step::Delete(span) | Step::Drop(span) if span.contains(key)))
+                    && steps.any(
+                        |it| matches!(it, Step::Delete(span) | Step::Drop { span, .. } if span.contains(key)),
+                    )
             };
             let first_delete = self.calls.iter().filter(may_delete).map(|call| call.began).min();
             let mut early =

@@ -79,7 +79,9 @@ fn operations(step: &Step) -> Vec<Operation> {
             previous.then(|| look_at(&Span::key(key))).into_iter().chain([put]).collect()
         }
         Step::Delete(span) => vec![look_at(span), Operation::Delete { range: range(span) }],
-        Step::Drop(span) => vec![Operation::DropRange { range: range(span), since: Timestamp::MAX }],
+        Step::Drop { span, since } => {
+            vec![Operation::DropRange { range: range(span), since: Timestamp(since.cast_unsigned()) }]
+        }
     }
 }
 
@@ -91,7 +93,7 @@ fn answer(step: &Step, effects: &mut impl Iterator<Item = Effect>) -> Option<che
             let Effect::Written = effects.next()? else { return None };
             Some(checker::Answer::Put { previous: page(before).entries.pop() })
         }
-        (Step::Drop(_), Effect::Deleted { .. }) => Some(checker::Answer::Drop),
+        (Step::Drop { .. }, Effect::Deleted { .. }) => Some(checker::Answer::Drop),
         (Step::Delete(_), Effect::Read(before)) => {
             let Effect::Deleted { count } = effects.next()? else { return None };
             Some(checker::Answer::Delete { count: count as usize, previous: page(before).entries })

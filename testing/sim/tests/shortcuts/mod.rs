@@ -7,6 +7,7 @@ mod covers;
 mod damage;
 mod direct;
 mod disks;
+mod drops;
 mod learning;
 mod pages;
 mod passing;
@@ -64,6 +65,10 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
         Bug::DoubtMeansAlive => pages::one_replica_missed_a_delete_and_no_resolved_timestamp_covers_it,
         Bug::DoubtMeansDeleted => pages::one_replica_missed_a_put_but_not_a_later_delete,
+        Bug::PageWithoutRangeTombstones | Bug::CountIgnoresDrops | Bug::ChangesIgnoreDrops => {
+            drops::one_replica_has_only_the_keys_and_one_only_the_drop
+        }
+        Bug::PullIgnoresDrops => drops::a_replica_that_missed_the_drop_outlasts_its_tombstone,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
         Bug::CountFromOneReplica => counts::the_nearest_replica_has_just_missed_a_write,
         Bug::CountsNeedNotAgree => counts::the_nearest_replica_has_missed_too_many_writes_to_list,

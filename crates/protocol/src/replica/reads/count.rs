@@ -43,6 +43,7 @@ impl Participant {
         // Nobody can list the keys of a range that has been written as a whole.
         if self.intents.is_range_written_by(range, at)
             || self.range_tombstones.within(range, above, at).next().is_some()
+                && !io.planted(Bug::CountIgnoresDrops)
         {
             return None;
         }

@@ -51,7 +51,7 @@ impl Wire {
             }
             Some(Asked::RequestDeleteRange(delete)) => {
                 let response = kv.delete_range(with_deadline(delete)).await?.into_inner();
-                if let Some(Step::Drop(_)) = request.lone_step() {
+                if let Some(Step::Drop { .. }) = request.lone_step() {
                     let revision = response.header.unwrap_or_default().revision;
                     return Ok(Response { revision, succeeded: true, answers: vec![Answer::Drop] });
                 }
@@ -91,13 +91,13 @@ impl Wire {
                 prev_kv: *previous,
                 ..Default::default()
             }),
-            Step::Drop(span) => {
+            Step::Drop { span, since } => {
                 let (key, range_end) = self.span(span);
                 Asked::RequestDeleteRange(pb::DeleteRangeRequest {
                     key,
                     range_end,
                     prev_kv: false,
-                    unchanged_since: i64::MAX,
+                    unchanged_since: *since,
                 })
             }
             Step::Delete(span) => {

@@ -38,6 +38,11 @@ impl IdleDetector {
         self.reads.update(|reads| reads + 1);
     }
 
+    /// A few bytes of the WAL may then free whole files.
+    pub fn note_range_deletion(&mut self) {
+        self.has_written_much = true;
+    }
+
     pub fn end_round(&mut self, written: Lsn, cached_bytes: usize) {
         self.written_last_round = written - self.round_began_at;
         self.round_began_at = written;

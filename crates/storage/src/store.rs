@@ -450,6 +450,9 @@ impl Store for DiskStore {
             matches!(change, Change::Delete { .. } | Change::DeleteRange { .. })
                 && frees_room(table_of(change), Action::Delete)
         });
+        if batch.iter().any(|change| matches!(change, Change::DeleteRange { table: Table::Current, .. })) {
+            self.idleness.note_range_deletion();
+        }
         let size = self.disk.clone().append(weight, |wal| {
             for change in batch {
                 match change {

@@ -27,6 +27,7 @@ pub enum Flaw {
     PullOnlyRows,
     CollectAlone,
     ForgetBeforeRows,
+    EmptiedRangeIsSilent,
 }
 
 /// Each array has an element for the put and one for the drop.
@@ -51,10 +52,24 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Look,
-    Lock { write: usize, replica: usize },
-    Commit { write: usize, without: usize },
-    Apply { write: usize, replica: usize },
-    Pull { replica: usize, from: usize },
+    Lock {
+        write: usize,
+        replica: usize,
+    },
+    Commit {
+        write: usize,
+        without: usize,
+    },
+    Apply {
+        write: usize,
+        replica: usize,
+    },
+    Pull {
+        replica: usize,
+        from: usize,
+    },
+    /// Deletes the hidden row, and keeps the range tombstone.
+    Empty(usize),
     Collect(usize),
 }
 
@@ -79,7 +94,10 @@ impl Drops {
         demand(!majority.iter().any(waits))?;
         let shown = majority.iter().find_map(|it| it.stored[PUT].filter(|&at| Some(at) > it.stored[DROP]));
         let denies = |it: &Replica, at: u8| {
-            let is_sent = it.stored[DROP] > Some(it.resolved) && !self.has(Flaw::HideOnlyOwnRows);
+            // A resolved one only raises the bound on the tombstones that the page leaves out.
+            let is_resolved = it.stored[DROP] <= Some(it.resolved);
+            let is_sent =
+                !self.has(if is_resolved { Flaw::EmptiedRangeIsSilent } else { Flaw::HideOnlyOwnRows });
             let has_row = it.stored[PUT].is_some();
             it.stored[DROP] > Some(at) && (has_row || is_sent) || !has_row && at <= it.collected
         };
@@ -104,7 +122,7 @@ impl Model for Drops {
                 actions.push(Action::Apply { write, replica });
             }
             actions.extend([1, 2].map(|step| Action::Pull { replica, from: (replica + step) % REPLICAS }));
-            actions.push(Action::Collect(replica));
+            actions.extend([Action::Empty(replica), Action::Collect(replica)]);
         }
     }
 
@@ -142,6 +160,11 @@ impl Model for Drops {
                 }
                 it.resolved = old.now();
             }
+            Action::Empty(replica) => {
+                let stored = &mut state.replicas[replica].stored;
+                demand(stored[PUT] < stored[DROP])?;
+                stored[PUT] = None;
+            }
             Action::Collect(replica) => {
                 let it = &mut state.replicas[replica];
                 let by_all = old.replicas.iter().map(|it| it.resolved).min()?;
@@ -164,6 +187,12 @@ impl Model for Drops {
             }),
             Property::always("a drop deletes only what its client has seen", |_, state: &State| {
                 state.committed[PUT] <= Some(state.since) || state.committed[PUT] > state.committed[DROP]
+            }),
+            Property::always("a copy is true up to its resolved timestamp", |_, state: &State| {
+                let [put, dropped] = state.committed;
+                let mut resolved =
+                    state.replicas.iter().filter(|it| put < dropped && dropped <= Some(it.resolved));
+                resolved.all(|it| it.stored[PUT] <= it.stored[DROP])
             }),
             Property::sometimes("nothing is left", |_, state: &State| {
                 state.replicas.iter().all(|it| it.collected == 2 && it.stored == [None; 2])

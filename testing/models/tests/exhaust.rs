@@ -481,6 +481,7 @@ fn a_dropped_range_is_empty_for_every_majority_and_stays_so() {
         PullOnlyRows,
         CollectAlone,
         ForgetBeforeRows,
+        EmptiedRangeIsSilent,
     ];
     check(&flaws, |flaw| exhaust(Drops { flaw }));
 }

@@ -1,9 +1,11 @@
-//! Deletes what the range tombstones below the tombstone GC timestamp hide, and with it those tombstones.
+//! Deletes what a range tombstone hides once that has left the history, and the tombstone once every member has it too. The first
+//! must not wait for the second, since a member may be unable to catch up until it has room.
 //!
 //! Rows go in stretches, between the keys that have been written since. Most of a dropped range is a known run of tombstones,
 //! and is deleted without being read.
 
 use std::ops::ControlFlow;
+use std::task::Poll;
 
 use super::mvcc::history;
 use super::mvcc::layout::{parse, timeline_key};
@@ -13,6 +15,7 @@ use super::state::Replica;
 use super::wipe::sampled_key_after;
 use crate::io::{Io, Prefetch};
 use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Timestamp};
+use crate::wire::RangeTombstone;
 
 /// One step's work.
 struct Garbage {
@@ -23,37 +26,57 @@ struct Garbage {
     bytes: u64,
 }
 
-impl Participant {
-    /// The first range whose tombstone can be collected.
-    pub(super) fn next_dropped(&self, replica: &Replica) -> Option<KeyRange> {
-        let mut due =
-            self.range_tombstones.within(&replica.range, Timestamp::ZERO, replica.watermarks.tombstone_gc_ts);
-        due.next().map(|tombstone| tombstone.range)
-    }
+#[derive(Debug, Default)]
+pub(super) struct RangeCollector {
+    /// What the tombstones up to here hide has been deleted.
+    emptied_to: Timestamp,
+    /// The goal of the pass that is under way, and its next key.
+    pass: Option<(Timestamp, Key)>,
+    prefetch: Prefetch,
+}
 
-    /// Collects the beginning of such a range. Returns false if it has to wait for the disk.
-    pub(super) fn collect_dropped(
-        &mut self,
-        io: &mut Io,
-        replica: &mut Replica,
-        range: &KeyRange,
-        prefetch: &mut Prefetch,
-    ) -> bool {
+impl RangeCollector {
+    /// Ready with whether there was anything to do, unless it has to wait for the disk.
+    pub fn step(&mut self, io: &mut Io, participant: &mut Participant, replica: &mut Replica) -> Poll<bool> {
         let (gc_ts, rows) = (replica.watermarks.tombstone_gc_ts, io.tuning.chunk_rows);
-        if prefetch
-            .poll(&mut io.disk, rows + 1, |store| drop(self.garbage_in(store, range, gc_ts, rows)))
-            .is_some()
-        {
-            return false;
+        let due = participant.range_tombstones.within(&replica.range, Timestamp::ZERO, gc_ts).next();
+        let Some(RangeTombstone { range, at }) = due.or_else(|| self.next_to_empty(participant, replica))
+        else {
+            return Poll::Ready(false);
+        };
+        let find = |store: &dyn Store| participant.garbage_in(store, &range, at.max(gc_ts), rows);
+        if self.prefetch.poll(&mut io.disk, rows + 1, |store| drop(find(store))).is_some() {
+            return Poll::Pending;
         }
-        let Garbage { range, mut deletions, bytes } = self.garbage_in(io.disk.store(), range, gc_ts, rows);
-        deletions.extend(self.range_tombstones.forget(&range, gc_ts));
+        let Garbage { range, mut deletions, bytes } = find(io.disk.store());
+        deletions.extend(participant.range_tombstones.forget(&range, gc_ts));
         io.disk.write(deletions);
         replica.stats.bytes = replica.stats.bytes.saturating_sub(bytes);
-        true
+        if let Some((goal, _)) = self.pass.take_if(|_| at > gc_ts) {
+            match range.end {
+                End::Before(next) => self.pass = Some((goal, next)),
+                End::Open => self.emptied_to = goal,
+            }
+        }
+        Poll::Ready(true)
     }
 
-    /// Goes through `most` sampled keys, or as many rows.
+    /// A tombstone that has to stay, although nobody can read what it hides.
+    fn next_to_empty(&mut self, participant: &Participant, replica: &Replica) -> Option<RangeTombstone> {
+        let after = self.emptied_to.max(replica.watermarks.tombstone_gc_ts);
+        let (goal, start) = self.pass.take().unwrap_or((replica.watermarks.history_gc_ts, Key::new()));
+        let rest = replica.range.intersect(&KeyRange { start: start.clone(), ..KeyRange::ALL });
+        let next = participant.range_tombstones.within(&rest, after, goal).next();
+        match next {
+            Some(_) => self.pass = Some((goal, start)),
+            None => self.emptied_to = goal,
+        }
+        next
+    }
+}
+
+impl Participant {
+    /// Finds the keys that are deleted as of `gc_ts`. It goes through `most` sampled keys, or as many rows.
     fn garbage_in(&self, store: &dyn Store, range: &KeyRange, gc_ts: Timestamp, most: usize) -> Garbage {
         let end = sampled_key_after(store, range, most).map_or(range.end.clone(), End::Before);
         let range = KeyRange { start: range.start.clone(), end };

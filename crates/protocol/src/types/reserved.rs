@@ -69,7 +69,7 @@ impl LeaseId {
         self.row_in(LEASES, &[])
     }
 
-    /// The row that exists exactly while `key` is attached to this lease.
+    /// The row that exists while `key` is attached to this lease. It outlasts a key that is dropped with its range.
     pub fn attachment(self, key: &[u8]) -> Key {
         self.row_in(ATTACHMENTS, key)
     }

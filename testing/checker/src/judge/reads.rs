@@ -1,6 +1,6 @@
 //! Holds every entry that an answer lists, and every key that it leaves out, against the timelines.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::timeline::{Timeline, Timelines};
 use super::view::{Dependency, View, Views};
@@ -15,11 +15,11 @@ pub fn check(views: &Views, timelines: &mut Timelines) -> Verdict<Vec<Dependency
         for index in revealed(timelines, step, answer) {
             let timeline = &mut timelines[index];
             let entry = listed(entries, timeline.key);
-            let version = match entry {
-                Some(entry) => saw_entry(timeline, &view, entry)?,
+            let versions = match entry {
+                Some(entry) => saw_entry(timeline, &view, entry).map(|seen| seen..=seen)?,
                 None => saw_absence(timeline, &view),
             };
-            dependencies.push(view.dependency(index, version..=version, Some(entry.is_some())));
+            dependencies.push(view.dependency(index, versions, Some(entry.is_some())));
         }
     }
     Ok(dependencies)
@@ -80,8 +80,8 @@ fn saw_entry(timeline: &mut Timeline, view: &View, entry: &Entry) -> Verdict<usi
     Ok(seen)
 }
 
-fn saw_absence(timeline: &mut Timeline, view: &View) -> usize {
-    let candidates = view.candidates(timeline);
+fn saw_absence(timeline: &mut Timeline, view: &View) -> RangeInclusive<usize> {
+    let mut candidates = view.candidates(timeline);
     let absent = candidates.clone().find(|index| timeline.versions[*index].value.is_none());
     let seen = absent.unwrap_or(*candidates.start());
     let version = &mut timeline.versions[seen];
@@ -91,5 +91,6 @@ fn saw_absence(timeline: &mut Timeline, view: &View) -> usize {
         // An unseen put would still be there.
         version.intact_through = version.intact_through.max(view.lower_bound());
     }
-    seen
+    // A drop that shares the view's revision may have found the key absent, and then either side of it fits.
+    seen..=candidates.rfind(|index| timeline.versions[*index].value.is_none()).unwrap_or(seen)
 }

@@ -68,6 +68,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::PageWithoutRangeTombstones | Bug::CountIgnoresDrops | Bug::ChangesIgnoreDrops => {
             drops::one_replica_has_only_the_keys_and_one_only_the_drop
         }
+        Bug::EmptiedRangeIsSilent => drops::the_rows_go_while_a_replica_still_lacks_the_drop,
         Bug::PullIgnoresDrops => drops::a_replica_that_missed_the_drop_outlasts_its_tombstone,
         Bug::PageWithoutCut => pages::two_pages_end_at_different_keys,
         Bug::CountFromOneReplica => counts::the_nearest_replica_has_just_missed_a_write,

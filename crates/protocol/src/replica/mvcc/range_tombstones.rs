@@ -53,6 +53,9 @@ impl RangeTombstones {
 
     /// What a reader at `at` must see instead of the key's version, which was `written` then, if that is hidden.
     pub fn hiding(&self, key: &[u8], written: Timestamp, at: Timestamp) -> Option<Version> {
+        if self.is_empty() {
+            return None;
+        }
         let &latest = self.0.get(&Key::copy_from_slice(key))?.times_up_to(at).last()?;
         (written < latest).then(|| Version::tombstone(latest))
     }

@@ -92,5 +92,7 @@ fn saw_absence(timeline: &mut Timeline, view: &View) -> RangeInclusive<usize> {
         version.intact_through = version.intact_through.max(view.lower_bound());
     }
     // A drop that shares the view's revision may have found the key absent, and then either side of it fits.
-    seen..=candidates.rfind(|index| timeline.versions[*index].value.is_none()).unwrap_or(seen)
+    let may_be_before = timeline.may_vanish && timeline.versions[seen].dropped_since.is_some();
+    let first = if may_be_before { *candidates.start() } else { seen };
+    first..=candidates.rfind(|index| timeline.versions[*index].value.is_none()).unwrap_or(seen)
 }

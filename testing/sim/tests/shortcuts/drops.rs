@@ -46,9 +46,9 @@ pub fn a_replica_that_missed_the_drop_outlasts_its_tombstone(casting: Casting) -
 
 pub fn the_rows_go_while_a_replica_still_lacks_the_drop(casting: Casting) -> Stage {
     let (mut stage, [a, b, c], _) = casting.trio(|tuning| tuning.history = 4 * SECOND);
-    stage.put(a, "k");
-    stage.run_for(3 * SECOND);
     stage.lose(move |packet| packet.from == c && packet.carries(RequestKind::Pull));
+    stage.put(c, "k");
+    stage.run_for(3 * SECOND);
     stage.without(c, |stage| _ = stage.ask(a, drop_of(Span::new("k", "l"))));
     let is_gone = stage.step_until(20 * SECOND, |ring| {
         ring.node(a).is_some_and(|node| node.newest_version(&"k".into()).is_none())

@@ -25,6 +25,8 @@ use torc_models::sequencer::Sequencer;
 use torc_models::shared_reads::SharedReads;
 use torc_models::stamping::Stamping;
 use torc_models::thin::Thin;
+use torc_models::tickets::Tickets;
+use torc_models::ticks::Ticks;
 use torc_models::vacancy::Vacancy;
 use torc_models::waking::Waking;
 use torc_models::witness::Witness;
@@ -58,6 +60,8 @@ enum Command {
     Cover(Cover),
     Sequencer(Sequencer),
     Stamping(Stamping),
+    Tickets(Tickets),
+    Ticks(Ticks),
     Thin(Thin),
     /// Random walks through the model of handovers.
     WalkHandover {
@@ -100,6 +104,8 @@ fn main() -> ExitCode {
         Command::Cover(model) => exhaust(model),
         Command::Sequencer(model) => exhaust(model),
         Command::Stamping(model) => exhaust(model),
+        Command::Tickets(model) => exhaust(model),
+        Command::Ticks(model) => exhaust(model),
         Command::Thin(model) => exhaust(model),
         Command::WalkHandover { model, seeds } => walk(&model, 0..seeds),
         Command::WalkThin { model, seeds } => walk(&model, 0..seeds),

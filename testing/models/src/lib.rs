@@ -20,6 +20,8 @@
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
 //! - [`shared_reads`]: so do callers that share a read, and nodes that keep hot values;
 //! - [`stamping`]: ballot 0 has one value though the sequencer sees only a digest, and a reader may learn outcomes by itself;
+//! - [`ticks`]: a batch's revisions tie with no other writer's, and no reader passes one that it should show;
+//! - [`tickets`]: a write that is handed to a combiner runs at most once, and its sender learns the result;
 //! - [`thin`]: reads stay right when some voters have only the recent writes, which is a design and not built yet.
 //!
 //! Each model can be given a flaw, one rule weakened, which the checker must then refute.
@@ -51,6 +53,8 @@ pub mod sequencer;
 pub mod shared_reads;
 pub mod stamping;
 pub mod thin;
+pub mod tickets;
+pub mod ticks;
 pub mod vacancy;
 pub mod waking;
 pub mod witness;

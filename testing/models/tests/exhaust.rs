@@ -23,6 +23,8 @@ use torc_models::sequencer::{self, Sequencer};
 use torc_models::shared_reads::{self, SharedReads};
 use torc_models::stamping::{self, Stamping};
 use torc_models::thin::{self, Thin};
+use torc_models::tickets::{self, Tickets};
+use torc_models::ticks::{self, Ticks};
 use torc_models::vacancy::{self, Vacancy};
 use torc_models::waking::{self, Waking};
 use torc_models::witness::{self, Witness};
@@ -358,6 +360,40 @@ fn readers_may_pass_a_writer_that_the_recent_stamps_leave_out() {
     check(&[ListPassesEveryPart], |flaw| exhaust(Stamping { cover: true, flaw, ..plain }));
     let flaws = [ListBeyondMemory, ListOfAnotherRun];
     check(&flaws, |flaw| exhaust(Stamping { lists: 1, amnesia: true, flaw, ..plain }));
+}
+
+#[test]
+fn each_write_of_a_batch_has_a_revision_of_its_own() {
+    use ticks::Flaw::*;
+    let flaws = [
+        BatchTakesOneTick,
+        ReachBelowCut,
+        ReachBelowPassedReader,
+        ReachBelowVote,
+        IgnoreResidue,
+        PassByLastRevision,
+        MarkFirstRevision,
+    ];
+    check(&flaws, |flaw| exhaust(Ticks { flaw }));
+}
+
+#[test]
+fn a_combined_write_runs_once_whatever_becomes_of_its_combiner() {
+    use tickets::Flaw::*;
+    let plain = Tickets::default();
+    let flaws = [
+        AnswerBeforeCommit,
+        TrustLastBatch,
+        SilenceMeansNotCombined,
+        CombineRevokedWrite,
+        LookWithoutRevoking,
+        TakeTwice,
+    ];
+    check(&flaws, |flaw| exhaust(Tickets { flaw, ..plain }));
+    let flaws = [TakeAfterForgetting, RefusalMeansNotCombined, OutliveEra];
+    check(&flaws, |flaw| exhaust(Tickets { amnesia: true, era: true, flaw, ..plain }));
+    let flaws = [CombineAfterCollection, RevokeAfterCollection, RecallOwnRevocation];
+    check(&flaws, |flaw| exhaust(Tickets { collection: true, flaw, ..plain }));
 }
 
 #[test]

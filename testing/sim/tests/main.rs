@@ -5,6 +5,7 @@ mod blind_spots;
 mod bulk;
 mod bulk_files;
 mod cold_rows;
+mod combining;
 mod contention;
 mod coordinator_crash;
 mod copies;

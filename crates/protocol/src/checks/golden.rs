@@ -78,6 +78,11 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
     );
 }
 
+/// They lie so deep in a packet that they would seldom get their turn.
+fn shapes_of_answers() -> Shapes {
+    Shapes::default().with::<Result<Outcome, Refusal>>()
+}
+
 #[test]
 fn every_kind_of_packet_is_read_as_it_was_written() {
     let encode = |packet: &Packet| {
@@ -85,7 +90,7 @@ fn every_kind_of_packet_is_read_as_it_was_written() {
         packet.encode(WIRE.newest, &mut bytes);
         bytes
     };
-    for packet in Shapes::default().examples() {
+    for packet in shapes_of_answers().examples() {
         let bytes = encode(&packet);
         let read = Packet::decode(WIRE.newest, &bytes).unwrap_or_else(|| panic!("cannot read {packet:?}"));
         assert!(encode(&read) == bytes, "{packet:?} was read as {read:?}");
@@ -100,7 +105,7 @@ fn packets_are_as_their_version_says() {
     let mut rows = RowWriter::default();
     rows.push(b"key", &VERSION.record(b"value"));
     let rows = postcard::to_stdvec(&rows.finish()).unwrap();
-    let shapes = Shapes::default().with::<Packet>().into_lines();
+    let shapes = shapes_of_answers().with::<Packet>().into_lines();
     check(
         "wire",
         WIRE.newest.into(),

@@ -8,9 +8,9 @@ pub(super) fn check_locks(intents: &Intents) -> Result<(), String> {
     let mut writes = 0;
     for intent in intents.iter() {
         writes += intent.part.ranges.len();
-        for write in &intent.part.writes {
+        for key in intent.part.keys_of_writes() {
             writes += 1;
-            let (id, key) = (intent.id, &write.key);
+            let id = intent.id;
             let holders = Vec::from_iter(intents.writers_of(key));
             require!(intent.part.scope.contains(key), "{id:?} writes {key:?} outside its scope");
             require!(holders.iter().any(|lock| lock.id == id), "{id:?} writes {key:?} without a lock");

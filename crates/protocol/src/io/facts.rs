@@ -20,6 +20,13 @@ impl Fingerprint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OpaqueTxnId(TxnId);
 
+impl OpaqueTxnId {
+    /// All that it takes if it commits `at`.
+    pub fn revisions(self, at: Timestamp) -> impl Iterator<Item = Timestamp> {
+        (self.0.first_revision(at).0..=at.0).step_by(wire::TICK.as_micros() as usize).map(Timestamp)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OpaqueBallot(wire::Ballot);
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::quorum::Context;
 use crate::replica::{Replica, Server, Suspicion};
 use crate::types::{Key, NodeId, Peer};
-use crate::wire::{Finding, Message, Promisers, TxnId, VersionId, View};
+use crate::wire::{Finding, Message, Promisers, TICK, TxnId, VersionId, View};
 
 /// So many versions go in one message. A manager may have thousands of open records.
 const ASKED_AT_ONCE: usize = 64;
@@ -51,10 +51,13 @@ impl Comparison {
         };
         // A restored memory waits for the outcomes of the parts that other segments anchor. An old disk does not, and yet must
         // not give up its part of a commit for which it holds out at the anchor.
-        let parts =
-            anchored_elsewhere(server, replica).filter(|_| suspicion == Suspicion::OldDisk).filter_map(
-                |(id, key)| Some(VersionId { key: key.clone(), ..server.manager.accepted_commit(id)? }),
-            );
+        let parts = anchored_elsewhere(server, replica)
+            .filter(|_| suspicion == Suspicion::OldDisk)
+            .filter_map(|(id, key)| {
+                let write = server.participant.intents.of(id).find_map(|it| it.part.writes_of(key).last());
+                let early = TICK * write.map_or(0, |write| write.ticks_early.into());
+                Some(VersionId { key: key.clone(), at: server.manager.accepted_commit(id)?.at - early })
+            });
         let accepted = server.manager.accepted_commits(&replica.range).chain(parts).filter(counts);
         let open = accepted.map(|version| (version, suspicion == Suspicion::OldMemory)).collect();
         Self {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::contended::Contended;
 use super::detector::Detector;
 use super::popular_pages::PopularPages;
 use super::view_cache::ViewCache;
@@ -14,6 +15,7 @@ pub(crate) struct Peers {
     pub detector: Detector,
     pub views: ViewCache,
     pub popular_pages: PopularPages,
+    pub contended: Contended,
     pub wide_pages: WidePages,
     pub recent_keys: RecentKeys,
 }

@@ -43,10 +43,7 @@ fn transaction(at: u64) -> Intent {
     let mut some_keys = || Vec::from_iter((0..KEYS).filter(|_| rng.u8(..8) == 0).map(key));
     let read = |key: Key| Observation { range: KeyRange::single(&key), rows: Vec::new() };
     let reads = some_keys().into_iter().map(read).collect();
-    let writes = some_keys()
-        .into_iter()
-        .map(|key| Write { key, lease: LeaseId::NONE, value: None, is_packed: false })
-        .collect();
+    let writes = some_keys().into_iter().map(|key| Write::new(key, LeaseId::NONE, None)).collect();
     Intent {
         id: TxnId { at: Timestamp(at), nonce: 0 },
         anchor: key(0),

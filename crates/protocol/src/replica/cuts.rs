@@ -21,6 +21,8 @@ const REQUESTS_WHEN_BUSY: usize = 150;
 
 #[derive(Debug, Default)]
 pub(crate) struct Cuts {
+    /// The highest stamp or cut, or timestamp of a reader that has passed a writer. No later revision is at or below it.
+    pub(super) passed: Timestamp,
     /// Every stamp above `forgotten_until`, oldest first.
     recent: VecDeque<(Timestamp, ShortTxnId)>,
     forgotten_until: Timestamp,
@@ -76,6 +78,7 @@ impl Cuts {
     }
 
     fn note_request(&mut self, io: &Io, at: Timestamp) {
+        self.passed = self.passed.max(at);
         if self.requests.len() == REQUESTS_WHEN_BUSY {
             self.requests.pop_front();
         }

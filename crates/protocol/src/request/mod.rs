@@ -4,8 +4,10 @@ mod admission_queue;
 mod atomic;
 #[cfg(test)]
 mod atomic_tests;
+mod backoff;
 mod client_request;
 mod column;
+mod combining;
 mod compaction;
 mod counting;
 mod digesting;
@@ -18,12 +20,14 @@ mod plain_model_tests;
 mod planner;
 mod presplitting;
 mod range_count;
+mod reservation;
 mod room_check;
 mod shared_page;
 mod stale_read;
 
 pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
 pub(crate) use client_request::ClientRequest;
+pub(crate) use combining::{Combiner, SeenTickets};
 pub(crate) use compaction::Compaction;
 pub(crate) use digesting::Digesting;
 pub(crate) use presplitting::Presplitting;

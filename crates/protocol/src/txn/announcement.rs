@@ -42,8 +42,7 @@ impl Unconfirmed {
         if let Some((prepare, _)) = prepare
             && !self.bystanders.is_empty()
         {
-            let writes = prepare.part.writes_within(range).iter();
-            let rows: Arc<[Row]> = writes.filter_map(|write| decision.row(write)).collect();
+            let rows: Arc<[Row]> = decision.rows(prepare.part.writes_within(range)).collect();
             if !rows.is_empty() {
                 let bystanders = view.peers().filter(|&peer| is_bystander(peer));
                 Call::tell(&mut cx.io, view, &range.start, bystanders, Request::ApplyVersions(rows));
@@ -196,7 +195,7 @@ mod tests {
             view.ancestry.line = Line(line);
             Arc::new(view)
         };
-        let write = Write { key: "k".into(), lease: LeaseId::NONE, value: None, is_packed: false };
+        let write = Write::new("k".into(), LeaseId::NONE, None);
         let prepare = Arc::new(Prepare {
             id: TxnId::default(),
             first_tried: Timestamp::ZERO,

@@ -23,7 +23,7 @@ impl ResidueRow {
     pub fn claim(self, writes: &mut Vec<Write>) {
         let key = Key::joined(RESIDUES, &self.0.to_be_bytes());
         let place = writes.partition_point(|write| write.key < key);
-        writes.insert(place, Write { key, lease: LeaseId::NONE, value: None, is_packed: false });
+        writes.insert(place, Write::new(key, LeaseId::NONE, None));
     }
 
     pub fn residue(self) -> Residue {

@@ -10,7 +10,7 @@ use crate::quorum::Context;
 use crate::ring::Ring;
 use crate::types::transitions::{SuccessionCause, Transition};
 use crate::types::{Event, Incarnation, Instant, Sender, Timestamp};
-use crate::wire::{Appointment, Health, Message, NodeDescriptor, Remoteness, StampQuery};
+use crate::wire::{Appointment, Health, Message, NodeDescriptor, Remoteness, SiteDigest, StampQuery};
 
 /// A sequencer that still answers is not replaced more often than this, since each change delays some readers.
 const MIN_TENURE: Duration = Duration::from_secs(2);
@@ -39,8 +39,13 @@ impl Succession {
         let own = remoteness(cx, ring);
         let Some(best) = cx.io.appointments.best else {
             if own != Remoteness::UNFIT {
-                let first =
-                    Appointment { term: 0, sequencer: cx.io.me, remoteness: own, follows_silence: false };
+                let first = Appointment {
+                    term: 0,
+                    sequencer: cx.io.me,
+                    site: SiteDigest::of(&cx.io.location.site),
+                    remoteness: own,
+                    follows_silence: false,
+                };
                 cx.io.appointments.adopt(cx.io.now, first);
             }
             return;
@@ -52,7 +57,9 @@ impl Succession {
         if best.sequencer == cx.io.me {
             let (own, told) = (remoteness_in_office(cx, ring), best.remoteness);
             if own.sites != told.sites || own.is_clearly_below(told) || told.is_clearly_below(own) {
-                let corrected = Appointment { term: best.term.saturating_add(1), remoteness: own, ..best };
+                let site = SiteDigest::of(&cx.io.location.site);
+                let corrected =
+                    Appointment { term: best.term.saturating_add(1), site, remoteness: own, ..best };
                 cx.io.appointments.adopt(cx.io.now, corrected);
             }
         } else if cx.flow.checkup.has_just_stalled(cx.io.now) {
@@ -191,7 +198,8 @@ fn appoint(
     let io = &mut cx.io;
     let term = former.term.saturating_add(1);
     let follows_silence = cause == SuccessionCause::Silent;
-    io.appointments.adopt(io.now, Appointment { term, sequencer, remoteness, follows_silence });
+    let site = if follows_silence { former.site } else { SiteDigest::of(&io.location.site) };
+    io.appointments.adopt(io.now, Appointment { term, sequencer, site, remoteness, follows_silence });
     io.count(Event::SequencerReplaced);
     io.log(Transition::SequencerAppointed {
         former: former.sequencer.peer,

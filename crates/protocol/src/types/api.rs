@@ -35,7 +35,7 @@ pub const LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
 ///
 /// Operations see the effects of earlier ones. Conditions, nested ones too, see the state before
 /// the whole transaction.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Transaction {
     pub conditions: Vec<Condition>,
     pub then: Vec<Operation>,
@@ -134,14 +134,14 @@ impl From<Operation> for Transaction {
 
 /// Holds if `field relation operand` is true of every key in the range. If the range has no key,
 /// numeric fields count as zero and a condition on the value is false.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Condition {
     pub range: KeyRange,
     pub relation: Relation,
     pub operand: Operand,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relation {
     Equal,
     NotEqual,
@@ -150,7 +150,7 @@ pub enum Relation {
 }
 
 /// Names a field of an [`Entry`], and gives what to compare it with.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operand {
     Created(i64),
     Modified(i64),
@@ -159,7 +159,7 @@ pub enum Operand {
     Value(Value),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     Read(Read),
     /// Reads the present, and empties the row that attaches the entry which the client will take for the first to its lease, if that
@@ -207,7 +207,7 @@ pub enum Operation {
 
 /// Which entry of a read is to be pinned: the first to have been created of those within both ranges of revisions, if its key is
 /// `writable`. A client that may not write a key cannot be its owner.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pinning {
     pub created: RangeInclusive<i64>,
     pub modified: RangeInclusive<i64>,

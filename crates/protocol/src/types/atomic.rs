@@ -1,5 +1,7 @@
 //! Writes whose values the ring works out from what is stored, so that the client need not read first and compare.
 
+use serde::{Deserialize, Serialize};
+
 use super::keys::{Key, KeyRange, Value};
 
 /// An append may not make a value longer. Every version stores the whole value, so the cost of a list is quadratic.
@@ -10,7 +12,7 @@ pub const NUMBER_SUFFIX_BYTES: usize = 20;
 const MAX_NUMBER_BYTES: usize = 64;
 
 /// What an [`Operation::Atomic`](super::api::Operation::Atomic) does to its key. An absent key takes the operand.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Atomic {
     Add(i64),
     Min(i64),

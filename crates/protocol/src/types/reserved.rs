@@ -26,6 +26,7 @@ pub(crate) const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";
 pub(crate) const RESIDUES: &[u8] = b"\0\0residue/";
+pub(crate) const TICKETS: &[u8] = b"\0\0ticket/";
 
 /// The key under which the ring stores a client's key.
 pub fn escape(key: &[u8]) -> Key {

@@ -36,6 +36,8 @@ pub enum Stage {
     Fence,
     /// Further rounds of a read, for more rows or for values that the first lacked.
     ReadMore,
+    /// A combiner had its write, or its fate there had to be found out.
+    Combiner,
     /// Replicas were locking and logging its writes.
     Lock,
     /// The sequencer was stamping its votes and having them accepted.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 
+use super::batch::Combined;
 use super::call::Ballot;
 use super::changes::ChangePage;
 use super::count::{Counted, RecentKeys};
@@ -16,7 +17,7 @@ use super::txn::{Decision, Heat, Prepared, Votes};
 use super::view::View;
 use crate::types::changes::ChangeBatch;
 use crate::types::digests::{Digest, NoDigest};
-use crate::types::{Page, Peer, Timestamp, Value, encoded_size};
+use crate::types::{Key, Page, Peer, Timestamp, Value, encoded_size};
 
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
@@ -122,8 +123,10 @@ pub(crate) enum Reply {
 
     // Transactions.
     Prepared(Prepared),
-    /// The prepare met a lock that it may not wait for, or what the transaction read has changed.
-    Conflict,
+    /// The prepare met a lock that it may not wait for, or what the transaction read has changed. It names such a key, if it can.
+    Conflict(Option<Key>),
+    /// Answers `Combine`. After `NotServing` instead, only the ticket can tell whether the write has run.
+    Combined(Box<Combined>),
     /// Another writer of the segment may commit at a timestamp that leaves the prepare's residue.
     ResidueTaken,
     /// A member of the segment holds as many bytes as its owner allows.

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::ticks::{EARLIER_MASK, TICK};
 use super::txn::{TxnId, Votes};
 use crate::types::Timestamp;
 
@@ -19,6 +20,7 @@ impl Residue {
     /// The moduli of writers without stamps. A larger one makes clashes rarer, and raises a timestamp further.
     pub const MIN_MODULUS: u16 = 1 << 8;
     pub const MAX_MODULUS: u16 = 1 << 15;
+    pub const STAMPED_MODULUS: u16 = TICK.as_micros() as u16;
     /// Every timestamp leaves it.
     pub const ANY: Self = Self(1);
 
@@ -29,7 +31,7 @@ impl Residue {
 
     /// A new sequencer's writers do not clash with those of the one before.
     pub fn stamped(term: u64) -> Self {
-        Self(4 + 2 * u16::from(term % 2 == 1))
+        Self(Self::STAMPED_MODULUS + 2 * u16::from(term % 2 == 1))
     }
 
     pub fn modulus(self) -> u16 {
@@ -57,7 +59,7 @@ impl Residue {
 
 impl TxnId {
     pub fn new(at: Timestamp, random: u64, residue: Residue) -> Self {
-        Self { at, nonce: random & !u64::from(u16::MAX) | u64::from(residue.0) }
+        Self { at, nonce: random & !EARLIER_MASK & !u64::from(u16::MAX) | u64::from(residue.0) }
     }
 
     pub fn residue(self) -> Residue {

@@ -17,6 +17,8 @@ use crate::types::{Incarnation, Key, Peer, Sender, Timestamp, fingerprint};
 pub(crate) struct Appointment {
     pub term: u64,
     pub sequencer: Sender,
+    /// Where the office has settled. Whoever stands in for a silent sequencer leaves this as it is, so that the combiners stay.
+    pub site: SiteDigest,
     pub remoteness: Remoteness,
     /// Whether it took over because the former sequencer had gone silent.
     pub follows_silence: bool,
@@ -27,6 +29,16 @@ impl Appointment {
     pub fn beats(&self, other: &Appointment) -> bool {
         let rank = |it: &Appointment| (it.term, Reverse(it.remoteness), it.sequencer.incarnation);
         rank(self) > rank(other)
+    }
+}
+
+/// Tells a few sites apart, so that combiners can be chosen near the sequencer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SiteDigest(u8);
+
+impl SiteDigest {
+    pub fn of(site: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(site.as_bytes()) as u8)
     }
 }
 
@@ -166,7 +178,7 @@ pub(crate) struct StampReport {
 pub(crate) enum StampState {
     /// It had no stamp when the query arrived, and any that it gets will be above `asked_at`.
     Unstamped,
-    /// It commits at this timestamp, or not at all.
+    /// If it commits, this is its lowest revision.
     Stamped(Timestamp),
     Committed(Arc<Decision>),
 }

@@ -95,7 +95,8 @@ impl RingRecord {
                 Ok(())
             }
             Fact::Decided { transaction, at } => {
-                at.map_or(Ok(()), |at| revisions.check_commit(transaction, at))?;
+                let mut taken = at.into_iter().flat_map(|at| transaction.revisions(at));
+                taken.try_for_each(|at| revisions.check_commit(transaction, at))?;
                 agree(&mut self.decisions, transaction, at, "a transaction has two outcomes")
             }
             Fact::Committed { key, at, is_deletion } => resolved.check_write(key, at, is_deletion),

@@ -42,7 +42,7 @@ pub(super) struct Calls {
 const FIRST_UNRECORDED: u64 = 1 << 40;
 
 /// The end of a call that bypassed the record.
-pub(crate) struct Ending {
+pub struct Ending {
     pub call: CallId,
     /// `None` if the node went down first.
     pub result: Option<Result<Answer, Refusal>>,
@@ -72,7 +72,7 @@ impl World {
 
     /// Like [`Self::submit`], for runs with more calls than the checker can judge. The caller checks the answers.
     /// A node that is down never answers.
-    pub(crate) fn submit_unrecorded(
+    pub fn submit_unrecorded(
         &mut self,
         via: MachineId,
         transaction: Transaction,
@@ -84,7 +84,7 @@ impl World {
         call
     }
 
-    pub(crate) fn next_ending(&mut self) -> Option<Ending> {
+    pub fn next_ending(&mut self) -> Option<Ending> {
         self.calls.endings.pop_front()
     }
 

@@ -138,6 +138,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::KeepOtherCopies
         | Bug::DecideOrphans
         | Bug::ForgetClosedCommits => return None,
+        // See `tests/combining.rs`.
+        Bug::BatchTakesOneTick | Bug::SilenceMeansNotCombined | Bug::CombineRevokedWrite => return None,
         // It costs a bulk copy and no wrong answer, as `tests/thin_voters.rs` shows.
         Bug::HolderLetsGo => return None,
     })

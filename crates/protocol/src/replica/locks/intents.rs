@@ -196,6 +196,14 @@ impl Intents {
             .min()
     }
 
+    /// A key of `part` at which another transaction's lock is in the way.
+    pub fn contended_key<'a>(&self, id: TxnId, part: &'a TxnPart) -> Option<&'a Key> {
+        let is_written = |key: &&Key| self.writers_of(key).any(|lock| lock.id != id);
+        let is_read = |key: &&Key| self.key_read_locks.on(key).iter().any(|lock| lock.id != id);
+        let mut read = part.reads.iter().filter_map(|read| read.range.only_key());
+        part.keys_of_writes().find(|key| is_written(key) || is_read(key)).or_else(|| read.find(is_written))
+    }
+
     /// Whether the prepare writes, and could get the same timestamp as another writer of the segment. Other segments with
     /// the same members count too, since they fail together anyway. In a small ring, that is all of them.
     pub fn is_residue_taken(&self, io: &Io, prepare: &Prepare, view: &View) -> bool {
@@ -409,13 +417,10 @@ mod tests {
 
     #[test]
     fn an_intent_knows_where_its_values_lie() {
-        let write = |size: usize| Write {
-            key: size.to_string().into(),
-            lease: LeaseId(7),
-            value: Some(vec![size as u8; size].into()),
-            is_packed: false,
+        let write = |size: usize| {
+            Write::new(size.to_string().into(), LeaseId(7), Some(vec![size as u8; size].into()))
         };
-        let deletion = Write { key: "gone".into(), lease: LeaseId::NONE, value: None, is_packed: false };
+        let deletion = Write::new("gone".into(), LeaseId::NONE, None);
         let writes = [deletion].into_iter().chain((0..200).map(|index| write(100 * index))).collect();
         let reads = vec![Observation { range: KeyRange::single(b"read"), rows: Vec::new() }];
         let intent = Intent {

@@ -90,7 +90,7 @@ impl Waiters {
 
     fn refuse(&mut self, io: &mut Io, which: impl Fn(&LockWaiter) -> bool) {
         for waiter in self.waiting.extract_if(.., |waiter| which(waiter)) {
-            io.reply(waiter.request.caller, Reply::Conflict);
+            io.reply(waiter.request.caller, Reply::Conflict(None));
         }
     }
 

@@ -20,6 +20,7 @@ impl Participant {
     /// The readers that need wait no longer are left for `answer_unblocked`.
     pub(in crate::replica) fn note_acceptance(&mut self, view: &Arc<View>, id: TxnId, decision: Decision) {
         let Decision::Commit { at, .. } = decision else { return };
+        let at = id.first_revision(at);
         self.own_acceptances.note(view, id, decision);
         self.intents.raise_earliest(id, at);
         for parked in &mut self.parked {
@@ -65,8 +66,8 @@ impl Participant {
     /// prepare has come a second time.
     fn accepted_row(&self, io: &Io, replica: &Replica, id: TxnId, key: &Key) -> Option<Row> {
         let decision = self.own_acceptances.in_view(&replica.view, id)?;
-        let write = self.intents.of(id).find_map(|intent| intent.part.write_of(key))?;
-        let row = decision.row(write).filter(|row| row.version.is_live())?;
+        let last = self.intents.of(id).find_map(|intent| decision.rows(intent.part.writes_of(key)).last());
+        let row = last.filter(|row| row.version.is_live())?;
         let stored_at = self.newest(io, key).map(|version| version.at).unwrap_or_default();
         let may_be_gone_up_to = replica.cursor().max(replica.watermarks.tombstone_gc_ts);
         let is_newest = row.version.at > stored_at.max(may_be_gone_up_to);

@@ -35,10 +35,8 @@ impl Participant {
     }
 
     fn name_pending_value(&self, io: &mut Io, caller: Caller, writer: TxnId, key: &Key) {
-        let value = self.intents.of(writer).find_map(|intent| {
-            let writes = &intent.part.writes;
-            writes[writes.binary_search_by(|write| write.key.cmp(key)).ok()?].value.as_ref()
-        });
+        let value =
+            self.intents.of(writer).find_map(|intent| intent.part.writes_of(key).last()?.value.as_ref());
         if let Some(value) = value
             && io.hot_values.note_read(&io.tuning, key, value.len())
         {

@@ -1,0 +1,58 @@
+//! Lets a transaction that cannot be combined get past a stream of other writers.
+//!
+//! Its reads would always be out of date by the time that it locks. So it first takes read locks on the keys at which it has lost,
+//! reads under them, and exchanges them for its real locks. They belong to an attempt that never commits, so no answer rests on them.
+
+use std::collections::BTreeSet;
+use std::task::{Poll, ready};
+
+use crate::io::Io;
+use crate::quorum::Context;
+use crate::txn::{Attempt, Locked, Locking, Uploads};
+use crate::types::{Instant, Key, Timestamp};
+
+#[derive(Debug, Default)]
+pub(super) struct Reservation {
+    keys: BTreeSet<Key>,
+    locking: Option<Locking>,
+    /// With the instant at which it stops keeping the others waiting.
+    held: Option<(Locked, Instant)>,
+}
+
+impl Reservation {
+    pub fn add(&mut self, key: Key) {
+        self.keys.insert(key);
+    }
+
+    /// Returns whether it has got the locks.
+    pub fn obtain(&mut self, cx: &mut Context, first_tried: Timestamp) -> Poll<bool> {
+        let locking = match &mut self.locking {
+            Some(locking) => locking,
+            None => {
+                let attempt = ready!(Attempt::of_reads(cx, &self.keys, first_tried));
+                self.locking.insert(Locking::begin(cx, attempt, &Uploads::default()))
+            }
+        };
+        match ready!(locking.advance(cx, &Uploads::default())) {
+            Ok(locked) => self.held = Some((locked, cx.io.now + 2 * cx.io.tuning.commit_timeout)),
+            Err(_) => locking.abort(cx),
+        }
+        self.locking = None;
+        Poll::Ready(self.held.is_some())
+    }
+
+    pub fn release_if_overdue(&mut self, io: &mut Io) {
+        if let Some((locked, _)) = self.held.take_if(|(_, until)| io.sleep_until(*until).is_ready()) {
+            locked.abort(io);
+        }
+    }
+
+    pub fn release(&mut self, cx: &mut Context) {
+        if let Some(locking) = self.locking.take() {
+            locking.abort(cx);
+        }
+        if let Some((locked, _)) = self.held.take() {
+            locked.abort(&mut cx.io);
+        }
+    }
+}

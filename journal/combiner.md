@@ -1,0 +1,56 @@
+# The combiner
+
+## The problem
+
+One key took one commit at a time, which is ten a second between sites ([a crowd at one key](contention.md)). Wide transactions fared no better: on the
+simulated bots' day a fifth of them were late. [Atomic adds](../docs/use/api.md#atomic-operations) would have been useless at that rate.
+
+Shared write locks, and letting a writer lock behind an undecided one, were rejected unbuilt. A key's `version` and `create_revision` depend on the write before, which may still abort, so a
+recovery would have to follow chains. Instead one node evaluates the colliding writes in a row, and commits them as one ordinary transaction. Replicas, recovery and catch-up hardly know of it.
+
+## Who combines
+
+| option | verdict |
+|---|---|
+| The sequencer | It needs no naming and no succession. But all the bots' keys would leave one node five times over, at more than 100 Mbit/s by arithmetic. |
+| A node that the replicas name in their refusals | Five replicas would have to agree, and keep state for it. |
+| **A member of the segment, which each coordinator picks by the same hash** | Chosen. It is never a gateway, and an appointment now carries one byte for its site. |
+
+A refusal names the key in the way. The coordinator forwards that write, and its next ones for as long as the combiner says that they meet others. Hints are by key, since in a
+small ring one segment has all keys. Writers of eight keys or more collide somewhere else each time, so theirs are by range. A compare-and-swap is not forwarded for its own key: only one can win.
+
+## A revision for each write
+
+A batch is always stamped, so its revisions can be 4 µs apart. With the residues of other commits they would be 256 µs apart, which allows under 4,000 a second.
+The commit timestamp is the **last** revision, so every mark, cursor and confirmation stayed right as it was. Only the two places where a reader passes a stamp need the first, which nine bits of the id give.
+
+The obvious way to reserve revisions is to read the sequencer's clock once for each. That would push the ring's time ahead by up to 4 µs a write, since peers hear the clock before it
+has paid that back. So a batch reaches back, as far as the last stamp, cut or passed reader.
+
+## When the combiner dies
+
+| option | verdict |
+|---|---|
+| The outcome is unknown | It would be so for hundreds of clients whose own nodes are well. |
+| Callers confirm the batch's id before it is proposed | Every batch waits for the most distant caller, and for dead ones. |
+| The members are listed in the Paxos value, and callers search the managers | It needs a new record, a new request, a fence, and rules for handing all that to new members. |
+| **A ticket: an ordinary tombstone for each write** | Chosen. Locks, views, eras and garbage collection treat it as any row. |
+
+No result is stored. A caller that finds its revision reads its keys just below it, and evaluates its own transaction again. The price is one more row for each write, and one more segment in each batch.
+If that segment is down, writers take turns as before. If the combiner dies as well, the writes that it held stay unknown.
+
+## Planning on guesses
+
+A read before each batch would add a round trip, and would lose to any blind writer for ever. So a batch is planned on what the last one left, and on the guess that conditions hold and unknown keys are absent.
+It locks blindly, and is evaluated again on what the locks found. If that needs a value it reads under the locks. If it then writes something else, its abort and its new prepares share a packet.
+
+A transaction that names a range or is large cannot join, and its read of a busy counter would never hold. It uses the same exchange by itself, with read locks (`request/reservation.rs`), and stops the others meanwhile.
+
+## What the first version got wrong
+
+- **The next batch overtook the last one's decision.** The combiner yielded once so that the decision would leave first, but any reply ran it again sooner. The simulator has few inputs in a turn, and hid it.
+  On real processes 176 of 397 attempts aborted, and the median was 198 ms. Now the decision leaves in the same step: no abort in 251, and 150 ms.
+- **A doubt chose another combiner.** A slow batch had its combiner probed, the probe made it doubtful, and its rivals slowed it further. Four combiners fought over one key, and adds took 750 ms. Now only a probe that stays unanswered counts.
+- **Combiners followed a stand-in sequencer to its site**, and the old one kept the key locked for members whose segment was dead. Adds took 1.3 s.
+
+Nothing could be deleted. Wait-die is what orders two batches, and a batch among other writers.

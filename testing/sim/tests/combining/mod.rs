@@ -1,0 +1,251 @@
+//! Writers that collide are committed in batches, and neither a combiner's faults nor each other's do them harm.
+
+mod adders;
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use torc_checker::Request;
+use torc_protocol::api::{Operation, Read, Refusal};
+use torc_protocol::config::{Bug, Tuning};
+use torc_protocol::events::Event;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::room::{Room, Space};
+use torc_protocol::{MessageKind, ReplyKind};
+use torc_sim::script::{self, SECOND, heal, lose, write};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
+
+use adders::{Adders, add, put};
+
+const ON_TIME: Duration = Duration::from_millis(350);
+
+/// The keys `a` and `z` have a group each. The clients use a gateway at each site.
+fn adders(seed: u64, planted_bug: Option<Bug>) -> Adders {
+    let tuning = Tuning { sample_bytes: 16, min_segment_bytes: 256, planted_bug, ..Tuning::default() };
+    let mut ring = Scenario::calm(seed, Layout::even(12, 3), tuning);
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of((0..128).map(|n| script::put(&format!("m{n:03}"), format!("{attempt} {n}"))))
+    });
+    let via = Vec::from_iter((0..3).map(|site| ring.add_gateway_at(site)));
+    ring.settle();
+    // The tickets would otherwise fill hundreds of these tiny segments.
+    ring.retune(|tuning| {
+        (tuning.min_segment_bytes, tuning.max_segment_bytes, tuning.light_work) = (1 << 30, 1 << 32, 1 << 30)
+    });
+    Adders { via, ..Adders::new(ring) }
+}
+
+/// The node that commits the next batch.
+fn find_combiner(adders: &mut Adders) -> MachineId {
+    let batches = |ring: &Scenario, node| ring.node(node).unwrap().events().get(Event::BatchCommitted);
+    let before =
+        Vec::from_iter(adders.ring.endpoints().into_iter().map(|node| (node, batches(&adders.ring, node))));
+    adders.add_for(SECOND, 200, |_, _| {});
+    let (count, node) =
+        before.into_iter().map(|(node, count)| (batches(&adders.ring, node) - count, node)).max().unwrap();
+    assert!(count > 0 && !adders.ring.is_gateway(node));
+    node
+}
+
+#[test]
+fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    ring.settle();
+    let mut adders = Adders::new(ring);
+    adders.add_for(SECOND, 1000, |_, _| {});
+    adders.add_for(3 * SECOND, 500, |adders, _| adders.send("later", [add("a")]));
+    let slowest = ["add", "later"].map(|kind| adders.slowest(kind));
+    assert!(slowest[0] < SECOND && slowest[1] < ON_TIME, "{slowest:?}");
+    adders.check_sum("a").unwrap();
+}
+
+#[test]
+fn writers_of_other_keys_are_not_combined_and_neither_is_one_that_is_left_alone() {
+    let mut adders = adders(1, None);
+    adders.add_for(2 * SECOND, 200, |adders, number| adders.send("other", [put(&format!("a{number}"))]));
+    adders.finish();
+    let combined = adders.ring.events().get(Event::WriteCombined);
+    assert!((380..=400).contains(&combined), "{combined}");
+    adders.add_for(8 * SECOND, 2, |_, _| {});
+    let combined = adders.ring.events().get(Event::WriteCombined);
+    adders.add_for(4 * SECOND, 2, |_, _| {});
+    assert_eq!(adders.ring.events().get(Event::WriteCombined), combined);
+}
+
+#[test]
+fn every_add_is_answered_and_counts_once_while_combiners_and_sequencers_are_killed_and_paused() {
+    let recalled = (0..8).into_par_iter().map(|seed| {
+        let mut adders = adders(seed, None);
+        for round in 0..4 {
+            let combiner = find_combiner(&mut adders);
+            let victim =
+                if round < 2 { combiner } else { Topology::of(&adders.ring).sequencer().unwrap_or(combiner) };
+            if round % 2 == 0 {
+                adders.ring.kill(victim)
+            } else {
+                adders.ring.pause(victim)
+            }
+            adders.add_for(2 * SECOND, 200, |_, _| {});
+            if round % 2 == 0 {
+                adders.ring.start(victim)
+            } else {
+                adders.ring.resume(victim)
+            }
+            adders.add_for(3 * SECOND, 100, |_, _| {});
+        }
+        let slowest = adders.slowest("add");
+        println!("seed {seed}: {slowest:?}");
+        assert!(slowest < 4 * SECOND, "seed {seed}: {slowest:?}");
+        adders.check_sum("a").unwrap();
+        adders.ring.events().get(Event::WriteRecalled)
+    });
+    assert!(recalled.sum::<u64>() > 0);
+}
+
+fn lose_the_answers(bug: Option<Bug>) -> Result<(), String> {
+    let mut adders = adders(1, bug);
+    find_combiner(&mut adders);
+    lose(&mut adders.ring, |packet| packet.carries(ReplyKind::Combined));
+    adders.add_for(SECOND / 2, 200, |_, _| {});
+    heal(&mut adders.ring);
+    adders.slowest("add");
+    adders.check_sum("a")
+}
+
+#[test]
+fn a_writer_whose_answer_is_lost_works_it_out() {
+    lose_the_answers(None).unwrap();
+    lose_the_answers(Some(Bug::SilenceMeansNotCombined)).unwrap_err();
+}
+
+fn deliver_the_writes_late(fate: Fate, bug: Option<Bug>) -> Result<(), String> {
+    let mut adders = adders(1, bug);
+    find_combiner(&mut adders);
+    adders
+        .ring
+        .intercept(move |packet| if packet.carries(MessageKind::Combine) { fate } else { Fate::Deliver });
+    adders.add_for(SECOND / 10, 200, |_, _| {});
+    heal(&mut adders.ring);
+    adders.slowest("add");
+    adders.ring.release(|_| true);
+    adders.run_for(SECOND);
+    adders.check_sum("a")
+}
+
+#[test]
+fn a_write_that_reaches_its_combiner_late_or_twice_runs_once() {
+    deliver_the_writes_late(Fate::Echo, None).unwrap();
+    deliver_the_writes_late(Fate::Hold, None).unwrap();
+    deliver_the_writes_late(Fate::Hold, Some(Bug::CombineRevokedWrite)).unwrap_err();
+}
+
+#[test]
+#[should_panic(expected = "share a revision")]
+fn batches_that_reserve_one_tick_are_found_to_tie() {
+    let tuning = Tuning { planted_bug: Some(Bug::BatchTakesOneTick), ..Tuning::default() };
+    add_to_four_counters(tuning);
+}
+
+#[test]
+fn the_batches_of_four_counters_in_one_segment_never_tie() {
+    add_to_four_counters(Tuning::default());
+}
+
+fn add_to_four_counters(tuning: Tuning) {
+    let mut ring = Scenario::calm(1, Layout::even(6, 5), tuning);
+    ring.settle();
+    let mut adders = Adders::new(ring);
+    adders.add_for(3 * SECOND, 2000, |adders, _| {
+        ["b", "c", "d"].into_iter().for_each(|key| adders.send("add", [add(key)]))
+    });
+    ["a", "b", "c", "d"].into_iter().for_each(|key| adders.check_sum(key).unwrap());
+}
+
+/// Every tenth add comes with another that also does `operation`. Gives what those were told, and the slowest of the rest.
+fn beside_others(mut adders: Adders, operation: Operation) -> (Vec<Option<Refusal>>, Duration) {
+    adders.add_for(4 * SECOND, 200, |adders, number| {
+        if number % 10 == 0 {
+            adders.send("other", [add("a"), operation.clone()]);
+        }
+    });
+    adders.check_sum("a").unwrap();
+    let others = adders.ended.iter().filter(|call| call.kind == "other");
+    let mut refusals = Vec::from_iter(others.map(|call| call.result.as_ref().err().copied()));
+    refusals.dedup();
+    (refusals, adders.slowest("add"))
+}
+
+fn warm_adders() -> Adders {
+    let mut adders = adders(1, None);
+    let [a, z] = ["a", "z"].map(|key| Topology::of(&adders.ring).group_of(key).machines());
+    assert!(a.iter().all(|node| !z.contains(node)), "{a:?} and {z:?}");
+    (0..30).for_each(|_| adders.send("first", [add("a"), put("z")]));
+    adders.slowest("first");
+    adders
+}
+
+#[test]
+fn a_members_error_is_its_own() {
+    let (refusals, slowest) = beside_others(warm_adders(), add("z"));
+    assert!(refusals == [Some(Refusal::NotANumber)] && slowest < ON_TIME, "{refusals:?}, {slowest:?}");
+}
+
+#[test]
+fn so_is_its_full_segment() {
+    let mut adders = warm_adders();
+    for node in Topology::of(&adders.ring).group_of("z").machines() {
+        adders.ring.set_room(node, Room { spare: 0, space: Space::Low });
+    }
+    let (refusals, slowest) = beside_others(adders, put("z"));
+    assert!(refusals[0] == Some(Refusal::NoRoom) && slowest < ON_TIME, "{refusals:?}, {slowest:?}");
+}
+
+#[test]
+fn its_dead_segment_holds_the_others_up_only_briefly() {
+    let mut adders = warm_adders();
+    Topology::of(&adders.ring).group_of("z").machines().into_iter().for_each(|node| adders.ring.crash(node));
+    let (refusals, slowest) = beside_others(adders, put("z"));
+    assert!(refusals == [Some(Refusal::Unavailable)] && slowest < SECOND, "{refusals:?}, {slowest:?}");
+}
+
+#[test]
+fn writers_that_collide_do_without_the_tickets_segment() {
+    let mut adders = adders(1, None);
+    (0..30).for_each(|_| adders.send("first", [add("z")]));
+    adders.finish();
+    let tickets = Topology::of(&adders.ring).group_of("\0\0ticket/").machines();
+    tickets.into_iter().for_each(|node| adders.ring.crash(node));
+    for _ in 0..5 {
+        (0..3).for_each(|_| adders.send("add", [add("z")]));
+        adders.run_for(SECOND);
+    }
+    assert!(adders.slowest("add") < 5 * SECOND);
+    adders.check_sum("z").unwrap();
+}
+
+#[test]
+fn adds_to_two_busy_counters_get_through() {
+    let mut adders = warm_adders();
+    adders.add_for(4 * SECOND, 200, |adders, number| {
+        adders.send("add", [add("zz")]);
+        if number % 10 == 0 {
+            adders.send("both", [add("a"), add("zz")]);
+        }
+    });
+    let slowest = ["add", "both"].map(|kind| adders.slowest(kind));
+    assert!(slowest.iter().all(|&it| it < 2 * SECOND), "{slowest:?}");
+    ["a", "zz"].into_iter().for_each(|key| adders.check_sum(key).unwrap());
+}
+
+#[test]
+fn so_does_an_add_that_reads_a_range_and_cannot_be_combined() {
+    let mut adders = warm_adders();
+    adders.add_for(6 * SECOND, 200, |adders, number| {
+        if number % 100 == 0 && number < 600 {
+            adders.send("scan", [add("a"), Operation::Read(Read::of(KeyRange::new("m", "n")))]);
+        }
+    });
+    let slowest = ["add", "scan"].map(|kind| adders.slowest(kind));
+    assert!(slowest.iter().all(|&it| it < 2 * SECOND), "{slowest:?}");
+    adders.check_sum("a").unwrap();
+}

@@ -80,5 +80,6 @@ A caller now prefers a slow member to none, and a page that needed a fence still
 The day was repeated once, at `04eeae79`. It had 96.2% on time: 92 to 95% in its first three seconds, in which the tail's seats seem to have moved and most edits were late, and 98.3 to 99.0% in the other three.
 Only 26, 63 and 65% of the newest pages were on time by site, mostly for `shared_page/peer_working`. The tail's replicas received 66 to 80 Mbit/s in about 17,000 packets a second, and two replicas of other pages sent 69 and 75.
 The sequencer had 47 each way, and the median node 16 and 17. So the collapse is gone, and the target is still missed. Eleven seconds of warm-up may be too few for the balancer.
+With site a lost, one run of that commit had 94.6% on time, and 78 to 86% after its return. [Real processes](capped-fleet.md) later used far less of their links.
 
 Two other replicas at site c also sent about 90 Mbit/s of pages, at 36 to 40 KB a reply. The balancer had had only a few seconds of traffic to go by. Whether it relieves them in time is open.

@@ -35,6 +35,8 @@ tests:
       - { series: 'torc_segments_needing_site{instance="b"}', values: 0x10 2x50 }
       - { series: 'torc_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x60 }
       - { series: 'torc_unreachable{instance="a"}', values: 0x10 1x50 }
+      - { series: 'torc_oldest_hold_seconds{instance="a", holder="vault"}', values: 400x10 20000x50 }
+      - { series: 'torc_last_backup_age_seconds{instance="a"}', values: 60x10 200000x50 }
       - { series: 'torc_sealed{instance="a"}', values: 0x5 1 0x4 1x50 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
@@ -42,4 +44,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

@@ -107,6 +107,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Nodes spell the site {{ $labels.folded_site }} in several ways." }
 
+      # Every disk keeps what is overwritten meanwhile. Allow for the time that your full backups take.
+      - alert: TorcOldHold
+        expr: max(torc_oldest_hold_seconds) > 3 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "A client holds a revision that is {{ $value | humanizeDuration }} old; `torc status` names it." }
+
+      # This suits a daily backup. With a follower, ten minutes is enough.
+      - alert: TorcBackupIsOld
+        expr: max(torc_last_backup_age_seconds) > 36 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "The last backup is {{ $value | humanizeDuration }} old." }
+
       - alert: TorcCertificateExpiring
         expr: torc_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: ticket }

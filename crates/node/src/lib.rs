@@ -4,6 +4,7 @@
 //! hops between threads. A second one waits for the disk. Only a gateway has more.
 
 mod addresses;
+pub mod backup_calls;
 mod client_history;
 mod client_port;
 mod drill_file;
@@ -14,12 +15,12 @@ mod gate;
 mod gateway_store;
 mod health;
 mod health_log;
+mod holders;
 mod listener;
 mod members;
 mod memory;
 mod meters;
 mod pace;
-pub mod pages;
 mod reachability;
 mod recent_trouble;
 mod run;
@@ -34,5 +35,5 @@ mod usage;
 pub use addresses::Addresses;
 pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};
 pub use error::Error;
-pub use run::{Ending, run};
+pub use run::{Ending, allow_many_sockets, run};
 pub use settings::{Role, Settings, has_data};

@@ -14,9 +14,11 @@ use torc_etcd_api::Budget;
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::report::{ClientTraffic, Trouble};
+use torc_protocol::time::Timestamp;
 
 use crate::client_history::ClientHistory;
 use crate::gate::Trust;
+use crate::holders::Holders;
 use crate::recent_trouble::{RecentTrouble, Totals};
 use crate::usage::UsageMeter;
 
@@ -28,6 +30,8 @@ pub struct Meters {
     pub sync_seconds: Histogram,
     pub client_history: ClientHistory,
     pub usage: UsageMeter,
+    pub holders: Holders,
+    pub last_backup: Mutex<Option<Timestamp>>,
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
@@ -95,6 +99,8 @@ impl Meters {
             sync_seconds: histogram(),
             client_history: ClientHistory::new(),
             usage: UsageMeter::new(Instant::now()),
+            holders: Holders::default(),
+            last_backup: Mutex::default(),
             trust,
             budget: Budget::default(),
             syncs: Mutex::default(),

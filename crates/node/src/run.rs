@@ -149,7 +149,7 @@ fn way_back(report: &Report) -> Vec<SocketAddr> {
 }
 
 /// The usual soft limit of 1,024 descriptors is less than a large ring's peers.
-fn allow_many_sockets() -> io::Result<()> {
+pub fn allow_many_sockets() -> io::Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
 }

@@ -94,6 +94,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(ailments)
         .chain(sick(topology))
         .chain(topology.damage())
+        .chain(topology.long_hold())
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())
         .chain(flaws)

@@ -10,6 +10,7 @@ mod damage;
 mod failures;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+mod holds;
 mod moves;
 mod partition;
 mod recoveries;
@@ -30,6 +31,7 @@ use torc_protocol::report::{ContactReport, Report};
 
 pub use concerns::{Concern, Severity, Verdict};
 pub use failures::Failures;
+pub use holds::OldestHold;
 pub use moves::Move;
 pub use partition::Silence;
 pub use recoveries::UNKNOWN_CLIENT_ADDRESS;

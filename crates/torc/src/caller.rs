@@ -88,7 +88,7 @@ impl Caller {
     }
 
     /// The first endpoint whose node is in touch with its ring, or else the first that answers at all.
-    async fn choose_entrance<'a>(&self, endpoints: &'a [String]) -> Result<(&'a String, Report)> {
+    pub async fn choose_entrance<'a>(&self, endpoints: &'a [String]) -> Result<(&'a String, Report)> {
         let ask = async |endpoint: &'a String| (endpoint, self.report_at(endpoint).await);
         let mut answers: FuturesOrdered<_> = endpoints.iter().map(ask).collect();
         let mut fallback = None;
@@ -152,6 +152,16 @@ impl Caller {
         timeout(2 * TIMEOUT, self.0.post(node, &path, "application/octet-stream", key.into()))
             .await?
             .map(drop)
+    }
+
+    /// For a call that has only a path, and makes the node write to the ring.
+    pub async fn tell(&self, node: &str, path: &str) -> Result<()> {
+        timeout(2 * TIMEOUT, self.0.post(node, path, "text/plain", Vec::new())).await?.map(drop)
+    }
+
+    /// The revision of the latest backup of all keys, if there has been one.
+    pub async fn last_backup(&self, node: &str) -> Result<Option<u64>> {
+        Ok(serde_json::from_slice(&soon(self.0.get(node, "/last-backup")).await?)?)
     }
 
     /// The node waits some seconds for the slowest replica.

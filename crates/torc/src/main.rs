@@ -11,6 +11,7 @@ mod join;
 mod logging;
 mod node;
 mod recover;
+mod release_holds;
 mod safe_to_stop;
 mod status;
 mod top;
@@ -58,6 +59,8 @@ enum Command {
     Authority(authority::Args),
     /// Write the keys of a running ring to a folder, a file or a pipe, or follow its changes
     Backup(copy::backup::Args),
+    /// Stop backups from keeping old versions on every disk; one that is under way may then fail
+    ReleaseHolds(release_holds::Args),
     /// Check a backup, and load it into a ring
     Restore(copy::restore::Args),
     /// Write a backup out as JSON lines, without a ring
@@ -105,6 +108,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Authority(args) => block_on(authority::run(args))?,
         Command::Backup(args) => block_on(copy::backup::run(args))?,
+        Command::ReleaseHolds(args) => block_on(release_holds::run(args))?,
         Command::Restore(args) => block_on(copy::restore::run(args))?,
         Command::Dump(args) => block_on(copy::dump::run(args))?,
         Command::Import(args) => block_on(copy::import::run(args))?,

@@ -8,10 +8,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use comfy_table::{Table, presets};
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, HumanDuration};
 use serde_json::{Value, json};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::{ContactReport, CoverReport, Report, UnreachablePeer};
+use torc_protocol::time::Timestamp;
 use torc_topology::{
     Member, Move, ReplicaStatus, Segment, Severity, Topology, Verdict, abridge, client_ops_per_second,
 };
@@ -44,11 +45,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let topology = Caller::new(&args.entrance.certificates)?.look(&args.entrance.endpoint, args.once).await?;
+    let caller = Caller::new(&args.entrance.certificates)?;
+    let topology = caller.look(&args.entrance.endpoint, args.once).await?;
+    let last_backup = caller.last_backup(topology.endpoint.as_deref().unwrap_or_default()).await;
+    let last_backup = last_backup.ok().flatten().map(Timestamp);
     let text = match args.locate {
         Some(key) => format!("{}\n\n{}", verdict(&topology), replicas_of(&topology, &key.into_vec().into())),
-        None if args.json => format!("{:#}", as_json(&topology)),
-        None => as_text(&topology),
+        None if args.json => format!("{:#}", as_json(&topology, last_backup)),
+        None => as_text(&topology, last_backup),
     };
     print(&text)?;
     let needs_person = topology.verdict().severity == Severity::NeedsPerson;
@@ -63,7 +67,7 @@ pub fn print(text: &str) -> io::Result<()> {
     }
 }
 
-fn as_json(topology: &Topology) -> Value {
+fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
     let node = |node: &Report| {
         json!({
             "id": format!("{:016x}", node.peer.id.0),
@@ -121,6 +125,8 @@ fn as_json(topology: &Topology) -> Value {
         "nodes": Vec::from_iter(topology.nodes.iter().map(node)),
         "gateways": Vec::from_iter(topology.gateways.iter().map(gateway)),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),
+        "oldest_hold": topology.oldest_hold().map(|hold| json!({ "revision": hold.at.0, "age_seconds": hold.age.as_secs(), "holder": hold.holder })),
+        "last_backup": last_backup.map(|at| json!({ "revision": at.0, "age_seconds": topology.report_of_entrance().age_of(at).as_secs() })),
         "sites": topology.sites(),
         "failures": topology.failures(),
         "silent": Vec::from_iter(topology.silent.iter().map(|contact| contact.client_address)),
@@ -129,8 +135,10 @@ fn as_json(topology: &Topology) -> Value {
     })
 }
 
-fn as_text(topology: &Topology) -> String {
-    let mut parts = vec![verdict(topology), sites(topology), nodes(topology)];
+fn as_text(topology: &Topology, last_backup: Option<Timestamp>) -> String {
+    let mut parts = vec![verdict(topology)];
+    parts.extend(backups(topology, last_backup));
+    parts.extend([sites(topology), nodes(topology)]);
     parts.extend(gateways(topology));
     parts.push(segments(topology));
     parts.extend(moves(topology));
@@ -148,6 +156,18 @@ fn verdict(topology: &Topology) -> String {
         lines.push(format!("No answer from {}.", silent.join(", ")));
     }
     lines.join("\n")
+}
+
+fn backups(topology: &Topology, last_backup: Option<Timestamp>) -> Option<String> {
+    let describe = |at: Timestamp| {
+        format!("revision {}, which is {} old", at.0, HumanDuration(topology.report_of_entrance().age_of(at)))
+    };
+    let backup = last_backup.map(|at| format!("The last backup of all keys is of {}.", describe(at)));
+    let hold = topology.oldest_hold().map(|hold| {
+        let holder = hold.holder.map(|name| format!(", and {name:?} has asked for it")).unwrap_or_default();
+        format!("The oldest hold is on {}{holder}.", describe(hold.at))
+    });
+    backup.into_iter().chain(hold).reduce(|backup, hold| format!("{backup}\n{hold}"))
 }
 
 fn sites(topology: &Topology) -> String {
@@ -279,7 +299,7 @@ mod tests {
 
     #[test]
     fn json_has_base64_keys_and_only_the_members_that_vote() {
-        let json = as_json(&topology([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]));
+        let json = as_json(&topology([node(1, [seat("m", "", 7, [1, 2, 3])]), node(2, [])]), None);
         let segment = json!({ "start": "bQ==", "end": "", "epoch": 7, "bytes": 0, "members": ["127.0.0.1:1"], "thin_voters": [], "covers": [], "damaged": [] });
         assert_eq!(json["segments"], json!([segment]));
         assert_eq!(json["nodes"][1]["client"], "127.0.0.1:2");
@@ -287,7 +307,8 @@ mod tests {
 
     #[test]
     fn json_lists_thin_voters_apart() {
-        let json = as_json(&topology([1, 2, 3].map(|number| node(number, [thin_seat([1, 2, 3], 2, 6)]))));
+        let json =
+            as_json(&topology([1, 2, 3].map(|number| node(number, [thin_seat([1, 2, 3], 2, 6)]))), None);
         assert_eq!(json["segments"][0]["members"], json!(["127.0.0.1:1", "127.0.0.1:2"]));
         assert_eq!(json["segments"][0]["thin_voters"], json!(["127.0.0.1:3"]));
     }

@@ -16,8 +16,8 @@ use torc_etcd_api::{Rights, prefix_range};
 use torc_protocol::keys::KeyRange;
 use torc_tls::{Certificate, Role};
 
+use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
-use crate::pages::{BORDERS, PAGES};
 
 const OPEN_TO_ALL: [&str; 7] = [
     // These two judge each call by the keys in it.
@@ -31,7 +31,8 @@ const OPEN_TO_ALL: [&str; 7] = [
     "/version",
 ];
 /// Whoever may read keys may back them up.
-const FOR_BACKUPS: [&str; 5] = ["/hold/", "/given-up", "/eras", PAGES, BORDERS];
+const FOR_BACKUPS: &[&str] =
+    &["/hold/", "/given-up", "/eras", "/backed-up/", PAGES, BORDERS, PRESENT, CHANGES];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Access {

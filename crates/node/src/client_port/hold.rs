@@ -1,30 +1,41 @@
 //! `POST /hold/REVISION` keeps a revision readable throughout the ring for a while longer, as a backup needs.
+//! `POST /release/REVISION` ends the renewal of holds, and `POST /backed-up/REVISION` sets what `GET /last-backup` says.
 
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{StatusCode, Uri};
 use axum::response::IntoResponse;
-use axum::routing::post;
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use bytes::Bytes;
 use torc_etcd_api::{Backend, COMPACTED};
 use torc_protocol::api::{Detail, MAX_KEY_BYTES, Operation, Read, Refusal};
 use torc_protocol::keys::KeyRange;
-use torc_protocol::reserved::escape;
+use torc_protocol::reserved::{CLIENT_KEYS, escape};
 use torc_protocol::time::Timestamp;
 
+use super::noted_revision::{BACKED_UP, RELEASED};
 use super::operator::STOPPING;
 use crate::driver::Handle;
 use crate::health::{ANY_KEY, try_read};
+use crate::usage::Client;
 
 pub const HOLD_OF_FUTURE: &str = "that revision lies in the future";
+const CANNOT_READ: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this node cannot read the ring");
+const CANNOT_WRITE: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "this node cannot write to the ring");
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `node` must have the caller's rights.
 pub fn routes(node: Handle) -> Router {
     let hold = post(hold).layer(DefaultBodyLimit::max(MAX_KEY_BYTES));
-    Router::new().route("/hold/{revision}", hold).with_state(node)
+    Router::new()
+        .route("/hold/{revision}", hold)
+        .route("/release/{revision}", post(release))
+        .route("/backed-up/{revision}", post(backed_up))
+        .route("/last-backup", get(last_backup))
+        .with_state(node)
 }
 
 /// The node reads a key, to hear of every compaction so far, and reads it at the revision, to see that its replicas still
@@ -40,8 +51,12 @@ async fn hold(
         return Err((StatusCode::FORBIDDEN, "this certificate may not read that key"));
     }
     let at = Timestamp(revision);
+    if RELEASED.read(&node).await.is_ok_and(|released| Some(at) <= released) {
+        return Err((StatusCode::GONE, COMPACTED));
+    }
     // The read may be slow or fail, and old versions are to be kept all the same.
     _ = node.hold(at, false).await;
+    node.meters.holders.note(at, Client::current().map(|client| client.name.clone()).unwrap_or_default());
     let key = if key.is_empty() { ANY_KEY } else { &key };
     let past = Read { at: Some(at), detail: Detail::Keys, ..Read::of(KeyRange::single(&escape(key))) };
     let (present, past) = tokio::join!(
@@ -55,8 +70,24 @@ async fn hold(
     node.hold(at, has_read).await.ok_or(STOPPING)?.map_err(|refusal| match refusal {
         Refusal::Collected => (StatusCode::GONE, COMPACTED),
         _ if has_read => (StatusCode::BAD_REQUEST, HOLD_OF_FUTURE),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, "this node cannot read the ring"),
+        _ => CANNOT_READ,
     })
+}
+
+async fn release(State(node): State<Handle>, Path(revision): Path<u64>) -> impl IntoResponse {
+    RELEASED.raise(&node, Timestamp(revision)).await.map_err(|_| CANNOT_WRITE)
+}
+
+async fn backed_up(State(node): State<Handle>, Path(revision): Path<u64>, uri: Uri) -> impl IntoResponse {
+    check_ring(&node, &uri)?;
+    if !node.rights().may_read(&CLIENT_KEYS) {
+        return Err((StatusCode::FORBIDDEN, "this certificate may not read all keys"));
+    }
+    BACKED_UP.raise(&node, Timestamp(revision)).await.map_err(|_| CANNOT_WRITE)
+}
+
+async fn last_backup(State(node): State<Handle>) -> impl IntoResponse {
+    BACKED_UP.read(&node).await.map(Json).map_err(|_| CANNOT_READ)
 }
 
 /// A caller may name the ring that it means, as `?ring=ID`, since an address can pass to a node of another ring. With

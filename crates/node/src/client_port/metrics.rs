@@ -15,11 +15,14 @@ use tokio::task::spawn_blocking;
 use torc_protocol::events::Events;
 use torc_protocol::identity::folded_site;
 use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
+use torc_protocol::time::Timestamp;
 
+use super::noted_revision::BACKED_UP;
 use crate::driver::{Handle, Snapshot};
 use crate::meters::{Labels, Meters};
 use crate::usage::Client;
 
+const WAIT_FOR_RING: Duration = Duration::from_millis(80);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const CLASSIC: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -56,6 +59,7 @@ fn in_classic_format(text: &str) -> String {
 /// `None` once the node has stopped.
 pub async fn render(node: Handle) -> Option<String> {
     let snapshot = node.inspect().await?;
+    let last_backup = last_backup(&node).await;
     let render = move || {
         let mut registry = Registry::default();
         describe_process(&mut registry);
@@ -63,12 +67,25 @@ pub async fn render(node: Handle) -> Option<String> {
         describe_meters(own, &node.meters);
         describe_clients(own, &node.meters);
         describe_refusals(own, &node.meters, &snapshot.events);
+        describe_backups(own, &snapshot.report, last_backup);
         describe_node(own, snapshot);
         let mut text = String::new();
         encode(&mut text, &registry).expect("a string takes any text");
         text
     };
     spawn_blocking(render).await.ok()
+}
+
+/// A scrape must not wait long for the ring, and then makes do with what an earlier one has read.
+async fn last_backup(node: &Handle) -> Option<Timestamp> {
+    let reader = node.clone();
+    let reading = tokio::spawn(async move {
+        if let Ok(noted) = BACKED_UP.read(&reader).await {
+            *reader.meters.last_backup.lock() = noted;
+        }
+    });
+    _ = tokio::time::timeout(WAIT_FOR_RING, reading).await;
+    *node.meters.last_backup.lock()
 }
 
 fn describe_process(registry: &mut Registry) {
@@ -128,6 +145,25 @@ fn describe_refusals(registry: &mut Registry, meters: &Meters, events: &Events) 
     let help = "Requests that this node has refused, by reason. Those that begin with replica_ were a peer's, \
                 which tries again or elsewhere, and all others were a client's";
     registry.register("refusals", help, by_reason);
+}
+
+fn describe_backups(registry: &mut Registry, report: &Report, last_backup: Option<Timestamp>) {
+    let age = last_backup.map_or(-1, |at| report.age_of(at).as_secs().cast_signed());
+    gauge(
+        registry,
+        "last_backup_age_seconds",
+        "The age of the latest backup of all keys, or -1 if none is known",
+        age,
+    );
+    let hold = report.vitals.oldest_hold.as_ref();
+    let holder = escape(hold.and_then(|hold| hold.holder.as_deref()).unwrap_or_default());
+    let by_holder = Family::<[(&str, String); 1], Gauge>::default();
+    by_holder
+        .get_or_create(&[("holder", holder)])
+        .set(hold.map_or(0, |hold| report.age_of(hold.at).as_secs().cast_signed()));
+    let help =
+        "The age of the oldest revision that a client holds. Only the nodes that it has asked know its name";
+    registry.register("oldest_hold_seconds", help, by_holder);
 }
 
 fn describe_node(registry: &mut Registry, snapshot: Snapshot) {

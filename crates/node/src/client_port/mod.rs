@@ -6,13 +6,14 @@
 //! so gRPC clients back off and use their other endpoints. HTTP/1 is still served, and its health check fails.
 
 mod access;
+mod backup;
 mod counted;
 mod given_up;
 mod hold;
 mod http2;
 mod metrics;
+mod noted_revision;
 mod operator;
-mod pages;
 mod presplit;
 mod recover;
 mod relay;
@@ -45,9 +46,9 @@ use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
 use torc_tls::{Certificate, Stream};
 
+use crate::backup_calls::{CHANGES, PAGES};
 use crate::driver::Handle;
 use crate::gate::{Admitted, ConnectionGate, Slot};
-use crate::pages::PAGES;
 use crate::usage;
 use access::Access;
 use counted::Counted;
@@ -83,7 +84,7 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
             let by_rights = json::routes(node.clone())
                 .merge(hold::routes(node.clone()))
                 .merge(presplit::routes(node.clone()))
-                .merge(pages::routes(node.clone()))
+                .merge(backup::routes(node.clone()))
                 .merge(given_up::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };
@@ -166,7 +167,7 @@ impl<B: Backend> Client<B> {
             return http2::serve(stream, self, select(parting, becoming_unfit).map(drop)).await;
         }
         let service = service_fn(|request: Request<_>| {
-            is_for_backup.fetch_or(request.uri().path() == PAGES, Ordering::Relaxed);
+            is_for_backup.fetch_or([PAGES, CHANGES].contains(&request.uri().path()), Ordering::Relaxed);
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
         });
         let mut http = http1::Builder::new();

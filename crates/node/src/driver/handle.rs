@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, QuietRanges, Rights};
 use torc_protocol::api::{Refusal, Transaction};
-use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
 use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
@@ -37,6 +37,7 @@ pub struct Reply {
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
     Follow { follow: Follow, timeout: Duration, reply: oneshot::Sender<Loan> },
+    Sweep { wanted: SweepRequest, timeout: Duration, reply: oneshot::Sender<Loan> },
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
     CompactionAbove(Timestamp, oneshot::Sender<Option<Timestamp>>),
     Borders(KeyRange, oneshot::Sender<Vec<Key>>),
@@ -135,6 +136,23 @@ impl Handle {
         let (reply, borders) = oneshot::channel();
         self.command(Command::Divide(range, bytes, reply)).await;
         borders.await.unwrap_or_default()
+    }
+
+    pub async fn sweep(
+        &self,
+        wanted: SweepRequest,
+        timeout: Duration,
+    ) -> Result<Arc<ChangeBatch>, FollowError> {
+        self.borrow_batch(|reply| Command::Sweep { wanted, timeout, reply }).await
+    }
+
+    async fn borrow_batch(
+        &self,
+        command: impl FnOnce(oneshot::Sender<Loan>) -> Command,
+    ) -> Result<Arc<ChangeBatch>, FollowError> {
+        let (reply, loan) = oneshot::channel();
+        self.command(command(reply)).await.ok_or(FollowError::Unavailable)?;
+        loan.await.map_err(|_| FollowError::Overloaded)?.take()
     }
 
     pub async fn leave(&self) {
@@ -265,9 +283,7 @@ impl Backend for Handle {
     }
 
     async fn follow(&self, follow: Follow, timeout: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
-        let (reply, loan) = oneshot::channel();
-        self.command(Command::Follow { follow, timeout, reply }).await.ok_or(FollowError::Unavailable)?;
-        loan.await.map_err(|_| FollowError::Overloaded)?.take()
+        self.borrow_batch(|reply| Command::Follow { follow, timeout, reply }).await
     }
 
     async fn compaction_above(&self, at: Timestamp) -> Option<Timestamp> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::RequestId;
-use crate::types::changes::{Follow, FollowError, FollowFrom, Topic, is_leap_ahead};
+use crate::types::changes::{Follow, FollowError, FollowFrom, SweepRequest, Topic, is_leap_ahead};
 use crate::types::{Instant, Timestamp};
-use crate::watch::{Feed, Follower, Present};
+use crate::watch::{Feed, Follower, LoneSweep, Present};
 use crate::wire::{Reply, TaskId};
 
 const MAX_TOPICS: usize = 1 << 16;
@@ -49,6 +49,15 @@ impl Node {
             }
             FollowFrom::After(after) => self.add_follower(follow.topic, client(false), after),
             FollowFrom::PromptlyAfter(after) => self.add_follower(follow.topic, client(true), after),
+        }
+    }
+
+    /// Ends like [`follow`](Self::follow). The batch may end early, or even where it begins. The driver bounds how many run at once.
+    pub fn sweep(&mut self, now: Instant, request: RequestId, wanted: SweepRequest, timeout: Duration) {
+        self.cx.io.now = now;
+        match LoneSweep::new(&mut self.cx.io, request, wanted, now + timeout) {
+            Some(sweep) => _ = self.tasks.spawn(Task::LoneSweep(Box::new(sweep))),
+            None => self.shared_by_feeds.answer(request, Err(FollowError::Unavailable)),
         }
     }
 

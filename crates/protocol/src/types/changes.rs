@@ -38,6 +38,14 @@ pub enum FollowFrom {
     PromptlyAfter(Timestamp),
 }
 
+/// Asks for the changes of several ranges, above `after` and up to `until` at the most. A dropped range comes as one change.
+#[derive(Clone, Debug)]
+pub struct SweepRequest {
+    pub ranges: Vec<KeyRange>,
+    pub after: Timestamp,
+    pub until: Timestamp,
+}
+
 /// Whether `after` is further beyond `now` than anybody would wait.
 pub fn is_leap_ahead(after: Timestamp, now: Timestamp) -> bool {
     after > now + LEAP / 2

@@ -119,6 +119,11 @@ pub enum Unfitness {
 }
 
 impl Report {
+    /// By the ring's time.
+    pub fn age_of(&self, at: Timestamp) -> Duration {
+        Duration::from_micros(self.clock.0.saturating_sub(at.0))
+    }
+
     /// What the node can still take, by its quota and its disk.
     pub fn room_left(&self) -> u64 {
         self.max_bytes.map_or(u64::MAX, |quota| quota.saturating_sub(self.bytes)).min(self.room.spare)
@@ -180,6 +185,16 @@ pub struct Vitals {
     pub trouble: Trouble,
     #[serde(default)]
     pub usage: Usage,
+    /// Of those that clients have asked for.
+    #[serde(default)]
+    pub oldest_hold: Option<HoldReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldReport {
+    pub at: Timestamp,
+    /// The name or the address of the client, if it has asked at this node.
+    pub holder: Option<String>,
 }
 
 /// What may explain the failed requests of the last [`Trouble::SPAN`].

@@ -22,6 +22,9 @@ pub const RENEWALS: &[u8] = b"\0\0renewal/";
 pub const RENEWAL_BACKLOG: &[u8] = b"\0\0renewal-backlog";
 /// One row for each watched range that has long had no change.
 pub const QUIET_RANGES: &[u8] = b"\0\0quiet/";
+/// The revision of the latest backup of all keys, and the one up to which an operator has released the holds.
+pub const BACKED_UP: &[u8] = b"\0\0backed-up";
+pub const RELEASED: &[u8] = b"\0\0released";
 pub(crate) const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";

@@ -8,6 +8,7 @@ mod backlog;
 mod dropped_keys;
 mod feed;
 mod gathering;
+mod lone_sweep;
 mod pace;
 mod present;
 mod previous;
@@ -19,5 +20,6 @@ mod sweep;
 mod upstream;
 
 pub(crate) use feed::{Feed, Follower};
+pub(crate) use lone_sweep::LoneSweep;
 pub(crate) use present::Present;
 pub(crate) use shared::SharedByFeeds;

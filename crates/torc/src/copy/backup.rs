@@ -48,14 +48,15 @@ pub async fn run(args: Args) -> Result<()> {
         let (ring, topology) = Store::of_ring(&args.full.entrance).await?;
         let caller = Caller::new(&args.full.entrance.certificates)?;
         let snapshot = Snapshot::take(&caller, &ring, topology.as_ref(), &range).await?;
-        snapshot.copy(&ring, &args.full, topology, output.file()?).await
+        anyhow::Ok((snapshot.copy(&ring, &args.full, topology, output.file()?).await?, caller, ring))
     };
-    let Summary { revision, tally } = tokio::select! {
+    let (Summary { revision, tally }, caller, ring) = tokio::select! {
         summary = copy => summary.context("no backup was made")?,
         how = stopped => bail!("{how}; no backup was made"),
     };
     let is_piped = matches!(output, Output::Pipe(_));
     output.finish()?;
+    full::report(&caller, &ring, &range, revision).await;
     if is_piped {
         eprintln!("The backup has {tally} as of revision {revision}.");
     } else {

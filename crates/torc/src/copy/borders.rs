@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
-use torc_node::pages::{BORDERS, BordersQuery};
+use torc_node::backup_calls::{BORDERS, BordersQuery};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::reserved::{escape_range, unescape};
+use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
 use torc_topology::{ReplicaStatus, Segment, Topology};
 
 use crate::caller::Caller;
@@ -29,14 +29,19 @@ pub async fn borders(caller: &Caller, topology: &Topology, range: &KeyRange) -> 
         let KeyRange { start, end } = segment.range.intersect(&stored);
         let end = end.key().map_or(End::Open, |end| End::Before(unescape(end.clone()).into()));
         let range = KeyRange { start: unescape(start).into(), end };
-        let mut borders = vec![range.start.clone()];
-        if segment.bytes > 2 * bytes {
-            let inside = ask_a_replica(caller, topology, segment, &BordersQuery { range, bytes }).await;
-            borders.extend(inside.into_iter().flatten().map(Key::from));
-        }
-        borders
+        ask_a_replica(caller, topology, segment, &BordersQuery { range, bytes }).await.unwrap_or_default()
     };
-    let borders = stream::iter(segments).map(borders_of).buffer_unordered(QUESTIONS_AT_ONCE).concat().await;
+    let large = stream::iter(segments.filter(|segment| segment.bytes > 2 * bytes));
+    let inside = large.map(borders_of).buffer_unordered(QUESTIONS_AT_ONCE).concat().await;
+    in_order(range, inside.into_iter().map(Key::from).chain(of_segments(topology, range)))
+}
+
+pub fn of_segments(topology: &Topology, range: &KeyRange) -> Vec<Key> {
+    let starts = topology.segments.iter().map(|segment| segment.range.start.clone());
+    in_order(range, starts.filter(|start| CLIENT_KEYS.contains(start)).map(|start| unescape(start).into()))
+}
+
+fn in_order(range: &KeyRange, borders: impl Iterator<Item = Key>) -> Vec<Key> {
     BTreeSet::from_iter(borders).into_iter().filter(|border| range.is_divided_by(border)).collect()
 }
 

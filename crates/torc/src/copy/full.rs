@@ -25,7 +25,7 @@ use super::archive::{Origin, PackedPage, Summary, Writer, divide};
 use super::borders::{borders, sizes};
 use super::fetch::{Task, fetch};
 use super::pager::{Glance, glance};
-use super::selection::describe;
+use super::selection::{EVERY_KEY, describe};
 use super::store::{Store, is_compacted};
 use super::{Tally, pace};
 use crate::caller::Caller;
@@ -33,6 +33,7 @@ use crate::flags::Entrance;
 
 const RENEWALS_PER_HOLD: u32 = 100;
 const INSTANT_TIMEOUT: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(6);
 const CHOICES_OF_REVISION: usize = 8;
 const GLANCES_AT_ONCE: usize = 64;
 
@@ -40,7 +41,7 @@ const GLANCES_AT_ONCE: usize = 64;
 #[group(skip)]
 pub struct Args {
     /// The level of zstd's compression, from 1 (fastest) to 19 (smallest), or 0 for none
-    #[arg(long, value_name = "LEVEL", default_value_t = 3, value_parser = value_parser!(u8).range(..=19))]
+    #[arg(long, value_name = "LEVEL", default_value_t = 1, value_parser = value_parser!(u8).range(..=19))]
     pub compression: u8,
     // Gains a backup of every key. It is off because restored locks and sessions would never expire, and an
     // overwrite would take live ones off their leases. Turn it on if keys with leases hold data that you
@@ -161,13 +162,29 @@ async fn choose_revision(ring: &Store, range: &KeyRange, tiles: &[KeyRange]) -> 
 
 /// Returns only if no node can be asked for a long time.
 pub async fn keep_holding(caller: &Caller, ring: &Store, range: &KeyRange, revision: &Cell<i64>) -> Error {
+    let mut was_held = true;
     loop {
         // Whoever reads at a revision that is compacted finds that out too, and knows what to do about it.
-        if let Err(error) = hold(caller, ring, range, revision.get()).await {
-            return error;
+        let is_held = match hold(caller, ring, range, revision.get()).await {
+            Ok(is_held) => is_held,
+            Err(error) => return error,
+        };
+        if std::mem::replace(&mut was_held, is_held) && !is_held {
+            eprintln!(
+                "warning: the ring no longer holds revision {}, which has expired or been released",
+                revision.get()
+            );
         }
         sleep(HOLD_LASTS / RENEWALS_PER_HOLD).await;
     }
+}
+
+/// Tells the ring that all its keys are backed up, for `torc status` and the alerts. Gives false if it could not be told.
+pub async fn report(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> bool {
+    let path = format!("/backed-up/{revision}?{}", ring.in_era());
+    let tell =
+        async |node: &str| caller.tell(node, &path).await.map_err(|error| Status::from_error(error.into()));
+    *range != EVERY_KEY || matches!(timeout(REPORT_TIMEOUT, ring.at_any_node(tell)).await, Ok(Ok(())))
 }
 
 /// The ring has not reached a revision that it has given out before. Only a recovery from older disks does that.

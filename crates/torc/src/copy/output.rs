@@ -54,7 +54,7 @@ impl Output {
 pub struct Draft(NamedTempFile);
 
 impl Draft {
-    const PREFIX: &str = "unfinished-backup-";
+    pub const PREFIX: &str = "unfinished-backup-";
 
     pub fn in_folder(folder: &Path) -> io::Result<Self> {
         Self::labelled(folder, "")
@@ -84,7 +84,8 @@ impl Draft {
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             if Self::is_one(&entry, label) {
-                fs::remove_file(entry.path())?;
+                let remove = if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
+                remove(entry.path())?;
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::stream::{self, Stream};
 use torc_etcd_api::pb;
-use torc_node::pages::{FIRST_KEYS, MOST_KEYS, next_limit};
+use torc_node::backup_calls::{FIRST_KEYS, MOST_KEYS, next_limit};
 use torc_protocol::keys::{End, KeyRange, successor};
 
 use super::Page;

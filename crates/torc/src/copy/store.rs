@@ -15,8 +15,7 @@ use futures_util::future::join_all;
 use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
-use tonic::{Code, Request, Status, Streaming};
-use torc_etcd_api::pb::watch_request::RequestUnion;
+use tonic::{Code, Request, Status};
 use torc_etcd_api::{REQUEST_ID, pb};
 use torc_protocol::api::HOLD_LASTS;
 use torc_tls::Forbidden;
@@ -131,30 +130,6 @@ impl Store {
             }
         })
         .await
-    }
-
-    /// Gives the responses that follow the watch's creation, and the node that sends them.
-    pub async fn watch(
-        &self,
-        create: &pb::WatchCreateRequest,
-    ) -> Result<(Rc<Node>, Streaming<pb::WatchResponse>), Status> {
-        self.persist(async |node, _| Ok((node.clone(), self.watch_at(node, create).await?.1))).await
-    }
-
-    /// Makes one attempt. Gives the revision after which the watch begins, and the responses that follow.
-    pub async fn watch_at(
-        &self,
-        node: &Node,
-        create: &pb::WatchCreateRequest,
-    ) -> Result<(i64, Streaming<pb::WatchResponse>), Status> {
-        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create.clone())) };
-        let mut responses = node.watch().watch(stream::iter([request])).await?.into_inner();
-        let created = responses.message().await?.ok_or_else(|| Status::unavailable("the call has ended"))?;
-        self.check_ring(node, created.header).await?;
-        if created.canceled {
-            return Err(Status::invalid_argument(created.cancel_reason));
-        }
-        Ok((created.header.unwrap_or_default().revision, responses))
     }
 
     pub fn any_node(&self) -> Rc<Node> {

@@ -50,6 +50,9 @@ pub async fn run(args: &full::Args, folder: &Path, range: &KeyRange, part: Part)
     Draft::remove_all_in(folder, &label)?;
     let tally = make_files(args, &ring, topology, &manifest, &own, &label).await;
     let tally = tally.with_context(|| format!("stopped; {HOW_TO_RESUME}"))?;
+    if missing().is_empty() {
+        full::report(&caller, &ring, range, revision).await;
+    }
     if own.len() == count {
         println!("{name} has {tally} as of revision {revision}.");
         return Ok(());

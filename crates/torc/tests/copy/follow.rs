@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use torc_etcd_api::pb::{RangeRequest, kv_client::KvClient};
 use torc_protocol::api::LEAP;
 
+use crate::copy::folder::dump;
 use crate::copy::model::Model;
 use crate::copy::taps::tapped_ring;
 use crate::copy::{Contents, command, contents, run};
@@ -183,6 +184,50 @@ async fn a_key_that_gets_a_lease_is_left_out_as_from_a_full_backup() {
     stop(follower).await;
     client.lease_revoke(lease).await.unwrap();
     assert_eq!(Vec::from_iter(restored(node, folder, &[]).await.unwrap().into_keys()), ["page"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_full_backup_is_merged_without_the_ring_and_status_shows_the_follower() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let write = async |key| write_beyond(node, key, 0).await;
+    write("log/1").await;
+    write("page").await;
+    let follower = follow(proxy, folder, &["--full-every=1s"]);
+    await_file(folder, "full", 1).await;
+    let reads = || taps.lock().unwrap().connections_with("POST /pages").len();
+    let first_reads = reads();
+    write("log/2").await;
+    run(node, &["delete-range", "--prefix=log/", "--yes"]).await.unwrap();
+    let last = write("log/3").await;
+    await_file(folder, "full", last).await;
+    let merged = dump(&[&format!("{folder}/{}", files(folder, "full").pop().unwrap())]).unwrap();
+    assert_eq!(Vec::from_iter(merged.into_keys()), ["log/3", "page"]);
+    assert_eq!(reads(), first_reads);
+
+    eventually(async || {
+        let status = fleet.status();
+        let (backup, hold) = (&status["last_backup"], &status["oldest_hold"]);
+        let is_shown = backup["revision"].as_i64() >= Some(last) && hold["holder"].is_string();
+        is_shown.then_some(()).ok_or(format!("it shows {backup} and {hold}"))
+    })
+    .await;
+    stop(follower).await;
+    assert_eq!(files(folder, "unfinished"), [""; 0]);
+    eventually(async || run(node, &["release-holds", &format!("--up-to={last}")]).await).await;
+    for (revision, expected) in [(last, 410), (last + 1, 200)] {
+        eventually(async || {
+            let status = reqwest::Client::new()
+                .post(format!("http://{node}/hold/{revision}"))
+                .send()
+                .await
+                .unwrap()
+                .status();
+            (status == expected).then_some(()).ok_or(format!("a hold on {revision} gets {status}"))
+        })
+        .await;
+    }
 }
 
 /// A follower stops, the whole ring restarts, and a write grows older than its history of two seconds. Gives the revisions of

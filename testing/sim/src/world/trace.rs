@@ -83,6 +83,7 @@ impl World {
                 Input::Request { call, .. } => self.note(format_args!("{id:?} <- {call:?}")),
                 Input::Abandon(call) => self.note(format_args!("{id:?} <- the client of {call:?} has gone")),
                 Input::Follow { follow, .. } => self.note(format_args!("{id:?} <- {follow:?}")),
+                Input::Sweep { wanted, .. } => self.note(format_args!("{id:?} <- {wanted:?}")),
                 Input::Synced(ticket) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Loaded(ticket, _) => self.note(format_args!("{id:?} <- disk {ticket:?}")),
                 Input::Leave

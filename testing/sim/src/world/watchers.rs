@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torc_checker::{Creation, Notice, Revision, Span, Watch};
-use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, SweepRequest, Topic};
 use torc_protocol::era::Era;
 use torc_protocol::time::Timestamp;
 
@@ -157,6 +157,16 @@ impl World {
         }
         let position = if dice.chance(0.1) { FollowFrom::PromptlyAfter } else { FollowFrom::After };
         let timeout = dice.millis(1e3, 6e3);
+        // Now and then it asks as a following backup does.
+        if let Some(watch) =
+            watcher.watch.filter(|_| !watcher.with_previous && !*are_diligent && dice.chance(0.2))
+        {
+            let after = Timestamp(record[watch].through() as u64);
+            let wanted =
+                SweepRequest { ranges: vec![translate::range(&watcher.span)], after, until: after + timeout };
+            return self
+                .feed(via, Input::Sweep { call: CallId(FIRST_CALL + number as u64), wanted, timeout });
+        }
         self.ask_for_changes(number, via, position, timeout);
     }
 
@@ -218,6 +228,9 @@ impl World {
         let watcher = &mut watchers[number];
         let now = self.now.as_micros() as u64;
         match (&result, watcher.watch) {
+            // Only a lone sweep may get nowhere, or give a dropped range whole. No watch is told of either.
+            (Ok(batch), Some(_))
+                if batch.until == batch.after || batch.changes.iter().any(|it| it.end.is_some()) => {}
             (Ok(batch), None) => {
                 let creation = Creation { began: watcher.asked_at.as_micros() as u64, ended: now };
                 watcher.watch = Some(record.len());

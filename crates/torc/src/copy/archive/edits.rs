@@ -1,5 +1,5 @@
-//! A file of changes: every write to a range of keys between two revisions, in order. It has a backup's first line and
-//! frames, and records of its own.
+//! A file of changes: every write to a range of keys between two revisions, with those of each key in order. It has a
+//! backup's first line and frames, and records of its own.
 //!
 //! ```text
 //! EditsBegin   which keys of which ring, and after what revision
@@ -8,28 +8,17 @@
 //! EditsEnd     the revision up to which it is complete
 //! ```
 
+use std::fs::File;
 use std::io::{BufRead, Write};
 
 use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torc_node::backup_calls::Edit;
 use torc_protocol::keys::KeyRange;
 
-use super::frames::Frames;
+use super::frames::{Bookmark, Frames};
 use super::reader::{decode, read_first_line};
 use super::{MAGIC, Origin, Packed, Record, VERSION};
-
-/// Edits are compressed in records of about this size.
-const RECORD_BYTES: usize = 1 << 20;
-
-/// One write to one key.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Edit {
-    pub revision: i64,
-    pub key: Bytes,
-    /// None if the key was deleted.
-    pub value: Option<Bytes>,
-}
 
 /// Revisions follow the ring's own time, which stands still while the ring is down. These tie them to the time of day.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,41 +28,39 @@ pub struct ClockReading {
     pub unix_micros: i64,
 }
 
-pub struct EditWriter<W> {
-    frames: Frames<W>,
-    compression: u8,
-    unwritten: Vec<Edit>,
-    unwritten_bytes: usize,
+pub struct EditWriter {
+    frames: Frames<File>,
+    /// The end of the last round that was finished.
+    finished: Bookmark,
 }
 
-impl<W: Write> EditWriter<W> {
-    pub fn begin(mut file: W, origin: Origin, range: &KeyRange, compression: u8) -> Result<Self> {
+impl EditWriter {
+    pub fn begin(mut file: File, origin: Origin, range: &KeyRange) -> Result<Self> {
         writeln!(file, "{MAGIC}{VERSION}")?;
         let mut frames = Frames::new(file, 0);
         frames.write_record(&Record::EditsBegin { origin, range: range.into() })?;
-        Ok(Self { frames, compression, unwritten: Vec::new(), unwritten_bytes: 0 })
+        Ok(Self { finished: frames.bookmark()?, frames })
     }
 
-    pub fn add(&mut self, edit: Edit) -> Result<()> {
-        self.unwritten_bytes += size_of::<i64>() + edit.key.len() + edit.value.as_ref().map_or(0, Bytes::len);
-        self.unwritten.push(edit);
-        if self.unwritten_bytes >= RECORD_BYTES {
-            self.write_edits()?;
-        }
+    pub fn add(&mut self, edits: Packed<Edit>) -> Result<()> {
+        self.frames.write_record(&Record::Edits(edits))
+    }
+
+    /// Says that the file now has every change of its range up to some revision, and none beyond.
+    pub fn finish_round(&mut self) -> Result<()> {
+        self.finished = self.frames.bookmark()?;
         Ok(())
     }
 
-    pub fn end(mut self, readings: Vec<ClockReading>, until: i64) -> Result<()> {
-        self.write_edits()?;
-        self.frames.write_record(&Record::Clock(readings))?;
-        self.frames.write_record(&Record::EditsEnd { until })?;
-        Ok(self.frames.file.flush()?)
+    /// What has been added since may be a part of a transaction.
+    pub fn discard_unfinished(&mut self) -> Result<()> {
+        self.frames.go_back_to(self.finished)
     }
 
-    fn write_edits(&mut self) -> Result<()> {
-        self.unwritten_bytes = 0;
-        let packed = Packed::new(std::mem::take(&mut self.unwritten), self.compression)?;
-        self.frames.write_record(&Record::Edits(packed))
+    pub fn end(mut self, readings: Vec<ClockReading>, until: i64) -> Result<()> {
+        self.discard_unfinished()?;
+        self.frames.write_record(&Record::Clock(readings))?;
+        self.frames.write_record(&Record::EditsEnd { until })
     }
 }
 
@@ -107,13 +94,16 @@ impl<R: BufRead> EditReader<R> {
             match decode(&self.frames.read()?)? {
                 Record::Edits(packed) => {
                     let Some(visit) = &mut visit else { continue };
-                    for edit in packed.unpack()? {
-                        let is_in_order = edit.revision >= last && edit.revision > self.origin.revision;
+                    let edits = packed.unpack()?;
+                    let is_in_order = edits.is_sorted_by_key(|edit| edit.revision);
+                    for edit in edits {
                         ensure!(
-                            is_in_order && self.range.contains(&edit.key),
+                            is_in_order
+                                && edit.revision > self.origin.revision
+                                && self.range.contains(&edit.key),
                             "it has a change out of place"
                         );
-                        last = edit.revision;
+                        last = last.max(edit.revision);
                         visit(edit)?;
                     }
                 }

@@ -5,7 +5,8 @@
 //! ```
 //! Numbers are big-endian. Each checksum is XXH3, seeded with the one before, so frames can be neither dropped nor moved.
 
-use std::io::{BufRead, ErrorKind, Write};
+use std::fs::File;
+use std::io::{BufRead, ErrorKind, Seek, SeekFrom, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
@@ -39,6 +40,26 @@ impl<W: Write> Frames<W> {
         let length = u32::try_from(body.len())?;
         self.file.write_all(&[&length.to_be_bytes()[..], &self.checksum.to_be_bytes()].concat())?;
         Ok(self.file.write_all(body)?)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Bookmark {
+    position: u64,
+    checksum: u64,
+}
+
+impl Frames<File> {
+    pub fn bookmark(&mut self) -> Result<Bookmark> {
+        Ok(Bookmark { position: self.file.stream_position()?, checksum: self.checksum })
+    }
+
+    /// Takes back the frames that have been written since.
+    pub fn go_back_to(&mut self, Bookmark { position, checksum }: Bookmark) -> Result<()> {
+        self.file.set_len(position)?;
+        self.file.seek(SeekFrom::Start(position))?;
+        self.checksum = checksum;
+        Ok(())
     }
 }
 

@@ -26,12 +26,14 @@ mod tests;
 mod writer;
 
 use bytes::Bytes;
-pub use edits::{ClockReading, Edit, EditReader, EditWriter, EditsSummary};
+pub use edits::{ClockReading, EditReader, EditWriter, EditsSummary};
 pub use folder_reader::FolderReader;
+pub use frames::MAX_FRAME_BYTES;
 pub use manifest::{Manifest, RangeFile, divide};
 pub use packed::{Packed, PackedPage};
 pub use reader::Reader;
 use serde::{Deserialize, Serialize};
+pub use torc_node::backup_calls::{Edit, Effect};
 use torc_protocol::keys::{End, KeyRange};
 pub use writer::Writer;
 

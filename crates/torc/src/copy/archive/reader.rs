@@ -56,7 +56,7 @@ impl<R: BufRead> Reader<R> {
         Ok(None)
     }
 
-    fn next_packed_page(&mut self) -> Result<Option<PackedPage>> {
+    pub fn next_packed_page(&mut self) -> Result<Option<PackedPage>> {
         while self.summary.is_none() {
             let (range, tally, pairs) = match decode(&self.frames.read()?)? {
                 Record::Page { range, tally, pairs } if self.origin.is_some() => (range.into(), tally, pairs),

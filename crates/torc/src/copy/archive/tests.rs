@@ -1,8 +1,10 @@
+use std::io::{BufReader, Seek};
+
 use anyhow::Result;
 use torc_protocol::keys::{End, KeyRange};
 
 use super::frames::Frames;
-use super::{Origin, PackedPage, Reader, Writer};
+use super::{Edit, EditReader, EditWriter, Effect, Origin, Packed, PackedPage, Reader, Writer};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, Pair};
 
@@ -96,4 +98,31 @@ fn a_new_kind_of_record_asks_for_a_later_release() {
     let mut frames = Frames::new(b"torc backup 2\n".to_vec(), 0);
     frames.write(&[99]).unwrap();
     assert!(read(&frames.file, &EVERY_KEY).unwrap_err().to_string().contains("later release"));
+}
+
+#[test]
+fn a_file_of_changes_keeps_only_the_rounds_that_were_finished() {
+    let mut file = tempfile::tempfile().unwrap();
+    let mut writer = EditWriter::begin(file.try_clone().unwrap(), ORIGIN, &EVERY_KEY).unwrap();
+    let edit = |revision| Packed::Plain(vec![Edit { revision, key: "a".into(), effect: Effect::Delete }]);
+    writer.add(edit(8)).unwrap();
+    writer.finish_round().unwrap();
+    writer.add(edit(9)).unwrap();
+    writer.end(Vec::new(), 8).unwrap();
+
+    file.rewind().unwrap();
+    let mut revisions = Vec::new();
+    let mut visit = |edit: Edit| {
+        revisions.push(edit.revision);
+        Ok(())
+    };
+    EditReader::begin(BufReader::new(file)).unwrap().read(Some(&mut visit)).unwrap();
+    assert_eq!(revisions, [8]);
+}
+
+#[test]
+fn the_edits_of_earlier_releases_had_an_optional_value() {
+    let old = postcard::to_stdvec(&[(8_i64, "a", None), (9, "b", Some("switch"))][..]).unwrap();
+    let effects = postcard::from_bytes::<Vec<Edit>>(&old).unwrap().into_iter().map(|edit| edit.effect);
+    assert!(effects.eq([Effect::Delete, Effect::Put("switch".into())]));
 }

@@ -1,16 +1,17 @@
-//! A connection on which a node streams compressed pages. It is kept for the next range, since the node has found its pace.
+//! A connection on which a node streams frames. It is kept for the next query, since the node has found its pace.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
 use bytes::{Buf, BytesMut};
-use torc_node::pages::{Frame, PAGES, PagesQuery, clamp_window, widen_receive_buffer};
-use torc_protocol::keys::{KeyRange, successor};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout, timeout_at};
+use torc_node::backup_calls::{Query, clamp_window, widen_receive_buffer};
 use torc_tls::{Connector, Pieces, Visit};
 
-use crate::copy::Tally;
-use crate::copy::archive::{Packed, PackedPage};
-use crate::copy::nodes::MAX_PAGE_BYTES;
+use super::sources::Slot;
+use crate::copy::archive::MAX_FRAME_BYTES;
 
 pub struct Connection {
     visit: Visit,
@@ -19,59 +20,63 @@ pub struct Connection {
     unparsed: BytesMut,
     /// Of the bytes that have arrived.
     count: usize,
+    longest_silence: Duration,
+    /// Set while bytes are being waited for.
+    silent_since: Option<Instant>,
 }
 
 impl Connection {
     pub async fn ask(
         connector: &Connector,
-        node: &str,
-        kept: Option<Self>,
-        query: &PagesQuery,
+        slot: &Slot,
+        path: &str,
+        query: &Query,
+        longest_silence: Duration,
     ) -> Result<Self> {
-        // The node may have closed it meanwhile.
-        if let Some(Self { visit, socket, mut answer, .. }) = kept
-            && let Ok(None) = answer.next().await
-            && let Ok(connection) = Self::ask_on(visit, socket, query).await
-        {
-            return Ok(connection);
-        }
-        let stream = connector.http1_stream(node).await?;
-        let socket = stream.socket().as_fd().try_clone_to_owned()?;
-        widen_receive_buffer(&socket)?;
-        Self::ask_on(Visit::begin(stream, node.to_owned()).await?, socket, query).await
+        let ask_on = async |mut visit: Visit, socket| {
+            let answer = visit.post_for_pieces(path, "application/json", serde_json::to_vec(query)?).await?;
+            Ok(Self {
+                visit,
+                socket,
+                answer,
+                unparsed: BytesMut::new(),
+                count: 0,
+                longest_silence,
+                silent_since: None,
+            })
+        };
+        let ask = async {
+            // The node may have closed it meanwhile.
+            if let Some(Self { visit, socket, mut answer, .. }) = slot.take_connection()
+                && let Ok(None) = answer.next().await
+                && let Ok(connection) = ask_on(visit, socket).await
+            {
+                return Ok(connection);
+            }
+            let stream = connector.http1_stream(slot.address()).await?;
+            let socket = stream.socket().as_fd().try_clone_to_owned()?;
+            widen_receive_buffer(&socket)?;
+            ask_on(Visit::begin(stream, slot.address().to_owned()).await?, socket).await
+        };
+        timeout(longest_silence, ask).await.ok().context("it does not answer")?
     }
 
-    async fn ask_on(mut visit: Visit, socket: OwnedFd, query: &PagesQuery) -> Result<Self> {
-        let answer = visit.post_for_pieces(PAGES, "application/json", serde_json::to_vec(query)?).await?;
-        Ok(Self { visit, socket, answer, unparsed: BytesMut::new(), count: 0 })
-    }
-
-    /// Gives the page with which `unread` begins, and how many leased keys it leaves out. Dropping the call loses nothing.
-    pub async fn next_page(&mut self, unread: &KeyRange) -> Result<(PackedPage, u64)> {
-        let page = postcard::from_bytes::<Frame>(&self.next_frame().await?)?.map_err(Error::msg)?;
-        let mut range = unread.clone();
-        if let Some(last) = page.last_key {
-            ensure!(unread.contains(&last), "it has sent a page of other keys");
-            range = KeyRange::new(range.start, successor(&last));
-        }
-        let tally = Tally { keys: page.keys, bytes: page.bytes };
-        Ok((
-            PackedPage { range, tally, pairs: Packed::Zstd { length: page.length, bytes: page.pairs } },
-            page.leased,
-        ))
-    }
-
-    async fn next_frame(&mut self) -> Result<BytesMut> {
+    /// Dropping the call loses nothing.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T> {
         loop {
             if let Ok(length) = (&self.unparsed[..]).try_get_u32().map(|length| length as usize) {
-                ensure!(length <= MAX_PAGE_BYTES, "it has announced a page of {length} bytes");
+                ensure!(length < MAX_FRAME_BYTES, "it has announced a frame of {length} bytes");
                 if self.unparsed.len() >= 4 + length {
-                    self.unparsed.advance(4);
-                    return Ok(self.unparsed.split_to(length));
+                    let frame = self.unparsed.split_to(4 + length);
+                    return postcard::from_bytes::<Result<T, String>>(&frame[4..])?.map_err(Error::msg);
                 }
             }
             clamp_window(&self.socket)?;
-            let piece = self.answer.next().await?.context("it has ended the call")?;
+            let deadline = *self.silent_since.get_or_insert_with(Instant::now) + self.longest_silence;
+            let piece =
+                timeout_at(deadline, self.answer.next()).await.ok().context("it has fallen silent")?;
+            let piece = piece?.context("it has ended the call")?;
+            self.silent_since = None;
             self.count += piece.len();
             self.unparsed.extend_from_slice(&piece);
         }

@@ -3,35 +3,40 @@
 //! Who sends a page matters only to the speed. A range whose source fails or is slow goes on at another, after its last page.
 
 mod connection;
+mod rounds;
 mod sources;
 
 use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use torc_bench::Progress;
-use torc_node::pages::{self, PagesQuery};
-use torc_protocol::keys::KeyRange;
+use torc_node::backup_calls::{Compressed, CompressedPage, HIGHEST_LEVEL, PAGES, Query};
+use torc_protocol::keys::{KeyRange, successor};
 use torc_topology::Topology;
 
-use super::archive::{Origin, PackedPage};
+use super::archive::{MAX_FRAME_BYTES, Origin, Packed, PackedPage};
 use super::pace::Pace;
 use super::pager::pages_at;
 use super::store::Store;
 use super::{Tally, count_keys, full};
 use crate::caller::Caller;
 use connection::Connection;
+pub use rounds::{Broken, Rounds};
 use sources::{Slot, Sources};
 
 const LOOK_AT_RING_EVERY: Duration = Duration::from_secs(60);
 /// A source's speed is measured over so much waiting. That doubles whenever a range changes its source in vain.
 const FIRST_TRIAL: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// How long a range is read with ordinary calls, before its sources are looked at again.
 const DETOUR: Duration = Duration::from_secs(2);
@@ -123,6 +128,19 @@ pub async fn fetch(
     Ok(tally.get())
 }
 
+/// Packs the items anew only if nodes do not offer that level.
+pub fn at_level<T: Serialize + DeserializeOwned>(
+    Compressed { length, bytes }: Compressed,
+    level: u8,
+) -> Result<Packed<T>> {
+    ensure!(
+        (length as usize) < MAX_FRAME_BYTES,
+        "a node has sent {length} bytes at once, which no restore would read"
+    );
+    let packed = Packed::Zstd { length, bytes };
+    if (1..=HIGHEST_LEVEL).contains(&level) { Ok(packed) } else { Packed::new(packed.unpack()?, level) }
+}
+
 struct Fetcher<'a, Sink> {
     ring: &'a Store,
     args: &'a full::Args,
@@ -156,37 +174,34 @@ impl<Sink: AsyncFn(usize, PackedPage) -> Result<()>> Fetcher<'_, Sink> {
 
     /// The inner error is the source's, and the outer one ends the backup.
     async fn stream(&self, task: &mut Task, slot: &Slot) -> Result<Result<()>> {
-        let query = PagesQuery {
+        let query = Query {
             ring: self.origin.ring,
             term: self.ring.term(),
-            range: task.unread.clone(),
-            revision: self.origin.revision,
+            ranges: vec![task.unread.clone()],
+            after: 0,
+            until: self.origin.revision,
             keeps_leased: self.args.keep_leased,
+            level: self.args.compression,
+            timeout: READ_TIMEOUT,
         };
-        let asking = Connection::ask(&self.caller.0, slot.address(), slot.take_connection(), &query);
-        let mut connection =
-            match timeout(LONGEST_SILENCE, asking).await.context("it does not answer").flatten() {
-                Ok(connection) => connection,
-                Err(failure) => return Ok(Err(failure)),
-            };
+        let mut connection = match Connection::ask(&self.caller.0, slot, PAGES, &query, LONGEST_SILENCE).await
+        {
+            Ok(connection) => connection,
+            Err(failure) => return Ok(Err(failure)),
+        };
         // Only the time spent waiting for the source counts against it.
-        let (mut waited, mut silence) = (Duration::ZERO, Duration::ZERO);
+        let mut waited = Duration::ZERO;
         while !task.unread.is_empty() {
             let began = Instant::now();
-            let arrival =
-                timeout(task.trial.saturating_sub(waited), connection.next_page(&task.unread)).await;
+            let arrival = timeout(task.trial.saturating_sub(waited), connection.next()).await;
             waited += began.elapsed();
             match arrival {
-                Ok(Ok((page, leased))) => self.deliver(task, self.repack(page).await?, leased).await?,
+                Ok(Ok(page)) => self.take(task, page).await?,
                 Ok(Err(failure)) => return Ok(Err(failure)),
                 Err(_) => {}
             }
             if waited >= task.trial && !task.unread.is_empty() {
                 let (bytes, waited) = (connection.take_count(), std::mem::take(&mut waited));
-                silence = if bytes == 0 { silence + waited } else { Duration::ZERO };
-                if silence >= LONGEST_SILENCE {
-                    return Ok(Err(anyhow::anyhow!("it has fallen silent")));
-                }
                 if self.sources.is_outrun(slot, bytes as f64 / waited.as_secs_f64(), &task.unread.start) {
                     task.trial *= 2;
                     return Ok(Ok(()));
@@ -214,14 +229,18 @@ impl<Sink: AsyncFn(usize, PackedPage) -> Result<()>> Fetcher<'_, Sink> {
         Ok(())
     }
 
-    async fn repack(&self, page: PackedPage) -> Result<PackedPage> {
-        match self.args.compression {
-            pages::LEVEL => Ok(page),
-            level => {
-                let _core = self.cores.acquire().await?;
-                spawn_blocking(move || PackedPage::new(page.unpack()?, level)).await?
-            }
+    async fn take(&self, task: &mut Task, page: CompressedPage) -> Result<()> {
+        let CompressedPage { last_key, keys, bytes, leased, pairs } = page;
+        let mut range = task.unread.clone();
+        if let Some(last) = last_key {
+            ensure!(range.contains(&last), "a node has sent a page of other keys");
+            range = KeyRange::new(range.start, successor(&last));
         }
+        let level = self.args.compression;
+        let core = self.cores.acquire().await?;
+        let pairs = spawn_blocking(move || at_level(pairs, level)).await??;
+        drop(core);
+        self.deliver(task, PackedPage { range, tally: Tally { keys, bytes }, pairs }, leased).await
     }
 
     async fn deliver(&self, task: &mut Task, page: PackedPage, leased: u64) -> Result<()> {

@@ -35,7 +35,7 @@ enum Standing {
 #[derive(Default)]
 struct Source {
     address: String,
-    distance: Duration,
+    distance: Cell<Duration>,
     streams: Cell<usize>,
     /// Of one stream, in bytes a second.
     speed: Cell<Option<f64>>,
@@ -53,6 +53,16 @@ impl Source {
 pub struct Slot(Rc<Source>);
 
 impl Slot {
+    fn of(source: Rc<Source>) -> Self {
+        source.streams.set(source.streams.get() + 1);
+        Self(source)
+    }
+
+    /// For one query to a node of which nothing is remembered.
+    pub fn at(address: &str) -> Self {
+        Self::of(Rc::new(Source { address: address.to_owned(), ..Source::default() }))
+    }
+
     pub fn address(&self) -> &str {
         &self.0.address
     }
@@ -93,10 +103,12 @@ struct Known {
 impl Known {
     fn add(&mut self, earlier: &Self, address: String, distance: Duration) -> Rc<Source> {
         let source = |address: &String| {
-            let new = || Rc::new(Source { address: address.clone(), distance, ..Source::default() });
+            let new = || Rc::new(Source { address: address.clone(), ..Source::default() });
             earlier.by_address.get(address).cloned().unwrap_or_else(new)
         };
-        self.by_address.entry(address).or_insert_with_key(source).clone()
+        let source = self.by_address.entry(address).or_insert_with_key(source);
+        source.distance.set(distance);
+        source.clone()
     }
 
     fn replicas_of(&self, key: &[u8]) -> &[Rc<Source>] {
@@ -128,7 +140,7 @@ impl Sources {
     /// a slot if all of its sources have failed. Nothing is chosen while all must wait.
     pub fn choose<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<(usize, Option<Slot>)> {
         let known = self.0.borrow();
-        let cost = |source: &Source| (source.streams.get(), source.distance);
+        let cost = |source: &Source| (source.streams.get(), source.distance.get());
         let mut best: Option<(usize, &Rc<Source>)> = None;
         for (place, key) in keys.enumerate() {
             let replicas = known.replicas_of(key);
@@ -150,8 +162,18 @@ impl Sources {
                 .min_by_key(|(_, source)| cost(source));
         }
         let (place, source) = best?;
-        source.streams.set(source.streams.get() + 1);
-        Some((place, Some(Slot(source.clone()))))
+        Some((place, Some(Slot::of(source.clone()))))
+    }
+
+    /// The address of any of the nearest, so that they share the work of a busy segment.
+    pub fn near_replica(&self, key: &[u8]) -> Option<String> {
+        let known = self.0.borrow();
+        let good = known.replicas_of(key).iter().filter(|it| it.standing() == Standing::Good);
+        good.min_by_key(|it| (it.distance.get(), fastrand::u32(..))).map(|it| it.address.clone())
+    }
+
+    pub fn slot_at(&self, address: &str) -> Slot {
+        Slot::of(self.0.borrow().by_address[address].clone())
     }
 
     /// Closes the connections of the sources that have nothing to do, of which a large ring has hundreds.

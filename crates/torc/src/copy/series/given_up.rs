@@ -38,3 +38,8 @@ pub async fn note(
 pub fn noted(folder: &Path, revision: i64) -> Result<Option<i64>> {
     Ok(notes::read(&folder.join(FILE))?.into_iter().find(|note| note.0 == revision).map(|note| note.1))
 }
+
+/// For a full backup that is merged from the one at `base`.
+pub fn pass_on(folder: &Path, base: i64, revision: i64) -> Result<()> {
+    noted(folder, base)?.map_or(Ok(()), |at| Ok(notes::add(&folder.join(FILE), revision, at)?))
+}

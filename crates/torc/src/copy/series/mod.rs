@@ -2,10 +2,12 @@
 //!
 //! `follow` writes such a folder, `folder` says what it has, and `past` puts together the keys of one moment from it.
 
+mod clocks;
 mod eras;
 mod folder;
 pub mod follow;
 mod given_up;
+mod merge;
 mod notes;
 mod overlay;
 mod past;

@@ -1,19 +1,26 @@
 //! The last change of each key since a full backup. A day's changes do not fit in memory, so they are sorted on disk.
 
+use std::env;
 use std::fs::Permissions;
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use rocksdb::{DB, Direction, IteratorMode, WriteOptions};
+use rocksdb::{DB, DBCompressionType, Direction, IteratorMode, Options, WriteBatch, WriteOptions};
 use tempfile::TempDir;
+use torc_protocol::api::MAX_KEY_BYTES;
 use torc_protocol::keys::{End, KeyRange};
 
-use crate::copy::archive::Edit;
+use crate::copy::archive::{Edit, Effect};
+use crate::copy::output::Draft;
 use crate::copy::{Page, Pair};
 
 /// A page is divided once it has grown to this size.
 const PAGE_BYTES: usize = 2 << 20;
+const MOST_OPEN_FILES: i32 = 256;
 
 /// The first byte of each stored value.
 const DELETED: u8 = 0;
@@ -22,31 +29,72 @@ const WRITTEN: u8 = 1;
 pub struct Overlay {
     db: DB,
     without_log: WriteOptions,
+    /// In key order, without overlaps. Of their keys, only those count that `db` has.
+    dropped: Mutex<Vec<KeyRange>>,
+    complaint: &'static str,
     /// Dropped after `db`.
     _folder: TempDir,
 }
 
 impl Overlay {
     pub fn new() -> Result<Self> {
-        let folder = tempfile::Builder::new()
-            .prefix("torc-restore-")
-            .permissions(Permissions::from_mode(0o700))
-            .tempdir()
-            .context(NO_ROOM)?;
-        let mut without_log = WriteOptions::new();
-        without_log.disable_wal(true);
-        Ok(Self { db: DB::open_default(&folder).context(NO_ROOM)?, without_log, _folder: folder })
+        Self::open(&env::temp_dir(), "torc-restore-", NO_ROOM)
     }
 
-    /// The edits must come in the order of their revisions.
+    /// Among the drafts of a folder of backups.
+    pub fn in_folder(folder: &Path) -> Result<Self> {
+        Self::open(folder, Draft::PREFIX, "cannot sort the changes")
+    }
+
+    fn open(parent: &Path, prefix: &str, complaint: &'static str) -> Result<Self> {
+        let folder = tempfile::Builder::new()
+            .prefix(prefix)
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(parent)
+            .context(complaint)?;
+        let (mut options, mut without_log) = (Options::default(), WriteOptions::new());
+        options.create_if_missing(true);
+        options.set_compression_type(DBCompressionType::Lz4);
+        options.set_max_open_files(MOST_OPEN_FILES);
+        without_log.disable_wal(true);
+        let db = DB::open(&options, &folder).context(complaint)?;
+        Ok(Self { db, without_log, dropped: Mutex::default(), complaint, _folder: folder })
+    }
+
+    /// The edits of each key must come in the order of their revisions.
     pub fn add(&self, edit: Edit) -> Result<()> {
-        let stored = edit.value.map_or(vec![DELETED], |value| [&[WRITTEN], &value[..]].concat());
-        self.db.put_opt(edit.key, stored, &self.without_log).context(NO_ROOM)
+        let mut batch = WriteBatch::default();
+        match &edit.effect {
+            Effect::Delete => batch.put(&edit.key, [DELETED]),
+            Effect::Put(value) => batch.put(&edit.key, [&[WRITTEN], &value[..]].concat()),
+            Effect::DeleteUpTo(end) => {
+                batch.delete_range(&edit.key[..], end.as_deref().unwrap_or(&[u8::MAX; MAX_KEY_BYTES + 1]));
+                let (mut dropped, range) = (self.dropped(), edit.range());
+                let overlapped = overlapping(&dropped, &range);
+                let united = dropped[overlapped.clone()].iter().fold(range, |united, it| united.hull(it));
+                dropped.splice(overlapped, [united]);
+            }
+        }
+        self.db.write_opt(batch, &self.without_log).context(self.complaint)
+    }
+
+    fn dropped(&self) -> MutexGuard<'_, Vec<KeyRange>> {
+        self.dropped.lock().expect("nothing panics with it")
+    }
+
+    pub fn touches(&self, range: &KeyRange) -> Result<bool> {
+        let next =
+            self.db.iterator(IteratorMode::From(&range.start, Direction::Forward)).next().transpose()?;
+        Ok(next.is_some_and(|(key, _)| range.contains(&key))
+            || !overlapping(&self.dropped(), range).is_empty())
     }
 
     /// Gives the start of the page with the changes made, and the rest of it unchanged, if any is left. Any number of
     /// keys may have been added within one page.
-    pub fn apply(&self, Page { range, pairs }: Page) -> Result<(Page, Option<Page>)> {
+    pub fn apply(&self, Page { range, mut pairs }: Page) -> Result<(Page, Option<Page>)> {
+        let dropped = self.dropped();
+        let dropped = &dropped[overlapping(&dropped, &range)];
+        pairs.retain(|pair| !dropped.iter().any(|range| range.contains(&pair.key)));
         let mut old = pairs.into_iter().peekable();
         let mut new = Vec::new();
         let mut bytes = 0;
@@ -57,6 +105,7 @@ impl Overlay {
                 break;
             }
             while let Some(pair) = old.next_if(|pair| pair.key < key) {
+                bytes += size_of::<Pair>() + pair.size();
                 new.push(pair);
             }
             if bytes >= PAGE_BYTES {
@@ -74,6 +123,12 @@ impl Overlay {
         new.extend(old);
         Ok((Page { range, pairs: new }, None))
     }
+}
+
+/// The places of those `ranges` that overlap `range`.
+fn overlapping(ranges: &[KeyRange], range: &KeyRange) -> Range<usize> {
+    ranges.partition_point(|it| !it.end.is_above(&range.start))
+        ..ranges.partition_point(|it| range.end.is_above(&it.start))
 }
 
 const NO_ROOM: &str = "cannot sort the changes in the temporary folder; set TMPDIR to one with more room";
@@ -96,7 +151,13 @@ mod tests {
         for revision in 0..400 {
             let key = key(revision * 37 % 131 + 90);
             let value = (revision % 3 > 0).then(|| Bytes::from(vec![revision as u8; 200_000]));
-            overlay.add(Edit { revision: revision.into(), key: key.clone(), value: value.clone() }).unwrap();
+            overlay
+                .add(Edit {
+                    revision: revision.into(),
+                    key: key.clone(),
+                    effect: value.clone().map_or(Effect::Delete, Effect::Put),
+                })
+                .unwrap();
             match value {
                 Some(value) if range.contains(&key) => expected.insert(key, value),
                 _ => expected.remove(&key),
@@ -116,6 +177,31 @@ mod tests {
         assert_eq!(pieces[0].range.hull(&pieces[pieces.len() - 1].range), range);
         let pairs = pieces.into_iter().flat_map(|piece| piece.pairs);
         assert!(pairs.map(|pair| (pair.key, pair.value)).eq(expected));
+    }
+
+    #[test]
+    fn a_dropped_range_loses_its_old_keys_and_earlier_changes_but_not_later_ones() {
+        let overlay = Overlay::new().unwrap();
+        let put = || Effect::Put("new".into());
+        let drop = |end: Option<&'static str>| Effect::DeleteUpTo(end.map(Bytes::from));
+        for (key, effect) in [
+            ("c", put()),
+            ("z", put()),
+            ("b", drop(Some("e"))),
+            ("d", drop(Some("f"))),
+            ("d", put()),
+            ("x", drop(None)),
+        ] {
+            overlay.add(Edit { revision: 1, key: key.into(), effect }).unwrap();
+        }
+        let pairs = ["a", "b", "e", "f", "y"].map(|key| Pair { key: key.into(), value: "old".into() }).into();
+        let (page, _) = overlay.apply(Page { range: KeyRange::ALL, pairs }).unwrap();
+        assert_eq!(Vec::from_iter(page.pairs.into_iter().map(|pair| pair.key)), ["a", "d", "f"]);
+        let touches = |(start, end)| overlay.touches(&KeyRange::new(start, end)).unwrap();
+        assert_eq!(
+            [("a", "b"), ("e", "g"), ("f", "x"), ("y", "yy")].map(touches),
+            [false, true, false, true]
+        );
     }
 
     #[test]

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use super::Past;
 use super::folder::{changes_path, full_path};
 use super::past::time_in_utc;
-use crate::copy::archive::{ClockReading, Edit, EditWriter, Origin, PackedPage, Writer};
+use crate::copy::archive::{ClockReading, Edit, EditWriter, Effect, Origin, Packed, PackedPage, Writer};
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, restore};
 
@@ -40,8 +40,15 @@ impl Backups {
     fn changes(&self, after: i64, until: i64, readings: &[(i64, i64)]) -> PathBuf {
         let path = changes_path(self.0.path(), after * SECOND, until * SECOND);
         let file = File::create(&path).unwrap();
-        let mut writer = EditWriter::begin(file, Self::origin(after), &EVERY_KEY, 0).unwrap();
-        writer.add(Edit { revision: until * SECOND, key: "page".into(), value: None }).unwrap();
+        let mut writer = EditWriter::begin(file, Self::origin(after), &EVERY_KEY).unwrap();
+        writer
+            .add(Packed::Plain(vec![Edit {
+                revision: until * SECOND,
+                key: "page".into(),
+                effect: Effect::Delete,
+            }]))
+            .unwrap();
+        writer.finish_round().unwrap();
         let reading = |&(revision, time): &(i64, i64)| ClockReading {
             revision: revision * SECOND,
             unix_micros: time * SECOND,

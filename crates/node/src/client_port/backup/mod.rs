@@ -1,0 +1,91 @@
+//! The calls with which a backup reads the ring. [`crate::backup_calls`] has their messages.
+//!
+//! All that they send has been confirmed by a majority, as for any read or watch. So any node can answer, but one with a
+//! replica has the values at hand, and they cross the network only once.
+
+mod changes;
+mod pages;
+
+use std::io;
+
+use axum::body::Body;
+use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Extension, Router};
+use futures_util::{Stream, StreamExt};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use torc_etcd_api::Backend;
+use torc_etcd_api::json::IsStreamed;
+use torc_protocol::keys::KeyRange;
+use torc_protocol::time::Timestamp;
+use zstd::bulk::Compressor;
+
+use super::given_up::{MAX_BODY_BYTES, readable};
+use crate::backup_calls::{BORDERS, CHANGES, Compressed, HIGHEST_LEVEL, MOST_RANGES, PAGES, PRESENT, Query};
+use crate::driver::Handle;
+
+/// Each holds a frame or two in memory.
+static STREAMS: Semaphore = Semaphore::const_new(16);
+/// A donor gives only one core.
+static COMPRESSIONS: Semaphore = Semaphore::const_new(1);
+
+type Refused = (StatusCode, &'static str);
+
+/// `node` must have the caller's rights.
+pub fn routes(node: Handle) -> Router {
+    Router::new()
+        .route(PAGES, post(pages::pages))
+        .route(BORDERS, post(pages::borders))
+        .route(PRESENT, post(changes::present))
+        .route(CHANGES, post(changes::changes))
+        .layer(DefaultBodyLimit::max(MOST_RANGES * MAX_BODY_BYTES))
+        .with_state(node.for_own_use())
+}
+
+/// Gives the query's ranges as the ring stores them.
+fn admit(node: &Handle, query: &Query) -> Result<Vec<KeyRange>, Refused> {
+    if !(1..=MOST_RANGES).contains(&query.ranges.len()) {
+        return Err((StatusCode::BAD_REQUEST, "there are too many ranges, or none"));
+    }
+    if (node.identity().ring, node.identity().term) != (query.ring, query.term) {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "this node does not answer for that ring"));
+    }
+    query.ranges.iter().map(|range| readable(node, range)).collect()
+}
+
+fn timestamp(revision: i64) -> Timestamp {
+    Timestamp(revision.try_into().unwrap_or(0))
+}
+
+fn respond<T: Serialize>(
+    node: &Handle,
+    frames: impl Stream<Item = Result<T, String>> + Send + 'static,
+) -> Result<Response, Refused> {
+    let place = STREAMS
+        .try_acquire()
+        .or(Err((StatusCode::SERVICE_UNAVAILABLE, "this node serves too many backups")))?;
+    let encode = move |frame| {
+        _ = &place;
+        let mut framed = postcard::to_extend(&frame, vec![0; 4])?;
+        let length = framed.len() as u32 - 4;
+        framed[..4].copy_from_slice(&length.to_be_bytes());
+        postcard::Result::Ok(framed)
+    };
+    Ok((Extension(IsStreamed), Body::from_stream(frames.take_until(node.parting()).map(encode)))
+        .into_response())
+}
+
+async fn compress(items: Vec<impl Serialize + Send + 'static>, level: u8) -> Result<Compressed, String> {
+    let _turn = COMPRESSIONS.acquire().await;
+    let compress = move || {
+        let plain = postcard::to_extend(&items, Vec::new()).map_err(io::Error::other)?;
+        let mut compressor = Compressor::new(level.clamp(1, HIGHEST_LEVEL).into())?;
+        compressor.include_checksum(true)?;
+        io::Result::Ok(Compressed { length: plain.len() as u32, bytes: compressor.compress(&plain)?.into() })
+    };
+    spawn_blocking(compress).await.map_err(io::Error::from).flatten().map_err(|error| error.to_string())
+}

@@ -16,7 +16,6 @@ use crate::wire::{Chunk, MAX_SCALE, Reply, Request, Row, View};
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// Chunks shrink if they take longer than this, since other copies have to queue behind them.
 const SLOW_CHUNK: Duration = Duration::from_secs(1);
-const PAUSE_BETWEEN_WALKS: Duration = Duration::from_millis(4);
 /// No chunk is larger than the ceiling allows in a second divided by this.
 const CHUNKS_A_SECOND: u64 = 8;
 
@@ -38,6 +37,8 @@ pub(crate) struct Pull {
     most_scale: u8,
     /// Set when the source has failed in the middle of a full copy, which another could finish.
     is_interrupted: bool,
+    /// Set while the source owes others more than a pause can make up for.
+    is_source_crowded: bool,
     /// The request that is out.
     download: Option<Download>,
     /// A chunk that waits until the rows which it will replace are in memory.
@@ -79,6 +80,7 @@ impl Pull {
             has_spent_nothing: false,
             most_scale: 1,
             is_interrupted: false,
+            is_source_crowded: false,
             download: None,
             arrived: None,
         }
@@ -114,8 +116,7 @@ impl Pull {
                     return Poll::Pending;
                 }
                 if self.ingest.walks_far(replica) && !cx.flow.walk_budget.take() {
-                    cx.io.wake_at(cx.io.now + PAUSE_BETWEEN_WALKS);
-                    return Poll::Pending;
+                    ready!(cx.flow.walk_budget.poll_room(&mut cx.io));
                 }
                 let scale = self.scale(&cx.io);
                 let rows = cx.io.tuning.chunk_rows * usize::from(scale) + 1;
@@ -151,6 +152,7 @@ impl Pull {
                     cx.io.downlink.spend(cx.io.copy_rate(), asked_at, chunk.file.size());
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
+                    self.is_source_crowded = chunk.pause > MAX_PAUSE;
                     self.arrived = Some(Box::new((chunk, rows)));
                 }
                 Reply::ChangeIndexTruncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
@@ -168,6 +170,14 @@ impl Pull {
 
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted
+    }
+
+    /// Whether it is only waiting for its turn at a crowded source, and another could send the rest.
+    pub fn is_queueing(&self) -> bool {
+        self.is_source_crowded
+            && self.download.is_none()
+            && self.arrived.is_none()
+            && self.ingest.is_half_way()
     }
 
     pub fn resume_from(&mut self, source: Sender) {

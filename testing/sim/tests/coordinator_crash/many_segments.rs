@@ -4,7 +4,7 @@
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, put, write};
+use torc_sim::script::{LOSING_NOTHING, Operator, PROMISE, SECOND, put, write};
 use torc_sim::{Layout, MachineId, Scenario};
 
 use super::{ONE_SITE, slow_down_syncs};
@@ -107,4 +107,20 @@ fn opening_a_cover_takes_few_passes_over_all_segments() {
     }
     let most = reviews(&ring).iter().zip(before).map(|(now, before)| now - before).max().unwrap();
     assert!(most < segments, "one node has made {most} passes over all its {segments} segments");
+}
+
+#[test]
+fn the_merges_of_a_recovery_take_few_passes_over_all_segments() {
+    let tuning =
+        Tuning { sample_bytes: 16, min_segment_bytes: 1024, max_segment_bytes: 1024, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
+    ring.ignore_invariants();
+    for first in (0..2 * ROWS).step_by(800) {
+        let row = |attempt, n| put(&format!("m{n:05}"), format!("{attempt} {n:050}"));
+        write(&mut ring, MachineId(0), |attempt| Request::of((first..first + 800).map(|n| row(attempt, n))));
+    }
+    let segments = ring.settle().groups.len() as u64;
+    ring.recover(Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    let reviews = ring.node(MachineId(0)).expect("it runs").count_reviews();
+    assert!(reviews < segments / 8, "{reviews} passes over all {segments} segments");
 }

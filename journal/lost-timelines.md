@@ -43,3 +43,8 @@ Mending from a quorum lowers the replica's resolved timestamp. A plan took the h
 
 The second rule also mends seed 93005147, in which holes in the history and one dead member left too few sound copies of a key. If no sound copy has resolved that history, the group still waits: for the absent member,
 for the history to expire, or for `torc recover`. Giving up after some seconds of silence was considered. But damage shows at a start, and so after a power cut, when members return minutes apart.
+
+Seeds 93001811 and 94030450 are of that kind. The simulator had counted a strike on several disks as one casualty, although it took the same history from each, and so demanded a ring that heals by itself after most copies were gone.
+It now lets its operator come in that case alone, and the recovery must lose no write.
+
+The first version of the new choice of sources had a bug, which 2 of 600 seeds found. It put holes into one request by statuses whose lists of holes had been left out, so two replicas asked each other for a key that both had lost.

@@ -40,5 +40,3 @@ These have been seen, but not explained or not confirmed.
   The errors were not recorded. A second run, on idle cores and a later commit, read everything within 4 s.
 - Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`1b1f19a5`). In a fourth, `large-lease` did not end in time.
   No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. Whether a starved ring would ever have recovered is not known.
-- Five of 6,000 fresh seeds fail at `dd1f1141`, and none has been traced. In 93001811 and 93005147, damage on several nodes and a replacement left a group that needed an operator.
-  In 93003011 and 93005124, history was refused as compacted too early after damage, which may be [the open bug of recoveries](lost-timelines.md). In 93000436 two members stayed thin after two disasters.

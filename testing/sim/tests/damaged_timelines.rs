@@ -297,6 +297,17 @@ fn history_that_only_an_absent_member_may_have_is_waited_for() {
 }
 
 #[test]
+fn a_recovery_that_loses_no_write_ends_the_wait_for_history_on_a_destroyed_disk() {
+    let (mut ring, [sound, _, absent, ..], revision) = damage_two_beside_an_absent_member(Past::Unresolved);
+    ring.destroy(absent);
+    ring.run_for(PROMISE);
+    ring.recover(LOSING_NOTHING);
+    assert_eq!(read(&mut ring, sound, Span::new("k", "l")).len(), KEYS);
+    assert_eq!(read_at(&mut ring, sound, Some(revision)), None);
+    assert!(!ring.has_lossy_era());
+}
+
+#[test]
 fn a_source_for_one_hole_is_not_asked_for_another_that_it_has_too() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     let [sound, _, unheard, damaged @ ..]: [MachineId; 5] =

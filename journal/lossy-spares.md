@@ -27,3 +27,19 @@ The ring does not hide such a stall. The members' `stalled_secs` went on rising 
 shorter wait for a silent source mostly moved the slow seeds about. In the traces, the lossy site fell silent for a second by chance, and then counted as away for a minute or more, since most of its nodes are always doubtful. The repair waited for it, and the
 time for which the group had been short began anew. Now a node that has been heard counts as back ten seconds after the first, and that time only pauses. Of the first 80 seeds, 7 failed before, 6 with the pause alone, 1 with heard nodes counting at
 once and no pause, and none with what was kept. Of all 480, 14 still take 120 to 200 s. They were not traced, but in other slow seeds a lossy holder was given its seat back. In 6 of 60 seeds, with or without this change, the mended group is short again for over 300 of the next 600 s.
+
+## Judging the line
+
+One answered probe cleared a node, and its trouble counted fully only at a steward that had seen the group stay short. A steward also cannot know the candidate's lines to the other members. So the detector now keeps two more things.
+A peer that has missed a probe is probed until it has answered six in a row. If it falls silent three times before that, its line is lossy. An outage counts once, and is forgotten after 3 s.
+
+The table is for the harder story, in which the only sound spare crowds a site.
+
+| | seeds | median | slowest |
+|---|--:|--:|--:|
+| Before, as above | 480 | | 14 took 120 to 200 s |
+| A candidate takes a voter's seat only while most members answer its probes, and missed probes count as being out of reach | 96 | 39 s | 156 s |
+| Also, a lossy line is the gravest drawback at once, and a lossy holder is not invited back | 200 | 18 s | 76 s |
+
+The cost is that a holder which was cut off, and not restarted, returns about 3 s later. A finished copy waits and is not dropped, since a copy may itself make probes late.
+At first the seat of a lossy holder was filled at once. An existing story showed that this cost a bulk copy for half a minute of trouble, so it is now waited for as long as an absent one.

@@ -100,3 +100,8 @@ The rates are summed from near misses. In the 192 months, nine calls and three s
 ```sh
 cargo run --release -p torc-durability -- --months 192 --link-mbit 100 --mix 0/0/100
 ```
+
+## A copy queued at a crowded source
+
+In seed 93000436 a lone survivor fed four learners after a recovery. A puller pauses for 5 s at most, so the source ran up over 30 s of debt. A thin member's fill had begun there, and took one chunk every 5 s long after
+three other members had become full and idle. A copy that is asked for a longer pause now goes on from the source that its next invitation names, as it already did when its source had failed. That change alone lets the seed pass.

@@ -1,12 +1,12 @@
 //! The candidate's side of an offer: whether to take a seat to which this node is invited.
 
-use std::sync::Arc;
-
 use super::state::Maintenance;
 use crate::io::Io;
+use crate::quorum::Context;
 use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Server};
-use crate::transfer::Handoff;
+use crate::ring::Ring;
+use crate::transfer::{Handoff, is_too_risky};
 use crate::types::Sender;
 use crate::wire::{Expected, Invitation, Load, Message, NodeDescriptor, Reason, Reply};
 
@@ -23,12 +23,17 @@ impl Maintenance {
     /// Starts or renews a handoff, or declines. The invitation's view must have been adopted already.
     pub fn on_invite(
         &mut self,
-        io: &mut Io,
+        cx: &mut Context,
         server: &mut Server,
-        descriptor: &Arc<NodeDescriptor>,
+        ring: &mut Ring,
         from: Sender,
         invitation: Invitation,
     ) {
+        let is_too_risky = is_too_risky(&cx.peers.detector, &invitation);
+        if is_too_risky {
+            invitation.view.peers().for_each(|peer| ring.watch(peer));
+        }
+        let (io, descriptor) = (&mut cx.io, &ring.descriptor.clone());
         let key = invitation.view.range.start.clone();
         let Some(replica) = server.replicas.get(&key) else { return };
         if replica.view != invitation.view || !replica.is_intact() {
@@ -44,6 +49,7 @@ impl Maintenance {
         let is_wanted = (is_thin || has_bandwidth)
             && self.balancer.welcomes(io, &server.replicas, &key, &invitation)
             && !descriptor.leaving
+            && !is_too_risky
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
         let reconciler =
@@ -59,6 +65,9 @@ impl Maintenance {
                             .peers()
                             .for_each(|peer| io.send(peer, Message::SeatCopyingForLeave(key.clone())));
                     }
+                } else if invitation.risks_voter {
+                    // The lines may be to blame, and they are seldom probed otherwise.
+                    invitation.view.peers().for_each(|peer| ring.watch(peer));
                 }
                 handoff.renew(io.now, &invitation)
             }

@@ -64,7 +64,8 @@ impl Maintenance {
             }
             Some(_) => {}
         }
-        let invitation = Invitation { base, ..invitation(replica, arc, reason, cx.io.me) };
+        let risks_voter = base.is_none() && reconciler.is_voting(cx, member.id);
+        let invitation = Invitation { base, risks_voter, ..invitation(replica, arc, reason, cx.io.me) };
         cx.io.send(candidate, Message::SeatInvitation(invitation));
     }
 }

@@ -17,6 +17,10 @@ use crate::wire::{Health, Member, Pressure};
 
 /// Silence is counted in probes and not in time, so that a node which was paused does not suspect everyone else.
 const MISSED_PROBES: u32 = 3;
+/// A peer that has missed a probe is reliable again once it has answered so many in a row.
+const ANSWERS_IN_A_ROW: u8 = 6;
+/// Its line is lossy if, before that, it has so often missed several probes and then answered one. An outage counts once.
+const LOSSY_AFTER_GAPS: u8 = 3;
 const MIN_TIMEOUT: Duration = Duration::from_millis(8);
 /// Peers whose round trips differ by less than this are equally near, and share the load.
 const NEARNESS_STEP: Duration = Duration::from_millis(6);
@@ -52,6 +56,8 @@ struct Observations {
     suspected_since: Option<Instant>,
     /// When it last answered after so many probes had gone unanswered that it was suspected.
     reappeared_at: Option<Instant>,
+    answers_owed: u8,
+    gaps: u8,
     doubt: Option<Unresponsive>,
     probation_until: Instant,
     health: Health,
@@ -139,6 +145,9 @@ impl Detector {
     pub fn note_probe(&mut self, now: Instant, node: NodeId) -> bool {
         let peer = self.peers.entry(node).or_default();
         peer.last_contact = now;
+        if peer.unanswered > 0 {
+            peer.answers_owed = ANSWERS_IN_A_ROW;
+        }
         peer.unanswered = peer.unanswered.saturating_add(1);
         peer.unanswered > MISSED_PROBES && self.declare_dead(now, node)
     }
@@ -149,6 +158,9 @@ impl Detector {
         if peer.unanswered > MISSED_PROBES {
             peer.reappeared_at = Some(now);
         }
+        peer.answers_owed = peer.answers_owed.saturating_sub((peer.unanswered > 0).into());
+        peer.gaps =
+            if peer.answers_owed == 0 { 0 } else { peer.gaps.saturating_add((peer.unanswered > 2).into()) };
         peer.unanswered = 0;
         if believed {
             peer.suspected_since = None;
@@ -308,15 +320,27 @@ impl Detector {
         self.peers.get(&node).and_then(|peer| peer.reappeared_at).is_some_and(|at| now - at < span)
     }
 
+    /// Whether it has missed one of its last few probes. Behind a line that loses most packets, that hardly ever ends.
+    pub fn loses_probes(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.answers_owed > 0)
+    }
+
+    /// Whether it has gone on losing probes, unlike a peer that has just come back.
+    pub fn is_lossy(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.gaps >= LOSSY_AFTER_GAPS)
+    }
+
     /// Whether the peer is a suspect, or has not been heard since it left some node's request or probe unanswered.
     pub fn is_doubtful(&self, node: NodeId) -> bool {
         let doubtful = |peer: &Observations| peer.suspected_since.is_some() || peer.doubt.is_some();
         self.peers.get(&node).is_some_and(doubtful)
     }
 
-    /// Whether a probe is outstanding that has not led to a verdict yet.
+    /// Whether further probes are needed for a verdict, on the peer or on the line to it.
     pub fn awaits(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.unanswered > 0 && peer.suspected_since.is_none())
+        self.peers.get(&node).is_some_and(|peer| {
+            (peer.unanswered > 0 || peer.answers_owed > 0) && peer.suspected_since.is_none()
+        })
     }
 
     /// Whether the peer has been heard lately, and seems to hear this node too. Wrong suspicions do not count.

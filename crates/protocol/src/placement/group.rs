@@ -31,7 +31,7 @@ pub(crate) struct Group<'a, 'b> {
 /// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    /// Only in a group that has stayed short: a crowded site is better than a seat without a vote.
+    /// A crowded site is better than a seat without a vote. A single absence counts only in a group that has stayed short.
     was_out_of_reach: bool,
     /// If its site has no steady node to spare, a node that keeps restarting is no reason to crowd another site.
     restarts_unlike_its_site: bool,
@@ -135,7 +135,8 @@ impl<'a, 'b> Group<'a, 'b> {
         let Shortfall { sites, hosts } = Shortfall::with(&self.replica.view, arc, location);
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
-            was_out_of_reach: self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node),
+            was_out_of_reach: self.cx.peers.detector.is_lossy(node)
+                || self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node),
             restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,
@@ -146,6 +147,7 @@ impl<'a, 'b> Group<'a, 'b> {
     fn was_out_of_reach(&self, node: NodeId) -> bool {
         let Context { io, peers, .. } = self.cx;
         peers.detector.has_reappeared_within(io.now, node, io.tuning.steady_after)
+            || peers.detector.loses_probes(node)
     }
 
     pub(super) fn drawbacks_of_member(&self, arc: usize) -> Drawbacks {

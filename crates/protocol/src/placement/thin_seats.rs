@@ -100,7 +100,8 @@ impl<'a, 'b> Group<'a, 'b> {
         let is_unreliable =
             drawbacks.restarts && (present < drawbacks || self.has_steadier_candidate(arc, drawbacks));
         let is_sicker = holder.is_sick && !self.candidates.sick.contains(&self.member(arc).peer.id);
-        let keeps_vanishing = self.reconciler.evictions.keeps_vanishing(holder.peer.id);
+        let keeps_vanishing = self.reconciler.evictions.keeps_vanishing(holder.peer.id)
+            || self.cx.peers.detector.is_lossy(holder.peer.id);
         let is_unfit = is_unreliable || (is_sicker || keeps_vanishing) && present <= drawbacks;
         !holder.leaving && !is_unfit && self.replica.view.arc_of(holder.peer.id).is_none()
     }
@@ -111,6 +112,10 @@ impl<'a, 'b> Group<'a, 'b> {
         let thin = self.member(arc).thin.as_ref()?;
         let away_for = Duration::from_micros(now.0.saturating_sub(thin.evicted_at.0));
         let is_due = match self.returned_holder(arc) {
+            // Its line may be mended as soon as an absent holder would be back.
+            Some(holder) if self.cx.peers.detector.is_lossy(holder.peer.id) => {
+                away_for >= self.patience(load)
+            }
             Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
             // A holder that has taken another seat cannot return to this one.
             None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,

@@ -5,7 +5,7 @@
 //! again, to fill its copy and propose the view that calls it full.
 //!
 //! An invitation that is not renewed lapses, so a suspect that turns out to be alive keeps its seat. Each renewal names a
-//! source, from which the copy goes on if it has lost its own.
+//! source, from which the copy goes on if its own is lost or crowded.
 
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::destination::Destination;
 use super::pull::Pull;
 use crate::io::Io;
 use crate::membership::{ViewChange, ViewChangeEnd, ViewProposal, fits, newcomer};
+use crate::peers::Detector;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
@@ -24,11 +25,18 @@ pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
     5 * io.tuning.probe_interval
 }
 
+/// A voter makes way only for a node whose lines to most of the group are sound. Only that node can tell.
+pub(crate) fn is_too_risky(detector: &Detector, invitation: &Invitation) -> bool {
+    let Invitation { view, risks_voter, .. } = invitation;
+    *risks_voter && view.peers().filter(|peer| detector.loses_probes(peer.id)).count() > view.slack()
+}
+
 #[derive(Debug)]
 pub(crate) struct Handoff {
     pub invitation: Invitation,
     renewed: Instant,
     pull: Pull,
+    has_copied: bool,
     /// Begins when the copy is done.
     change: Option<ViewChange>,
 }
@@ -43,7 +51,13 @@ pub(crate) enum HandoffEnd {
 
 impl Handoff {
     pub fn new(now: Instant, invitation: Invitation) -> Self {
-        Self { pull: Pull::everything(invitation.source), invitation, renewed: now, change: None }
+        Self {
+            pull: Pull::everything(invitation.source),
+            invitation,
+            renewed: now,
+            has_copied: false,
+            change: None,
+        }
     }
 
     pub fn has_advanced_since_renewal(&self) -> bool {
@@ -71,7 +85,7 @@ impl Handoff {
     pub fn renew(&mut self, now: Instant, invitation: &Invitation) {
         self.renewed = now;
         self.invitation.reason = invitation.reason;
-        if self.pull.is_interrupted() {
+        if self.pull.is_interrupted() || self.pull.is_queueing() {
             self.pull.resume_from(invitation.source);
             self.invitation = invitation.clone();
         }
@@ -127,13 +141,19 @@ impl Handoff {
     ) -> Poll<HandoffEnd> {
         if self.change.is_none() {
             if self.pull.is_interrupted()
-                || self.is_copying() && ready!(self.pull.advance(cx, destination)).is_err()
+                || self.is_copying()
+                    && !self.has_copied
+                    && ready!(self.pull.advance(cx, destination)).is_err()
             {
                 return if self.pull.is_interrupted() {
                     Poll::Pending
                 } else {
                     Poll::Ready(HandoffEnd::CopyFailed)
                 };
+            }
+            self.has_copied = true;
+            if is_too_risky(&cx.peers.detector, &self.invitation) {
+                return Poll::Pending;
             }
             destination.server.replicas.note_candidacy(
                 &mut cx.io,

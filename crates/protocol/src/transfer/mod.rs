@@ -13,5 +13,5 @@ mod txn_state;
 pub(crate) use anti_entropy::AntiEntropy;
 pub(crate) use catch_up::CatchUp;
 pub(crate) use destination::Destination;
-pub(crate) use handoff::{Handoff, HandoffEnd, invitation_lifetime, is_still_on_offer};
+pub(crate) use handoff::{Handoff, HandoffEnd, invitation_lifetime, is_still_on_offer, is_too_risky};
 pub(crate) use mending::Mending;

@@ -515,13 +515,14 @@ fn confirmed_by_the_lost(seed: u64, bug: Option<Bug>) -> Option<Dispute> {
 
 #[test]
 fn a_closed_commit_reaches_every_member_of_a_range_that_has_lost_those_who_confirmed_it() {
-    scenes(5, |seed| confirmed_by_the_lost(seed, None)).for_each(|mut dispute| assert!(dispute.has("z")));
+    scenes(10, |seed| confirmed_by_the_lost(seed, None)).for_each(|mut dispute| assert!(dispute.has("z")));
 }
 
 #[test]
 #[should_panic(expected = "the commit is gone")]
 fn with_the_planted_bug_it_can_be_forgotten() {
-    for mut dispute in scenes(5, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits))) {
+    // In most scenes a new member is a manager too, and finds the record on its own disk before that is collected.
+    for mut dispute in scenes(25, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits))) {
         assert!(dispute.has("z"), "the commit is gone");
     }
 }

@@ -1,5 +1,9 @@
 //! A copy that takes long must neither be thrown away for a passing reason, nor wait for one that matters less.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use torc_checker::Request;
 use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
@@ -138,4 +142,34 @@ fn catch_up_beside_a_repair(seed: u64) {
     assert!(ring.step_until(SECOND, votes), "the group is still without a majority");
     write(&mut ring, via, |attempt| Request::of([put("k", attempt.to_string())]));
     ring.judge().unwrap();
+}
+
+/// Each chunk takes its source eight seconds to make up for, as it would with a crowd of other pullers.
+#[test]
+fn a_copy_does_not_queue_at_one_source_while_others_are_idle() {
+    let tuning = Tuning { copy_bandwidth: 1000, chunk_bytes: 1000, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(6, 5) }, tuning);
+    for n in 0..12 {
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of([put(&format!("m{n}"), format!("{n} {attempt:8000}"))])
+        });
+    }
+    let members = ring.settle().group_of("m").machines();
+    let sources = Rc::new(RefCell::new(BTreeSet::new()));
+    let spare = ring.running().into_iter().find(|node| !members.contains(node)).expect("one has no seat");
+    ring.destroy(members[0]);
+    assert!(ring.step_until(PROMISE, |ring| Topology::of(ring).group_of("m").thin_machines() == [spare]));
+    ring.run_for(70 * SECOND);
+    let noted = sources.clone();
+    lose(&mut ring, move |it| {
+        if it.from == spare && it.carries(RequestKind::Pull) {
+            noted.borrow_mut().insert(it.to);
+        }
+        false
+    });
+    ring.run_for(60 * SECOND);
+    assert!(!copies(&ring, spare).is_empty(), "the copy should still be under way");
+    assert!(sources.borrow().len() > 1, "only {sources:?} has been asked");
+    assert!(ring.step_until(60 * SECOND, is_repaired), "the copy has begun anew");
+    ring.assert_equal_copies();
 }

@@ -96,6 +96,32 @@ fn a_crowded_group_does_not_give_its_sound_member_up_for_a_lossy_spare() {
     }
 }
 
+/// Only the holder would spread the group well, and it is heard often enough to seem back.
+#[test]
+fn a_thin_voter_does_not_make_way_for_a_holder_behind_a_lossy_line() {
+    for seed in 0..4 {
+        let mut ring = Scenario::calm(seed, Layout::even(3, 3), Tuning::default());
+        ring.settle();
+        let (holder, site) = (MachineId(2), ring.site(MachineId(0)));
+        let spare = ring.add_machine_at(site);
+        ring.run_for(PROMISE);
+        lose(&mut ring, move |it| it.from == holder || it.to == holder);
+        assert!(ring.step_until(PROMISE, |ring| Topology::of(ring).group_of("k").thin_machines() == [spare]));
+        let mut rng = SmallRng::seed_from_u64(seed);
+        ring.intercept(move |it| {
+            if (it.from == holder || it.to == holder) && rng.random_bool(0.6) {
+                Fate::Drop
+            } else {
+                Fate::Deliver
+            }
+        });
+        let has_lost_seat = |ring: &Scenario| !Topology::of(ring).group_of("k").machines().contains(&spare);
+        assert!(!ring.step_until(120 * SECOND, has_lost_seat), "seed {seed}: the sound voter has made way");
+        let thin = Topology::of(&ring).group_of("k").thin_machines();
+        assert_eq!(thin, [], "seed {seed}: the seat stays thin for the holder's sake");
+    }
+}
+
 /// A lossy spare can end up like this member: it has a full seat, and is heard often enough not to be evicted.
 #[test]
 fn a_member_that_cannot_catch_up_makes_way_for_a_sound_spare() {

@@ -116,6 +116,23 @@ fn whoever_is_cut_off_refuses_at_once_but_only_a_lone_node_sends_its_clients_awa
 }
 
 #[test]
+fn a_node_that_waits_out_a_stall_with_a_peer_does_not_give_up_for_a_pause_of_its_own() {
+    let (mut ring, _) = ring_with_gateway(5, Tuning::default());
+    let (node, majority) = (MachineId(0), [2, 3, 4].map(MachineId));
+    majority.into_iter().for_each(|id| ring.pause(id));
+    let call = ring.submit(node, 0, Request::of([get("k")]), 2 * PROMISE);
+    ring.run_for(3 * SECOND);
+    // Both stand still, as if they shared a host.
+    [node, MachineId(1)].into_iter().for_each(|id| ring.pause(id));
+    ring.run_for(SECOND);
+    [node, MachineId(1)].into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(2 * SECOND);
+    majority.into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(5 * SECOND);
+    assert!(matches!(ring.outcome(call), Some(Outcome::Answered(_))), "{:?}", ring.outcome(call));
+}
+
+#[test]
 fn a_narrowed_window_costs_a_gateway_far_less_of_its_usual_load_than_it_would_a_node() {
     let refused_via = |is_gateway: bool| {
         let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());

@@ -28,6 +28,8 @@ static ALL_KEYS: KeyRange = KeyRange::ALL;
 pub(crate) struct Reach {
     next_round: Instant,
     failed_rounds: u32,
+    /// In how many rounds in a row nobody at all was heard. A pause of its own costs only one.
+    silent_rounds: u32,
     /// In the segment whose majority was last heard.
     last_reached: Option<Key>,
     /// Some nodes of this site that were alive when the doubt began.
@@ -64,7 +66,8 @@ impl Reach {
         let hears_any = members
             .chain(self.neighbours.iter().copied())
             .any(|peer| cx.peers.detector.answers(cx.io.now, peer.id, HEARD_WITHIN));
-        let is_in_doubt = hears_any || self.last_reached.is_none() || cx.io.is_gateway;
+        self.silent_rounds = if hears_any { 0 } else { self.silent_rounds.saturating_add(1) };
+        let is_in_doubt = self.silent_rounds < ROUNDS || self.last_reached.is_none() || cx.io.is_gateway;
         let patience = if is_in_doubt && !cx.flow.is_cut_off { ROUNDS_IN_DOUBT } else { ROUNDS };
         let is_cut_off = self.failed_rounds > patience;
         let near =

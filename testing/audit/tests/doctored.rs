@@ -356,6 +356,23 @@ fn a_lease_that_ends_early_or_late_or_in_parts_is_caught() {
 }
 
 #[test]
+fn only_a_backlog_in_its_own_life_gives_a_lease_its_time_again_and_no_more() {
+    // Lease 1 is due after second 16. The renewal is of another lease.
+    let is_late = |inspected, renewed, took| {
+        let mut record = honest();
+        resend(&mut record, INSPECTION, inspected);
+        let (began, request, outcome) = (at(renewed), Request::Renew(9), answer(100, []));
+        record.calls.push(Call { node: "a node".into(), began, ended: began + took, request, outcome });
+        judge(&record).broken().contains(&45)
+    };
+    assert!(!is_late(17, 10, SECOND));
+    assert!(is_late(17, 10, SECOND / 4), "there was no backlog");
+    assert!(is_late(17, 5, SECOND), "it was over before the grant");
+    assert!(is_late(18, 17, SECOND), "it began after the lease was due");
+    assert!(is_late(21, 10, SECOND), "the lease has had its time again");
+}
+
+#[test]
 fn two_holders_of_a_lock_are_caught() {
     assert_breaks(48, |record| {
         record.watches.clear();

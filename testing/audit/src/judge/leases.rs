@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Verdict;
 use super::timeline::Timeline;
-use crate::record::{Call, Lease, Micros, Op, Outcome, QUEUES, Record, Request, Revision, SECOND};
+use crate::record::{Call, Lease, Micros, Op, Outcome, Period, QUEUES, Record, Request, Revision, SECOND};
 
 /// The promised second, and another for the commit that ends the lease on a machine which all the nodes share.
 const LATENESS: Micros = 2 * SECOND;
+/// A node whose renewals wait this long counts them as behind, and refuses grants.
+const SLOW_CALL: Micros = SECOND / 2;
+/// For how long the last report of a backlog stands.
+const BACKLOG_STANDS: Micros = 2 * SECOND;
 
 /// What the clients know of a lease whose grant was answered.
 #[derive(Default)]
@@ -41,9 +45,10 @@ pub fn check<'a>(
             }
         }
     }
+    let hitches = hitches(record);
     for (lease, life) in &lives {
         life.check_end(*lease, record, verdict);
-        life.check_lateness(*lease, record, verdict);
+        life.check_lateness(*lease, record, &hitches, verdict);
     }
     for call in &record.calls {
         let Request::Txn(txn) = &call.request else { continue };
@@ -91,6 +96,24 @@ fn lives(record: &Record) -> BTreeMap<Lease, Life<'_>> {
         }
     }
     lives
+}
+
+/// When clients saw that the ring was not healthy, the earliest first: it shed a call, or failed or held up one on a lease.
+/// Nodes that are short of processor time have such outages and backlogs without any fault.
+fn hitches(record: &Record) -> Vec<Period> {
+    use Request::{Grant, Inspect, Renew, Revoke};
+    let is_hitch = |call: &&Call| match call.request {
+        Grant { .. } | Renew(_) | Inspect(_) | Revoke(_) => {
+            let has_failed = call.outcome.reply().is_none() && !call.outcome.says("lease not found");
+            has_failed || call.ended - call.began >= SLOW_CALL
+        }
+        _ => call.outcome.says("etcdserver: too many requests"),
+    };
+    let calls = record.calls.iter().filter(is_hitch);
+    let mut hitches =
+        Vec::from_iter(calls.map(|call| Period { began: call.began, ended: call.ended + BACKLOG_STANDS }));
+    hitches.sort_by_key(|hitch| hitch.began);
+    hitches
 }
 
 fn lease_of(request: &Request) -> Option<Lease> {
@@ -148,10 +171,17 @@ impl Life<'_> {
         }
     }
 
-    fn check_lateness(&self, lease: Lease, record: &Record, verdict: &mut Verdict) {
+    fn check_lateness(&self, lease: Lease, record: &Record, hitches: &[Period], verdict: &mut Verdict) {
         let may_be_renewed = self.renewals.iter().any(|call| matches!(call.outcome, Outcome::Unknown(_)));
         let longest = record.at_the_slowest(self.ttl + LATENESS);
-        let due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
+        let mut due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
+        let seen_after = |time| self.alive.iter().find(|call| call.began > time);
+        for hitch in hitches {
+            // Promise 46 gives the lease its whole TTL again.
+            if hitch.began < due && seen_after(due).is_some() {
+                due = due.max(hitch.ended + longest);
+            }
+        }
         let is_calm =
             record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
         if is_calm
@@ -160,14 +190,9 @@ impl Life<'_> {
             && self.ttl <= 60 * SECOND
             && !self.alive.is_empty()
         {
-            let late = self.alive.iter().find(|call| call.began > due);
+            let late = seen_after(due);
             verdict.check(&[45], due, late.is_none(), || {
-                // A stall of the whole machine is an outage, which this lets a person tell from a late lease.
-                let meanwhile =
-                    record.calls.iter().filter(|it| it.began < due && it.ended > self.renewals[0].began);
-                let inspections = meanwhile.filter(|call| matches!(call.request, Request::Inspect(_)));
-                let slowest = inspections.map(|call| call.ended - call.began).max().unwrap_or_default();
-                format!("lease {lease} had to end by {due} µs, and no look at a lease took over {slowest} µs: {late:?}")
+                format!("lease {lease} had to end by {due} µs: {late:?}")
             });
         }
     }

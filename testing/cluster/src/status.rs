@@ -28,6 +28,7 @@ pub struct Status {
 #[derive(Deserialize)]
 struct Listed {
     client: SocketAddr,
+    site: String,
     clock_offset_ms: Option<i64>,
 }
 
@@ -102,6 +103,19 @@ impl Status {
     pub fn segments_shared_by(&self, nodes: &BTreeSet<SocketAddr>) -> Vec<Borders> {
         let shared = self.segments.iter().filter(|segment| segment.members.is_superset(nodes));
         shared.map(|segment| segment.borders.clone()).collect()
+    }
+
+    /// Fails if one site holds a majority of some segment.
+    pub fn ensure_spread(&self, replicas: usize) -> Result<()> {
+        for Segment { borders, members, .. } in &self.segments {
+            let sites = Vec::from_iter(
+                self.nodes.iter().filter(|it| members.contains(&it.client)).map(|it| &it.site),
+            );
+            let has_majority = |site| sites.iter().filter(|other| *other == site).count() > replicas / 2;
+            let start = borders.start.escape_ascii();
+            ensure!(!sites.iter().any(has_majority), "the segment from \"{start}\" is at {sites:?}");
+        }
+        Ok(())
     }
 
     /// Fails unless the `running` nodes are one ring, in which each segment has all its members caught up.

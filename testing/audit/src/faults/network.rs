@@ -5,10 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::Result;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use torc_cluster::Id;
+use torc_cluster::{Id, retry};
 
 use super::Stage;
-use super::stage::SERVICE_GAP;
+use super::stage::{POLL, SERVICE_GAP};
 use crate::load::LARGE;
 use crate::load::keys::MIB;
 use crate::record::Op;
@@ -55,6 +55,13 @@ impl Stage<'_> {
     }
 
     pub async fn lost_site(&mut self) -> Result<()> {
+        // Repairs during an earlier fault may have crowded a site, and the ring is whole before those seats have moved on.
+        let spread = retry(self.args.patience, POLL, async || {
+            let status = self.ring.ask_status().await?;
+            status.ensure_whole(&self.ring.client_addresses(), self.args.replicas)?;
+            status.ensure_spread(self.args.replicas)
+        });
+        self.recorder.demand(&[22], "no site keeps a majority of any segment", spread.await);
         let (_, outside) = self.cut_off_a_site()?;
         let result = self.ensure_serving(&outside, SERVICE_GAP).await;
         self.recorder.demand(&[12, 22], "two sites serve without the third", result);

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::RngExt;
+use tokio::time::Instant;
 
 use super::Client;
 use super::backups::{PATIENCE, Vault};
 use super::command::finish;
-use crate::record::{Op, Promise, Span, Txn};
+use crate::record::{Op, Outcome, Promise, Span, Txn};
 
 type Contents = BTreeMap<String, String>;
 
@@ -55,9 +56,21 @@ pub async fn fill(vault: &Vault, prefix: &str) -> Result<Contents> {
     let mut client = vault.private_client().only_at(vault.endpoints());
     let keys = (0..300).filter(|_| client.rng.random()).map(|number| format!("{prefix}{number:03}"));
     let contents: Contents = keys.map(|key| (key, vault.recorder.value(100))).collect();
-    client.call(Op::Delete { span: Span::prefix(prefix), previous: false }).await.context("no delete")?;
-    client.call(Txn::of(contents.iter().map(|(key, value)| Op::put(key, value)))).await.context("no put")?;
+    write_once(&mut client, Txn::of([Op::Delete { span: Span::prefix(prefix), previous: false }])).await?;
+    write_once(&mut client, Txn::of(contents.iter().map(|(key, value)| Op::put(key, value)))).await?;
     Ok(contents)
+}
+
+/// Repeats only what was refused. A write whose outcome is unknown might still take effect after its repeat.
+async fn write_once(client: &mut Client, txn: Txn) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        match client.call_within(PATIENCE, txn.clone()).await {
+            Outcome::Answered(_) => return Ok(()),
+            Outcome::Refused(_) if began.elapsed() < PATIENCE => client.rest(50..100).await,
+            outcome => bail!("the second ring takes no write: {outcome:?}"),
+        }
+    }
 }
 
 async fn pipe(vault: &Vault, prefix: &str, options: &[&str]) -> Result<()> {

@@ -34,14 +34,14 @@ fn segments(fleet: &Fleet) -> Vec<Value> {
     fleet.status()["segments"].as_array().cloned().unwrap_or_default()
 }
 
-fn has_open_cover(fleet: &Fleet) -> bool {
-    segments(fleet).iter().any(|segment| segment["covers"][0]["open"] == true)
+fn has_open_cover(segments: &[Value]) -> bool {
+    segments.iter().any(|segment| segment["covers"][0]["open"] == true)
 }
 
 /// A majority of some segment, which includes no majority of the last two.
-fn victims_in_the_past(fleet: &Fleet) -> Option<Vec<usize>> {
+fn victims_in_the_past(fleet: &Fleet, segments: &[Value]) -> Option<Vec<usize>> {
     let members = |segment: &Value| serde_json::from_value(segment["members"].clone()).unwrap_or_default();
-    let groups: Vec<Vec<SocketAddr>> = segments(fleet).iter().map(members).collect();
+    let groups: Vec<Vec<SocketAddr>> = segments.iter().map(members).collect();
     let (past, tail) = groups.split_last_chunk::<2>()?;
     let spares_the_tail = |victims: &&[SocketAddr]| {
         tail.iter().all(|group| group.iter().filter(|member| !victims.contains(member)).count() >= 3)
@@ -58,8 +58,13 @@ async fn a_listing_is_read_and_appended_to_while_its_past_has_no_majority() {
     }
     let victims = eventually(async || {
         assert_eq!(newest_key(&fleet).await, key(ROWS - 1));
-        let victims = victims_in_the_past(&fleet).filter(|_| has_open_cover(&fleet));
-        victims.ok_or(format!("there is no cover, or the segments have not spread: {:#}", fleet.status()))
+        let choose = |segments: Vec<Value>| {
+            let victims = victims_in_the_past(&fleet, &segments).filter(|_| has_open_cover(&segments));
+            victims.ok_or(format!("there is no cover, or the segments have not spread: {segments:?}"))
+        };
+        choose(segments(&fleet))?;
+        // The first choice that is possible comes in the midst of the moves.
+        choose(fleet.await_rest().await)
     })
     .await;
 
@@ -69,7 +74,7 @@ async fn a_listing_is_read_and_appended_to_while_its_past_has_no_majority() {
 
     let (succeeded, said) = recover_with(&fleet, &["--give-up-older-data"], "recover");
     assert!(succeeded && said.contains("serve again"), "{said}");
-    assert!(!has_open_cover(&fleet));
+    assert!(!has_open_cover(&segments(&fleet)));
     call(&fleet, put(key(0), "rewritten")).await;
     assert_eq!(newest_key(&fleet).await, key(ROWS));
 }

@@ -235,7 +235,7 @@ mod as_root {
 
     async fn one_disk_fills(fill: impl FnOnce(&SmallDisks, usize)) {
         let ring = SmallDisks::found(6).await;
-        let full = ring.fleet.members()[0];
+        let full = ring.fleet.await_members().await[0];
         fill(&ring, full);
         ring.await_text("The disk is full on").await;
         for row in 0..100 {

@@ -22,7 +22,7 @@ use torc_protocol::api::LEAP;
 use torc_protocol::report::Report;
 
 use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
-use crate::support::fleet::{Fleet, eventually};
+use crate::support::fleet::{Fleet, Node, eventually};
 use crate::support::torc;
 
 const NODES: usize = 10;
@@ -68,8 +68,7 @@ impl Scene {
         let peers = BTreeSet::from_iter(members.iter().map(|&member| self.fleet[member].peer));
         let mut ranges = Vec::new();
         for &member in &members[1..] {
-            let url = format!("http://{}/node", self.fleet[member].client);
-            let report: Report = reqwest::get(url).await.unwrap().json().await.unwrap();
+            let report = report_of(&self.fleet[member]).await;
             let seats = report.seats.into_iter().filter(|seat| {
                 BTreeSet::from_iter(seat.members.iter().map(|(peer, _)| peer.address)) == peers
             });
@@ -184,6 +183,10 @@ impl Scene {
         assert!(state.await == ") T " || skipped.is_some(), "it never stopped: {}", recovery.said());
         recovery
     }
+}
+
+async fn report_of(node: &Node) -> Report {
+    reqwest::get(format!("http://{}/node", node.client)).await.unwrap().json().await.unwrap()
 }
 
 /// What one transaction writes, mostly in two segments.
@@ -337,8 +340,62 @@ mod as_root {
 
     use super::*;
 
+    /// Only the side that the recovery leaves out writes it.
+    const FAR_KEY: &str = "00far";
+
     fn nft(script: &str) {
         assert!(Command::new("nft").arg(script).status().unwrap().success());
+    }
+
+    fn cut(fleet: &Fleet, near: &[usize], far: &[usize]) {
+        let [ours, theirs] = [near, far]
+            .map(|side| Vec::from_iter(side.iter().map(|&it| fleet[it].peer.ip().to_string())).join(", "));
+        nft(&format!(
+            "add table ip cut; add chain ip cut in {{ type filter hook input priority 0; }}; \
+             add rule ip cut in ip saddr {{ {ours} }} ip daddr {{ {theirs} }} drop; \
+             add rule ip cut in ip saddr {{ {theirs} }} ip daddr {{ {ours} }} drop"
+        ));
+    }
+
+    /// Cuts the ring in halves, of which the second serves [`FAR_KEY`]. It begins with three members of that key's group.
+    async fn cut_off_a_majority(fleet: &Fleet) -> (Vec<usize>, Vec<usize>) {
+        eventually(async || {
+            let members = voters_among(fleet, &Vec::from_iter(0..NODES)).await;
+            if members.len() != 5 {
+                return Err(format!("{members:?} vote"));
+            }
+            let others = Vec::from_iter((0..NODES).filter(|number| !members.contains(number)));
+            let (near, far) =
+                ([&members[..2], &others[..3]].concat(), [&members[2..], &others[3..]].concat());
+            cut(fleet, &near, &far);
+
+            // The balancer may have taken the seat of one of the three just before the cut. Nothing else excuses a refusal.
+            let client = Client::new(fleet[far[0]].client);
+            let is_majority = eventually(async || {
+                let reply = client.call(Transport::Grpc, &put(FAR_KEY, "")).await;
+                let is_majority = voters_among(fleet, &far[..3]).await.len() == 3;
+                if is_majority { reply.map(|_| true).map_err(|it| it.message) } else { Ok(false) }
+            });
+            if is_majority.await {
+                return Ok((near, far));
+            }
+            nft("delete table ip cut");
+            fleet.await_whole().await;
+            Err("the group had changed before the cut".to_owned())
+        })
+        .await
+    }
+
+    /// Those of these nodes that say that they vote on [`FAR_KEY`].
+    async fn voters_among(fleet: &Fleet, numbers: &[usize]) -> Vec<usize> {
+        let mut voters = Vec::new();
+        for &number in numbers {
+            let seats = report_of(&fleet[number]).await.seats;
+            if seats.iter().any(|seat| seat.voting && seat.range.contains(FAR_KEY.as_bytes())) {
+                voters.push(number);
+            }
+        }
+        voters
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -346,19 +403,7 @@ mod as_root {
         Sandbox::enter().unwrap();
         let mut scene = Scene::under_load().await;
         scene.spread_out_group().await;
-        let first_group =
-            async || Some(scene.fleet.members()).filter(|it| it.len() == 5).ok_or("it moves".into());
-        let members = eventually(first_group).await;
-        let others = Vec::from_iter((0..NODES).filter(|number| !members.contains(number)));
-        let (near, far) = ([&members[..2], &others[..3]].concat(), [&members[2..], &others[3..]].concat());
-        let [ours, theirs] = [&near, &far].map(|side| {
-            Vec::from_iter(side.iter().map(|&it| scene.fleet[it].peer.ip().to_string())).join(", ")
-        });
-        nft(&format!(
-            "add table ip cut; add chain ip cut in {{ type filter hook input priority 0; }}; \
-             add rule ip cut in ip saddr {{ {ours} }} ip daddr {{ {theirs} }} drop; \
-             add rule ip cut in ip saddr {{ {theirs} }} ip daddr {{ {ours} }} drop"
-        ));
+        let (near, far) = cut_off_a_majority(&scene.fleet).await;
 
         // The operator is not to see the far side, which then goes on serving.
         far.iter().for_each(|&number| scene.fleet[number].signal(Signal::SIGSTOP));
@@ -366,19 +411,19 @@ mod as_root {
         let recovery = scene.recover_at(scene.fleet[near[0]].client, &flags, SEALING, 0).await;
         far.iter().for_each(|&number| scene.fleet[number].signal(Signal::SIGCONT));
         assert!(recovery.finish().await.unwrap().contains("LOST"));
-        let (client, write) = (Client::new(scene.fleet[far[0]].client), put("00far", ""));
+        let (client, write) = (Client::new(scene.fleet[far[0]].client), put(FAR_KEY, ""));
         let written =
             eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message));
         let new_era = revision_of(&written.await) + LEAP.as_micros() as i64 / 2;
 
         nft("delete table ip cut");
-        for &number in &members[2..] {
+        for &number in &far[..3] {
             assert_eq!(scene.fleet[number].ended().await.code(), Some(5));
         }
         // Those of them that hold nothing follow into the new era.
-        scene.fleet.kill(others[3..].iter().copied()).await;
+        scene.fleet.kill(far[3..].iter().copied()).await;
         let listing = scene.listing().await;
-        assert!(!listing.contains_key(&b"00far"[..]));
+        assert!(!listing.contains_key(FAR_KEY.as_bytes()));
         let acknowledged = scene.acknowledged.lock().unwrap();
         assert!(acknowledged.values().any(|&revision| revision > new_era));
         for (&name, &revision) in acknowledged.iter().filter(|&(_, &revision)| revision > new_era) {

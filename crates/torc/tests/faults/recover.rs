@@ -54,7 +54,7 @@ async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
     Receipts::collect(&fleet).await;
     let (succeeded, said) = recover(&fleet, "");
     assert!(succeeded && said.contains("nothing to recover"), "{said}");
-    let members = fleet.members();
+    let members = fleet.await_members().await;
     fleet.kill(members[..3].iter().copied()).await;
 
     let (succeeded, said) = recover(&fleet, "no");
@@ -209,7 +209,7 @@ fn whoever_types_the_flag_that_chose_a_group_is_told_what_to_do() {
 async fn keys_without_any_replica_begin_again_only_if_that_is_asked_for_and_confirmed() {
     let mut fleet = Fleet::found(10).await;
     Receipts::collect(&fleet).await;
-    let members = fleet.members();
+    let members = fleet.await_members().await;
     fleet.kill(members).await;
 
     let (succeeded, said) = recover(&fleet, "recover");

@@ -23,7 +23,7 @@ async fn keep_pausing(process: Pid) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_node_that_stays_slow_gives_up_its_seats_and_its_clients_until_it_is_well() {
     let fleet = Fleet::found_with(9, &["--sick-after-secs=3"]).await;
-    let number = *fleet.members().last().unwrap();
+    let number = *fleet.await_members().await.last().unwrap();
     let victim = &fleet[number];
     let well = &fleet[(number + 1) % 9];
     let health = format!("http://{}/health", victim.client);

@@ -98,7 +98,7 @@ async fn three_members_die_before_one_copy_has_ended_and_nothing_is_lost() {
     let mut ring = SlowRing::found().await;
     let receipts = Receipts::default();
     let mut writers = receipts.keep_writing(&ring.fleet);
-    let members = ring.fleet.members();
+    let members = ring.fleet.await_members().await;
     // At most two seats are thin, so the third stays empty until its copy ends.
     for (dead, thin) in [(1, 1), (2, 2), (3, 2)] {
         ring.fleet.kill([members[dead - 1]]).await;
@@ -122,7 +122,7 @@ async fn three_members_die_before_one_copy_has_ended_and_nothing_is_lost() {
 #[tokio::test]
 async fn a_thin_member_alone_needs_a_separate_consent_and_its_holder_brings_the_older_data_back() {
     let mut ring = SlowRing::found().await;
-    let members = ring.fleet.members();
+    let members = ring.fleet.await_members().await;
     let holder = members[0];
     ring.await_resolved(&members).await;
     ring.fleet.kill([holder]).await;

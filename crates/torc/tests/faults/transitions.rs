@@ -16,7 +16,7 @@ async fn an_eviction_is_logged_with_its_reason_and_routine_changes_only_for_debu
     let mut fleet = Fleet::found_with(6, &["--log-level=debug"]).await;
     await_line(&fleet, &["DEBUG", "view_chosen", "because of founding"]).await;
 
-    let victim = fleet.members()[1];
+    let victim = fleet.await_members().await[1];
     let evicted = format!("evicted {}", fleet[victim].peer);
     fleet.kill([victim]).await;
     await_line(&fleet, &["INFO", "member_evicted", &evicted, "the failure detector suspects it"]).await;

@@ -25,7 +25,7 @@ async fn leave_the_members_waiting(fleet: &mut Fleet) -> Vec<usize> {
     // It takes the spare about a second to become their witness, and longer on a busy machine.
     for attempt in 1..=5 {
         tokio::time::sleep(Duration::from_secs(3 * attempt)).await;
-        let members = fleet.members();
+        let members = fleet.await_members().await;
         fleet.kill(0..NODES).await;
         members.iter().for_each(|&member| fleet.start_after_power_cut(member));
         let endings =

@@ -16,6 +16,8 @@ use torc_tls::Flags;
 use super::{TIMEOUT, TORC, free_ports, torc, with_hosts};
 
 const REPLICAS: usize = 5;
+/// Several of the ticks at which nodes split segments and offer seats.
+const REST: Duration = Duration::from_secs(2);
 
 /// Tries until it succeeds. The last error tells why a test gave up.
 pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) -> T {
@@ -198,11 +200,35 @@ impl Fleet {
         assert!(output.status.success(), "{output:?}");
     }
 
-    /// The nodes that vote on the first segment.
+    /// The nodes that vote on the first segment. While a seat moves, they are fewer than five.
     pub fn members(&self) -> Vec<usize> {
         let members: Vec<SocketAddr> =
             serde_json::from_value(self.status()["segments"][0]["members"].clone()).unwrap_or_default();
         self.nodes.iter().filter(|node| members.contains(&node.client)).map(|node| node.number).collect()
+    }
+
+    /// Waits until the first segment has five members that vote, and gives those.
+    pub async fn await_members(&self) -> Vec<usize> {
+        eventually(async || match self.members() {
+            members if members.len() == REPLICAS => Ok(members),
+            members => Err(format!("only {members:?} vote: {:#}", self.status())),
+        })
+        .await
+    }
+
+    /// Waits until the ring is whole, and its segments have stopped splitting and moving. Gives those.
+    pub async fn await_rest(&self) -> Vec<Value> {
+        let segments = || self.status()["segments"].as_array().cloned().unwrap_or_default();
+        let view = |segment: &Value| ["start", "epoch", "members"].map(|field| segment[field].clone());
+        eventually(async || {
+            self.await_whole().await;
+            let before = segments();
+            tokio::time::sleep(REST).await;
+            let after = segments();
+            let is_at_rest = !after.is_empty() && before.iter().map(view).eq(after.iter().map(view));
+            if is_at_rest { Ok(after) } else { Err(format!("{before:?} have become {after:?}")) }
+        })
+        .await
     }
 
     /// Waits until the running nodes are one ring, and every segment has all its members.
@@ -274,8 +300,14 @@ impl Node {
         self.machine.pid().unwrap()
     }
 
+    /// After SIGSTOP it returns only once every thread has stopped. Until then the node still answers.
     pub fn signal(&self, signal: Signal) {
         self.machine.signal(signal).unwrap();
+        let sent = Instant::now();
+        while signal == Signal::SIGSTOP && !self.is_paused() {
+            assert!(sent.elapsed() < TIMEOUT, "node{} does not pause", self.number);
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Waits for the process to end.

@@ -137,6 +137,9 @@ fn search_accepts(history: &[Operation]) -> bool {
 fn damage(history: &mut [Operation], rng: &mut SmallRng) {
     let operation = &mut history[rng.random_range(0..history.len())];
     let Outcome::Answered(response) = &mut operation.outcome else { return };
+    if response.answers.is_empty() {
+        return;
+    }
     let position = rng.random_range(0..response.answers.len());
     match (rng.random_range(0..7), &mut response.answers[position]) {
         (0, _) => operation.outcome = Outcome::Refused,

@@ -54,7 +54,9 @@ pub fn the_rows_go_while_a_replica_still_lacks_the_drop(casting: Casting) -> Sta
         ring.node(a).is_some_and(|node| node.newest_version(&"k".into()).is_none())
     });
     assert!(is_gone, "the room has not come back");
-    stage.run_for(12 * SECOND);
+    // This ends the known run of tombstones, which would otherwise speak for the drop.
+    stage.put(a, "k1");
+    stage.run_for(SECOND);
     stage.without(b, |stage| _ = stage.ask(c, Request::of([scan()])));
     stage
 }

@@ -8,9 +8,16 @@ use crate::types::store::{Miss, Visitor};
 use crate::types::{Change, Direction, End, Head, Key, KeyRange, Store, Table, Timestamp, Value};
 
 pub(crate) struct Masked<'a> {
-    pub(super) store: &'a dyn Store,
-    pub(super) tombstones: &'a RangeTombstones,
-    pub(super) at: Timestamp,
+    store: &'a dyn Store,
+    tombstones: &'a RangeTombstones,
+    at: Timestamp,
+}
+
+impl RangeTombstones {
+    /// The store as a reader at `at` must see it.
+    pub fn mask<'a>(&'a self, store: &'a dyn Store, at: Timestamp) -> Masked<'a> {
+        Masked { store, tombstones: self, at }
+    }
 }
 
 impl Masked<'_> {

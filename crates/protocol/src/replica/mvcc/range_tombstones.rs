@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::masked::Masked;
 use super::run_table::{RunTable, SavedRun};
 use crate::types::{Change, Direction, Key, KeyRange, Ranged, Store, Timestamp};
 use crate::wire::{RangeTombstone, Version};
@@ -44,11 +43,6 @@ pub(crate) struct RangeTombstones(RunTable<DroppedRange>);
 impl RangeTombstones {
     pub fn load(store: &dyn Store) -> Self {
         Self(RunTable::load(store))
-    }
-
-    /// The store as a reader at `at` must see it.
-    pub fn mask<'a>(&'a self, store: &'a dyn Store, at: Timestamp) -> Masked<'a> {
-        Masked { store, tombstones: self, at }
     }
 
     /// What a reader at `at` must see instead of the key's version, which was `written` then, if that is hidden.

@@ -9,16 +9,21 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::mpsc;
 use torc_bench::Progress;
+use torc_bulk::Sizes;
 use torc_protocol::keys::KeyRange;
 
 use super::archive::{FolderReader, Manifest, Origin, Summary};
+use super::part::Part;
 use super::series::Overlay;
-use super::{Page, archive};
+use super::{Page, Pair, Tally, archive};
 
-const PAGES_AHEAD: usize = 2;
+const PAGES_AHEAD: usize = 1;
+/// A page of an empty range is loaded as one piece.
+pub const PAGE_BYTES: usize = 4 << 20;
+pub const LANES: usize = 16;
 
 pub enum Reader {
     Stream(Box<archive::Reader<BufReader<Box<dyn Read + Send>>>>),
@@ -54,6 +59,10 @@ impl Reader {
         }
     }
 
+    fn pages(mut self, wanted: KeyRange) -> impl Pages {
+        move || self.next_page(&wanted).context("cannot read the backup")
+    }
+
     pub fn next_page(&mut self, wanted: &KeyRange) -> Result<Option<Page>> {
         match self {
             Self::Stream(reader) => reader.next_page(wanted),
@@ -77,14 +86,7 @@ pub struct Input {
 impl Input {
     /// `-` is the standard input. Without `is_read_again`, a pipe is not copied, and can be read only once.
     pub fn open(path: &Path, is_read_again: bool) -> Result<Self> {
-        let (name, file) = if path == Path::new("-") {
-            ensure!(!io::stdin().is_terminal(), "the standard input is a terminal, and not a backup");
-            ("the standard input".to_owned(), io::stdin().as_fd().try_clone_to_owned()?.into())
-        } else {
-            let name = path.display().to_string();
-            let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
-            (name, file)
-        };
+        let (name, file) = open_file(path)?;
         let metadata = file.metadata()?;
         let manifest = metadata.is_dir().then(|| Manifest::read(path)).transpose()?;
         if metadata.is_file() || metadata.is_dir() || !is_read_again {
@@ -111,45 +113,109 @@ impl Input {
         Ok(Reader::Stream(archive::Reader::begin(BufReader::new(source))?.into()))
     }
 
-    /// Reads to the end, and gives the number of keys that are `wanted`. Of a folder it reads only the files with those.
-    pub fn check(&self, reader: &mut Reader, wanted: &KeyRange) -> Result<u64> {
+    /// Reads to the end, and gives the number and the sizes of the keys that are `wanted`. Of a folder it reads only the files with those.
+    pub fn check(&self, reader: &mut Reader, wanted: &KeyRange) -> Result<(u64, Sizes)> {
         let length = match &self.manifest {
             Some(manifest) => Some(manifest.files(wanted)?.iter().map(|file| file.length).sum()),
             None => self.length,
         };
         let progress = length.map_or_else(|| Progress::without_end("check"), |it| Progress::new("check", it));
-        let mut keys = 0;
+        let (mut keys, mut sizes) = (0, Sizes::default());
         while let Some(page) = reader.next_page(wanted)? {
             keys += page.pairs.len() as u64;
+            page.pairs.iter().for_each(|pair| sizes.add(&pair.key, pair.size() as u64));
             progress.show(reader.position(), String::new());
         }
         progress.finish(String::new());
-        Ok(keys)
+        Ok((keys, sizes))
     }
 }
 
-/// Reads on a thread of its own, so that a slow pipe does not hold up the calls that are under way.
+/// Also gives a name for it. `-` is the standard input.
+pub fn open_file(path: &Path) -> Result<(String, File)> {
+    if path == Path::new("-") {
+        ensure!(!io::stdin().is_terminal(), "the standard input is a terminal, and not a file");
+        return Ok(("the standard input".to_owned(), io::stdin().as_fd().try_clone_to_owned()?.into()));
+    }
+    let name = path.display().to_string();
+    let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+    Ok((name, file))
+}
+
+/// Gives a page at each call, until none is left.
+pub trait Pages: FnMut() -> Result<Option<Page>> + Send + 'static {}
+
+impl<F: FnMut() -> Result<Option<Page>> + Send + 'static> Pages for F {}
+
+/// In the order in which the backup has them.
 pub fn pages(
-    mut reader: Reader,
+    reader: Reader,
     changes: Option<Arc<Overlay>>,
     wanted: &KeyRange,
 ) -> impl Stream<Item = Result<Page>> + use<> {
-    let (sender, mut receiver) = mpsc::channel(PAGES_AHEAD);
-    let wanted = wanted.clone();
+    on_own_thread(with_changes(reader.pages(wanted.clone()), changes))
+}
+
+/// In the order and the size in which a ring takes them fastest.
+pub fn pages_to_load(
+    reader: Reader,
+    changes: Option<Arc<Overlay>>,
+    wanted: &KeyRange,
+) -> impl Stream<Item = Result<Page>> + use<> {
+    let Reader::Folder(folder) = reader else { return pages(reader, changes, wanted).left_stream() };
+    let ranges = folder.manifest.ranges_in(wanted);
+    let lanes = (1..=LANES).filter_map(move |number| Part { number, of: LANES }.of_ranges(ranges.clone()));
+    let read = move |range| {
+        let reader = Reader::Folder(FolderReader::new(folder.manifest.clone()).into());
+        on_own_thread(joined(with_changes(reader.pages(range), changes.clone())))
+    };
+    in_lanes(lanes, read).right_stream()
+}
+
+/// Reads all the ranges at once, and takes their pages in turn. Those that are under way then go to different groups.
+pub fn in_lanes<S: Stream<Item = Result<Page>> + Unpin>(
+    ranges: impl Iterator<Item = KeyRange>,
+    read: impl Fn(KeyRange) -> S,
+) -> stream::SelectAll<S> {
+    stream::select_all(ranges.map(read))
+}
+
+pub fn with_changes(mut next_page: impl Pages, changes: Option<Arc<Overlay>>) -> impl Pages {
     let mut unchanged = None;
-    let mut next_page = move || {
-        let Some(changes) = &changes else { return reader.next_page(&wanted) };
+    move || {
+        let Some(changes) = &changes else { return next_page() };
         if unchanged.is_none() {
-            unchanged = reader.next_page(&wanted)?;
+            unchanged = next_page()?;
         }
         let Some(page) = unchanged.take() else { return Ok(None) };
         let (changed, rest) = changes.apply(page)?;
         unchanged = rest;
         Ok(Some(changed))
-    };
+    }
+}
+
+/// Makes large pages of small ones that come in key order.
+fn joined(mut next_page: impl Pages) -> impl Pages {
+    move || {
+        let Some(mut page) = next_page()? else { return Ok(None) };
+        while Tally::of(&page.pairs).bytes as usize + page.pairs.len() * size_of::<Pair>()
+            < PAGE_BYTES * 3 / 4
+            && let Some(next) = next_page()?
+        {
+            ensure!(page.range.end.key() == Some(&next.range.start), "the backup's pages are out of order");
+            page.range.end = next.range.end;
+            page.pairs.extend(next.pairs);
+        }
+        Ok(Some(page))
+    }
+}
+
+/// So that a slow pipe does not hold up the calls that are under way.
+pub fn on_own_thread<P: Pages>(mut next_page: P) -> impl Stream<Item = Result<Page>> + Unpin + use<P> {
+    let (sender, mut receiver) = mpsc::channel(PAGES_AHEAD);
     thread::spawn(move || {
         let last = loop {
-            match next_page().context("cannot read the backup") {
+            match next_page() {
                 Ok(Some(page)) if !sender.is_closed() => _ = sender.blocking_send(Ok(Some(page))),
                 last => break last,
             }

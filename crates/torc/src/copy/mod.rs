@@ -12,8 +12,10 @@ pub mod dump;
 mod fetch;
 mod full;
 pub mod import;
+mod import_lines;
 mod input;
 mod json_lines;
+mod lines_file;
 mod loader;
 mod names;
 mod nodes;
@@ -25,16 +27,19 @@ mod report;
 pub mod restore;
 mod selection;
 mod series;
+mod spreading;
 mod store;
 mod to_folder;
 
 use std::fmt;
 use std::ops::AddAssign;
 
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use indicatif::{HumanBytes, HumanCount};
 use serde::{Deserialize, Serialize};
 use torc_etcd_api::pb;
+use torc_protocol::api::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use torc_protocol::keys::KeyRange;
 
 /// A range of keys, and all that it holds, in key order.
@@ -59,6 +64,23 @@ struct Pair {
 impl Pair {
     fn size(&self) -> usize {
         self.key.len() + self.value.len()
+    }
+
+    /// Fails if no ring would take it.
+    fn check(&self) -> Result<()> {
+        ensure!(!self.key.is_empty(), "the key is empty");
+        ensure!(
+            self.key.len() <= MAX_KEY_BYTES,
+            "a key has {} bytes, and the limit is {MAX_KEY_BYTES}",
+            self.key.len()
+        );
+        ensure!(
+            self.value.len() <= MAX_VALUE_BYTES,
+            "the value of {} has {} bytes, and the limit is {MAX_VALUE_BYTES}",
+            selection::quote(&self.key),
+            self.value.len()
+        );
+        Ok(())
     }
 }
 

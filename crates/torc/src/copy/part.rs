@@ -4,6 +4,9 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
+use torc_bulk::Sizes;
+use torc_protocol::keys::KeyRange;
+
 /// Written as `2/3`, for the second of three.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Part {
@@ -17,6 +20,16 @@ impl Part {
     /// Its run of so many pieces of work. If those are ranges in key order, a part is thus one range.
     pub fn share(self, count: usize) -> Range<usize> {
         (self.number - 1) * count / self.of..self.number * count / self.of
+    }
+
+    /// Its run of some neighbouring ranges. With more parts than ranges, some parts have none.
+    pub fn of_ranges(self, ranges: Vec<KeyRange>) -> Option<KeyRange> {
+        let own = &ranges[self.share(ranges.len())];
+        Some(own.first()?.hull(own.last()?))
+    }
+
+    pub fn of_bytes(self, sizes: &Sizes, range: &KeyRange) -> Option<KeyRange> {
+        self.of_ranges(sizes.divide(range, self.of).into_iter().map(|run| run.range).collect())
     }
 }
 

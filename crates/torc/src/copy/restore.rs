@@ -6,11 +6,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use torc_bench::Progress;
+use torc_bulk::Sizes;
 use torc_protocol::keys::KeyRange;
 
 use super::archive::Summary;
-use super::input::{Input, Reader, pages};
+use super::input::{Input, Reader, pages_to_load};
 use super::loader::{self, Loader, Mode};
+use super::part::Part;
 use super::selection::{Selection, describe};
 use super::series::{Moment, Overlay, Past, check_folder};
 use crate::confirm::confirm;
@@ -37,7 +39,7 @@ pub struct Args {
     // that two sets of data are not mixed by mistake. Turn it on to resume, or to fill a ring that is in use.
     // See journal/backup.md.
     /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
-    #[arg(long)]
+    #[arg(long, visible_alias = "resume")]
     missing_only: bool,
     // Undoes damage without emptying the range first, and writes only the keys that differ. It is off because
     // it discards later work. Turn it on to put a prefix back. The gain was not measured. See
@@ -70,6 +72,11 @@ pub struct Args {
     /// Write pages as they arrive, without first checking the whole backup. A pipe then needs no room on disk
     #[arg(long)]
     streaming: bool,
+    // Lets the speed grow with the ring. It is off because one machine suffices for a small one. See
+    // journal/presplitting.md.
+    /// Do only the Kth of N parts, so that N machines can share the job
+    #[arg(long, value_name = "K/N", conflicts_with = "streaming")]
+    part: Option<Part>,
     #[command(flatten)]
     target: loader::Args,
 }
@@ -101,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut input = Input::open(&file, !args.check && !args.streaming)?;
     let refused = format!("{} is refused, and nothing was written", input.name);
     let mut reader = input.reader().context(refused.clone())?;
-    let wanted = selected.unwrap_or_else(|| reader.range().clone());
+    let mut wanted = selected.unwrap_or_else(|| reader.range().clone());
     // Outside its range a backup has no keys, and an overwrite must not take that for their absence.
     ensure!(
         reader.range().covers(&wanted),
@@ -109,6 +116,27 @@ pub async fn run(args: Args) -> Result<()> {
         describe(reader.range()),
         describe(&wanted)
     );
+    let part = args.part.unwrap_or(Part::WHOLE);
+    ensure!(
+        part == Part::WHOLE || past.is_none() || args.moment.is_given(),
+        "all parts must restore the same moment, so --part needs --until or --until-revision"
+    );
+    let mut checked = None;
+    if part != Part::WHOLE {
+        let own = match &input.manifest {
+            Some(manifest) => part.of_ranges(manifest.ranges_in(&wanted)),
+            None => {
+                let (keys, sizes) = check(&input, reader, &wanted).context(refused.clone())?;
+                reader = input.reader()?;
+                part.of_bytes(&checked.insert((keys / part.of as u64, sizes)).1, &wanted)
+            }
+        };
+        let Some(own) = own else {
+            println!("The backup is too small for so many parts, and this one has nothing to do.");
+            return Ok(());
+        };
+        wanted = own;
+    }
     if args.check {
         let outcome = check(&input, reader, &wanted).context(refused).and_then(|_| match &past {
             Some(past) => past.read_changes(&wanted, None).map(|what| println!("{what}")),
@@ -123,11 +151,11 @@ pub async fn run(args: Args) -> Result<()> {
     let loader = Loader::connect(&args.target, args.mode()).await?;
     let glance = loader.check(&wanted, ADVICE).await?;
     let origin = reader.origin();
-    let mut keys = None;
-    if !args.streaming {
-        keys = Some(check(&input, reader, &wanted).context(refused)?);
+    if checked.is_none() && !args.streaming {
+        checked = Some(check(&input, reader, &wanted).context(refused)?);
         reader = input.reader()?;
     }
+    let (mut keys, sizes) = checked.unzip();
     let mut changes = None;
     if let Some(past) = past {
         let overlay = changes.insert(Arc::new(Overlay::new()?));
@@ -143,8 +171,9 @@ pub async fn run(args: Args) -> Result<()> {
 
     if args.dry_run || args.must_ask() {
         println!("Comparing {} with the ring.", describe(&wanted));
-        let plan =
-            loader.dry_run(pages(reader, changes.clone(), &wanted), progress("compare"), args.list).await?;
+        let plan = loader
+            .dry_run(pages_to_load(reader, changes.clone(), &wanted), progress("compare"), args.list)
+            .await?;
         print!("{plan}");
         if args.dry_run || plan.writes() == 0 {
             println!("Nothing was changed.");
@@ -154,13 +183,15 @@ pub async fn run(args: Args) -> Result<()> {
         reader = input.reader()?;
     }
     println!("Restoring {}.", describe(&wanted));
-    let report = loader.load(pages(reader, changes.clone(), &wanted), progress("restore")).await;
+    let segments = loader.segments(&wanted, &sizes.unwrap_or_default(), part);
+    let pages = pages_to_load(reader, changes.clone(), &wanted);
+    let report = loader.spread_and_load(segments, pages, || progress("restore")).await;
     report.context(STOPPED)?.conclude()
 }
 
-/// Reads the backup to its end, says what it is, and gives the number of its keys that are `wanted`.
-fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<u64> {
-    let keys = input.check(&mut reader, wanted)?;
+/// Reads the backup to its end, says what it is, and gives the number and the sizes of its keys that are `wanted`.
+fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<(u64, Sizes)> {
+    let checked = input.check(&mut reader, wanted)?;
     let Summary { revision, tally } = reader.summary().context("it has no end")?;
     if input.manifest.is_some() && wanted != reader.range() {
         println!(
@@ -174,5 +205,5 @@ fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<u64> {
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(origin.unix_seconds));
         println!("It is of {}, and was taken at {time}.", describe(reader.range()));
     }
-    Ok(keys)
+    Ok(checked)
 }

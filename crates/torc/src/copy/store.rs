@@ -56,7 +56,10 @@ impl Store {
 
     /// Also returns the ring's topology, unless the certificate is limited to prefixes and so may not see it.
     pub async fn of_ring(entrance: &Entrance) -> Result<(Self, Option<Topology>)> {
-        let caller = Caller::new(&entrance.certificates)?;
+        Self::through(Caller::new(&entrance.certificates)?, entrance).await
+    }
+
+    pub async fn through(caller: Caller, entrance: &Entrance) -> Result<(Self, Option<Topology>)> {
         let topology = match caller.topology(&entrance.endpoint).await {
             Ok(topology) => Some(topology),
             Err(error) if error.is::<Forbidden>() => None,
@@ -79,18 +82,34 @@ impl Store {
     }
 
     pub async fn txn(&self, txn: &pb::TxnRequest, name: Option<&str>) -> Result<pb::TxnResponse, Status> {
-        self.persist(async |node, patience| {
+        let is_load =
+            |op: &pb::RequestOp| matches!(op.request, Some(pb::request_op::Request::RequestLoad(_)));
+        let has_piece = txn.success.iter().any(is_load);
+        let call = async |node: &Rc<Node>, patience| {
             let mut request = with_deadline(txn, patience);
             if let Some(name) = name {
                 request
                     .metadata_mut()
                     .insert(REQUEST_ID.as_str(), name.parse().expect("a name is plain text"));
             }
-            let answer = node.kv().txn(request).await?.into_inner();
+            let mut kv = node.kv();
+            let answer = tokio::select! {
+                answer = kv.txn(request) => answer?.into_inner(),
+                () = self.falls_silent(node), if has_piece => return Err(Status::unavailable("the node is silent")),
+            };
             self.check_ring(node, answer.header).await?;
             Ok(answer)
-        })
-        .await
+        };
+        let patience = if has_piece { torc_bulk::DEADLINE } else { CALL_TIMEOUT };
+        self.persist_with(patience, call, async |address| self.nodes.await_sign_of_life(address).await).await
+    }
+
+    /// A piece may take minutes, which is too long to wait for a dead node.
+    async fn falls_silent(&self, node: &Node) {
+        sleep(CALL_TIMEOUT).await;
+        while timeout(CALL_TIMEOUT, self.nodes.await_sign_of_life(&node.address)).await.is_ok() {
+            sleep(CALL_TIMEOUT).await;
+        }
     }
 
     /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
@@ -171,7 +190,7 @@ impl Store {
     }
 
     /// For calls outside etcd's API; `call` is given a node's address, and must name the ring that it means.
-    pub async fn at_any_node(&self, call: impl AsyncFn(&str) -> Result<(), Status>) -> Result<(), Status> {
+    pub async fn at_any_node<T>(&self, call: impl AsyncFn(&str) -> Result<T, Status>) -> Result<T, Status> {
         self.persist(async |node, _| call(&node.address).await).await
     }
 
@@ -211,18 +230,19 @@ impl Store {
         &self,
         call: impl AsyncFn(&Rc<Node>, Duration) -> Result<T, Status>,
     ) -> Result<T, Status> {
-        self.persist_with(call, async |address| self.nodes.await_sign_of_life(address).await).await
+        self.persist_with(CALL_TIMEOUT, call, async |address| self.nodes.await_sign_of_life(address).await)
+            .await
     }
 
     /// A node seems dead if it gives no sign of life while others do. If none does, the command's own link may be full.
     async fn persist_with<T>(
         &self,
+        mut patience: Duration,
         call: impl AsyncFn(&Rc<Node>, Duration) -> Result<T, Status>,
         sign_of_life: impl AsyncFn(&str),
     ) -> Result<T, Status> {
         let began = Instant::now();
         let mut pause = FIRST_PAUSE;
-        let mut patience = CALL_TIMEOUT;
         loop {
             let node = self.nodes.choose();
             let attempted = Instant::now();
@@ -327,7 +347,7 @@ mod tests {
         };
         let began = Instant::now();
         for _ in 0..20 {
-            store.persist_with(call, answer).await.unwrap();
+            store.persist_with(CALL_TIMEOUT, call, answer).await.unwrap();
         }
         assert!(began.elapsed() < 12 * CALL_TIMEOUT, "{:?}", began.elapsed());
     }
@@ -338,6 +358,6 @@ mod tests {
             sleep(3 * CALL_TIMEOUT).await;
             Ok(())
         };
-        ring_of(64).persist_with(call, async |_| pending().await).await.unwrap();
+        ring_of(64).persist_with(CALL_TIMEOUT, call, async |_| pending().await).await.unwrap();
     }
 }

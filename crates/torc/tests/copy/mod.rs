@@ -10,6 +10,7 @@ mod leases;
 mod links;
 mod model;
 mod restore;
+mod shared_loads;
 mod taps;
 mod undo;
 

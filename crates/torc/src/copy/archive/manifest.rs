@@ -84,6 +84,11 @@ impl Manifest {
         divide(&self.range, &self.borders)
     }
 
+    /// Those that have to do with `wanted`, cut down to that.
+    pub fn ranges_in(&self, wanted: &KeyRange) -> Vec<KeyRange> {
+        self.ranges().filter(|range| range.overlaps(wanted)).map(|range| range.intersect(wanted)).collect()
+    }
+
     pub fn file_path(&self, index: usize) -> PathBuf {
         file_path(&self.folder, index)
     }

@@ -1,0 +1,80 @@
+//! `torc import FILE`: checks a whole file of JSON lines, and only then loads it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::StreamExt;
+use tokio::sync::oneshot;
+use torc_bench::Progress;
+use torc_protocol::keys::KeyRange;
+
+use super::Page;
+use super::input::{LANES, in_lanes, on_own_thread, with_changes};
+use super::lines_file::LinesFile;
+use super::loader::Loader;
+use super::output::stop_signal;
+use super::part::Part;
+use super::selection::describe;
+use super::series::Overlay;
+
+pub const ADVICE: &str = "--missing-only adds just the keys that it lacks, and so resumes an import";
+pub const STOPPED: &str = "stopped with only a part of the keys in the ring; \
+    once the following is mended, run it again with --missing-only";
+
+/// Without a `loader`, it only checks the file.
+pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Loader>) -> Result<()> {
+    let file = LinesFile::open(path)?;
+    let survey = file
+        .survey(selected)
+        .with_context(|| format!("{} is refused, and nothing was written", file.name))?;
+    let order = if survey.needs_sorting { "which have to be sorted" } else { "in order" };
+    println!("Every line of {} is valid: {}, {order}.", file.name, survey.tally);
+    let Some(loader) = loader else { return Ok(()) };
+    let Some(wanted) = survey.range.as_ref().and_then(|range| part.of_bytes(&survey.sizes, range)) else {
+        println!("There is nothing to import.");
+        return Ok(());
+    };
+    loader.check(&wanted, ADVICE).await?;
+    let sorted = if survey.needs_sorting { Some(sort(&file, &wanted).await?) } else { None };
+
+    let segments = loader.segments(&wanted, &survey.sizes, part);
+    let lanes = survey.sizes.divide(&wanted, segments.len().min(LANES)).into_iter().map(|lane| lane.range);
+    let pages = in_lanes(lanes, |range| match &sorted {
+        Some(sorted) => {
+            let mut empty = Some(Page { range, pairs: Vec::new() });
+            on_own_thread(with_changes(move || Ok(empty.take()), Some(sorted.clone()))).left_stream()
+        }
+        None => on_own_thread(file.pages(&survey, range)).right_stream(),
+    });
+    println!("Importing {}.", describe(&wanted));
+    let progress = || Progress::new("import", survey.tally.keys / part.of as u64);
+    let report = loader.spread_and_load(segments, pages, progress).await.context(STOPPED)?;
+    report.conclude()?;
+    if part == Part::WHOLE && report.steps() < survey.tally.keys {
+        println!(
+            "A later line with the same key replaced {} of the lines.",
+            survey.tally.keys - report.steps()
+        );
+    }
+    Ok(())
+}
+
+/// A signal must not leave the sorted keys behind, since they may fill much of a disk.
+async fn sort(file: &LinesFile, wanted: &KeyRange) -> Result<Arc<Overlay>> {
+    let stopped = stop_signal()?;
+    let sorted = Arc::new(Overlay::new()?);
+    let (sender, outcome) = oneshot::channel();
+    let (file, wanted, into) = (file.clone(), wanted.clone(), sorted.clone());
+    let sorter = thread::spawn(move || {
+        let outcome = file.sort_into(&into, &wanted, || sender.is_closed());
+        _ = sender.send(outcome);
+    });
+    let outcome = tokio::select! {
+        outcome = outcome => outcome?,
+        how = stopped => Err(anyhow!("it was {how}, and nothing was written")),
+    };
+    _ = sorter.join();
+    outcome.map(|()| sorted)
+}

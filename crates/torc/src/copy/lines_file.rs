@@ -1,0 +1,251 @@
+//! A file of [JSON lines](super::json_lines) as a source of pages.
+//!
+//! It is checked to its end first. If its keys ascend, the pages then come straight from it. Otherwise they are sorted on disk.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use torc_bench::Progress;
+use torc_bulk::Sizes;
+use torc_protocol::api::MAX_VALUE_BYTES;
+use torc_protocol::keys::{End, Key, KeyRange};
+
+use super::archive::{Edit, Effect};
+use super::input::{PAGE_BYTES, open_file};
+use super::json_lines::parse_line;
+use super::series::Overlay;
+use super::{Page, Pair, Tally};
+
+/// JSON takes up to six bytes for each of a value's.
+const LONGEST_LINE: u64 = 7 * MAX_VALUE_BYTES as u64;
+const INDEX_ENTRIES: u64 = 8192;
+
+#[derive(Clone)]
+pub struct LinesFile {
+    pub name: String,
+    file: Arc<File>,
+}
+
+/// Of the lines with wanted keys.
+#[derive(Default)]
+pub struct Survey {
+    pub tally: Tally,
+    pub sizes: Sizes,
+    /// From the lowest key to the highest.
+    pub range: Option<KeyRange>,
+    /// Whether the keys fail to ascend somewhere, or one comes twice.
+    pub needs_sorting: bool,
+    /// Some keys, each with the offset of its line.
+    index: Vec<(Key, u64)>,
+}
+
+impl LinesFile {
+    /// `-` is the standard input. A pipe is copied to a temporary file, as is text with a byte order mark.
+    pub fn open(path: &Path) -> Result<Self> {
+        let (name, file) = open_file(path)?;
+        let metadata = file.metadata()?;
+        ensure!(!metadata.is_dir(), "{name} is a folder; if it is a backup, use `torc restore`");
+        let mut first = [0];
+        if metadata.is_file() && file.read_at(&mut first, 0).is_ok() && first.is_ascii() {
+            return Ok(Self { name, file: file.into() });
+        }
+        let copy = || -> io::Result<File> {
+            let mut copy = tempfile::tempfile()?;
+            let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
+            io::copy(&mut text, &mut copy)?;
+            Ok(copy)
+        };
+        let copy = copy().with_context(|| format!("cannot copy {name} to the temporary folder, TMPDIR"))?;
+        Ok(Self { name, file: copy.into() })
+    }
+
+    /// Checks every line, wanted or not.
+    pub fn survey(&self, wanted: &KeyRange) -> Result<Survey> {
+        let spacing = self.file.metadata()?.len() / INDEX_ENTRIES;
+        let mut survey = Survey::default();
+        let mut ends = None;
+        self.read_all("check", wanted, |pair, offset| {
+            survey.needs_sorting |= ends.as_ref().is_some_and(|(_, highest)| pair.key <= *highest);
+            let (lowest, highest) = ends.take().unwrap_or_else(|| (pair.key.clone(), pair.key.clone()));
+            ends = Some((pair.key.clone().min(lowest), pair.key.clone().max(highest)));
+            survey.tally += Tally::of(std::slice::from_ref(&pair));
+            survey.sizes.add(&pair.key, pair.size() as u64);
+            if survey.index.last().is_none_or(|(_, last)| offset - last > spacing) {
+                survey.index.push((pair.key.into(), offset));
+            }
+            Ok(())
+        })?;
+        survey.range =
+            ends.map(|(lowest, highest)| KeyRange::single(&lowest).hull(&KeyRange::single(&highest)));
+        Ok(survey)
+    }
+
+    /// Of several lines with one key, the last one stays.
+    pub fn sort_into(
+        &self,
+        sorted: &Overlay,
+        wanted: &KeyRange,
+        is_stopped: impl Fn() -> bool,
+    ) -> Result<()> {
+        self.read_all("sort", wanted, |Pair { key, value }, _| {
+            ensure!(!is_stopped(), "it was stopped");
+            sorted.add(Edit { revision: 0, key, effect: Effect::Put(value) })
+        })
+    }
+
+    fn read_all(
+        &self,
+        label: &'static str,
+        wanted: &KeyRange,
+        mut take: impl FnMut(Pair, u64) -> Result<()>,
+    ) -> Result<()> {
+        let progress = Progress::new(label, self.file.metadata()?.len());
+        let mut lines = self.lines_from(0);
+        while let Some((pair, offset)) = lines.next().with_context(|| format!("line {}", lines.count))? {
+            if lines.count.is_multiple_of(256) {
+                progress.show(offset, String::new());
+            }
+            if wanted.contains(&pair.key) {
+                take(pair, offset)?;
+            }
+        }
+        progress.finish(String::new());
+        Ok(())
+    }
+
+    /// Gives one page of `range` at each call, if the file needs no sorting.
+    pub fn pages(&self, survey: &Survey, range: KeyRange) -> impl FnMut() -> Result<Option<Page>> + use<> {
+        let below = survey.index.partition_point(|(key, _)| *key <= range.start);
+        let mut lines = self.lines_from(survey.index[below.saturating_sub(1)].1);
+        let surveyed = survey.range.clone().expect("it has keys");
+        let mut rest = Some(range);
+        let mut pairs: Vec<Pair> = Vec::new();
+        move || {
+            let Some(mut range) = rest.take() else { return Ok(None) };
+            let mut bytes = 0;
+            while let Some((pair, _)) = lines.next().context(CHANGED)? {
+                if !range.contains(&pair.key) {
+                    // The keys that are not wanted may be in any order.
+                    if surveyed.contains(&pair.key) && pair.key[..] > range.start[..] {
+                        break;
+                    }
+                    continue;
+                }
+                ensure!(pairs.last().is_none_or(|last| last.key < pair.key), CHANGED);
+                bytes += pair.size() + size_of::<Pair>();
+                if bytes > PAGE_BYTES && !pairs.is_empty() {
+                    let start = Key::from(pair.key.clone());
+                    let end = std::mem::replace(&mut range.end, End::Before(start.clone()));
+                    rest = Some(KeyRange { start, end });
+                    return Ok(Some(Page { range, pairs: std::mem::replace(&mut pairs, vec![pair]) }));
+                }
+                pairs.push(pair);
+            }
+            Ok(Some(Page { range, pairs: std::mem::take(&mut pairs) }))
+        }
+    }
+
+    fn lines_from(&self, offset: u64) -> Lines {
+        let reader = BufReader::with_capacity(256 << 10, Cursor { file: self.file.clone(), offset });
+        Lines { reader, offset, count: 0, line: Vec::new() }
+    }
+}
+
+const CHANGED: &str = "the file is no longer as it was when it was checked";
+
+struct Lines {
+    reader: BufReader<Cursor>,
+    offset: u64,
+    count: u64,
+    line: Vec<u8>,
+}
+
+impl Lines {
+    /// With the offset of its line.
+    fn next(&mut self) -> Result<Option<(Pair, u64)>> {
+        loop {
+            self.line.clear();
+            self.count += 1;
+            let length = self.reader.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut self.line)? as u64;
+            ensure!(length < LONGEST_LINE, "it is longer than any key and value can be");
+            if length == 0 {
+                return Ok(None);
+            }
+            self.offset += length;
+            if let Some(pair) = parse_line(&self.line)? {
+                return Ok(Some((pair, self.offset - length)));
+            }
+        }
+    }
+}
+
+/// A place of its own in a file that other threads read too.
+struct Cursor {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read_at(buffer, self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::copy::selection::EVERY_KEY;
+
+    fn file_of(bytes: &[u8]) -> LinesFile {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(bytes).unwrap();
+        LinesFile::open(file.path()).unwrap()
+    }
+
+    #[test]
+    fn a_file_reads_the_same_however_it_was_saved() {
+        let clean = "{\"key\":\"a\",\"value\":\"é\"}\n{\"key\":\"b\",\"value\":\"\"}\n";
+        let windows = format!("\u{feff}{}", clean.trim_end().replace('\n', " \r\n\r\n"));
+        let wide = Vec::from_iter(windows.encode_utf16().flat_map(u16::to_le_bytes));
+        for bytes in [clean.as_bytes(), windows.as_bytes(), &wide] {
+            let file = file_of(bytes);
+            let page = file.pages(&file.survey(&EVERY_KEY).unwrap(), EVERY_KEY)().unwrap().unwrap();
+            let pair =
+                |(key, value): (&'static str, &'static str)| Pair { key: key.into(), value: value.into() };
+            assert_eq!(page.pairs, [("a", "é"), ("b", "")].map(pair));
+        }
+        let complaint = file_of(format!("{clean}\n{{").as_bytes()).survey(&EVERY_KEY).err().unwrap();
+        assert_eq!(complaint.to_string(), "line 4");
+    }
+
+    #[test]
+    fn the_pages_of_all_lanes_have_each_wanted_key_once() {
+        let keys = Vec::from_iter((0..3000).map(|number| format!("m{number:04}")));
+        let line =
+            |key: &str, length| format!("{{\"key\":\"{key}\",\"value\":\"{}\"}}\n", "v".repeat(length));
+        let text =
+            String::from_iter(keys.iter().flat_map(|key| [line("z", 0), line(key, 5000), line("a", 0)]));
+        let file = file_of(text.as_bytes());
+        assert!(file.survey(&EVERY_KEY).unwrap().needs_sorting);
+        let survey = file.survey(&KeyRange::new("m", "n")).unwrap();
+        assert!(!survey.needs_sorting);
+        let mut pages = Vec::new();
+        for lane in survey.sizes.divide(survey.range.as_ref().unwrap(), 2) {
+            let mut next_page = file.pages(&survey, lane.range);
+            pages.extend(std::iter::from_fn(|| next_page().unwrap()));
+        }
+        assert_eq!(pages.len(), 4);
+        assert!(pages.is_sorted_by(|page, next| page.range.end.key() == Some(&next.range.start)));
+        assert!(pages.iter().all(|page| page.pairs.iter().all(|pair| page.range.contains(&pair.key))));
+        assert!(pages.into_iter().flat_map(|page| page.pairs).map(|pair| pair.key).eq(keys));
+    }
+}

@@ -106,6 +106,9 @@ pub struct Extras {
     /// So many nodes join, in the first two thirds of the day. Each must come to hold data
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1000))]
     pub grow: u16,
+    /// A job of torc's that begins with the day, as in --beside="import FILE". It is stopped if it outlasts the day
+    #[arg(long, value_name = "COMMAND")]
+    pub beside: Option<String>,
     /// Every node in turn is stopped and started again, once `torc safe-to-stop` allows it
     #[arg(long)]
     pub restart_all: bool,

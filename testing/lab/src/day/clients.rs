@@ -28,8 +28,20 @@ pub struct Clients {
     generators: Vec<Child>,
     /// A flood or a backup.
     other: Option<Child>,
+    /// The job of `--beside`.
+    job: Option<Child>,
     backups_done: u32,
     backed_up_bytes: Arc<AtomicU64>,
+}
+
+fn job_command(fleet: &Fleet, name: &str, line: &str) -> Result<Command> {
+    let endpoints = Vec::from_iter(fleet.ring.running().into_iter().map(|id| fleet.client(id).to_string()));
+    let mut command = at_site(fleet, 0, fleet.ring.settings.torc.clone(), name)?;
+    command
+        .args(words(line))
+        .args(["--endpoint", &endpoints.join(",")])
+        .args(fleet.ring.certificates().arguments());
+    Ok(command)
 }
 
 /// Those that all three generators have.
@@ -63,7 +75,8 @@ impl Clients {
             }
             generators.push(command.stdin(Stdio::piped()).spawn()?);
         }
-        let mut clients = Self { generators, other: None, backups_done: 0, backed_up_bytes: Arc::default() };
+        let mut clients =
+            Self { generators, other: None, job: None, backups_done: 0, backed_up_bytes: Arc::default() };
         while !SITE_NAMES.iter().all(|name| last_words(fleet, name) == "ready") {
             clients.ensure_running(fleet)?;
             sleep(POLL).await;
@@ -112,6 +125,13 @@ impl Clients {
         Ok(())
     }
 
+    pub fn begin_job_once(&mut self, fleet: &Fleet, line: &str) -> Result<()> {
+        if self.job.is_none() {
+            self.job = Some(job_command(fleet, "job", line)?.spawn()?);
+        }
+        Ok(())
+    }
+
     /// Begins another backup whenever one has ended. Returns how that one failed, if it did.
     pub fn keep_backing_up(&mut self, fleet: &Fleet) -> Result<Option<String>> {
         let mut failure = None;
@@ -121,12 +141,7 @@ impl Clients {
             Some(Some(_)) => failure = Some(last_words(fleet, "backup")),
             None => {}
         }
-        let endpoints =
-            Vec::from_iter(fleet.ring.running().into_iter().map(|id| fleet.client(id).to_string()));
-        let mut command = at_site(fleet, 0, fleet.ring.settings.torc.clone(), "backup")?;
-        command
-            .args(["backup", "-", "--endpoint", &endpoints.join(",")])
-            .args(fleet.ring.certificates().arguments());
+        let mut command = job_command(fleet, "backup", "backup -")?;
         let backup = self.other.insert(command.stdout(Stdio::piped()).spawn()?);
         let (mut output, bytes) = (backup.stdout.take().expect("it is piped"), self.backed_up_bytes.clone());
         tokio::spawn(async move {
@@ -155,7 +170,13 @@ impl Clients {
                 );
                 Some((note, report.is_correct()))
             }
-            None => None,
+            None => match self.job.take().as_mut().map(Child::try_wait).transpose()? {
+                Some(ended) => {
+                    let note = format!("The job last said: {}", last_words(fleet, "job"));
+                    Some((note, ended.is_none_or(|status| status.success())))
+                }
+                None => None,
+            },
         };
         let mut reports = Vec::new();
         for (generator, name) in self.generators.iter_mut().zip(SITE_NAMES) {

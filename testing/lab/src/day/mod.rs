@@ -100,6 +100,9 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         && elapsed < args.length()
     {
         trouble.act(fleet, elapsed).await?;
+        if let Some(line) = &args.extras.beside {
+            clients.begin_job_once(fleet, line)?;
+        }
         if args.day == Day::Backup
             && let Some(failure) = clients.keep_backing_up(fleet)?
         {

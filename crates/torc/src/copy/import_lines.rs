@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use torc_bench::Progress;
@@ -29,11 +29,13 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
     let survey = file
         .survey(selected)
         .with_context(|| format!("{} is refused, and nothing was written", file.name))?;
+    // An export that has failed leaves an empty file, which must not pass for a success.
+    ensure!(survey.tally.keys > 0, "{} has no keys to import", file.name);
     let order = if survey.needs_sorting { "which have to be sorted" } else { "in order" };
     println!("Every line of {} is valid: {}, {order}.", file.name, survey.tally);
     let Some(loader) = loader else { return Ok(()) };
     let Some(wanted) = survey.range.as_ref().and_then(|range| part.of_bytes(&survey.sizes, range)) else {
-        println!("There is nothing to import.");
+        println!("The file is too small for so many parts, and this one has nothing to do.");
         return Ok(());
     };
     loader.check(&wanted, ADVICE).await?;

@@ -92,7 +92,17 @@ impl OpenRequests {
         self.stuck -= usize::from(open.is_stuck);
         self.shared_pages -= usize::from(open.is_shared_page);
         self.bulk_bytes -= open.bulk_bytes;
-        for segment in open.segments {
+        self.free_places(open.segments);
+    }
+
+    /// For a write that has gone to a combiner. That has one batch in progress however many wait, and bounds its own queue.
+    pub fn leave_windows(&mut self, request: RequestId) {
+        let segments = self.requests.get_mut(&request).map(|open| std::mem::take(&mut open.segments));
+        self.free_places(segments.unwrap_or_default());
+    }
+
+    fn free_places(&mut self, segments: Segments) {
+        for segment in segments {
             if let Entry::Occupied(mut count) = self.in_segment.entry(segment) {
                 *count.get_mut() -= 1;
                 if *count.get() == 0 {

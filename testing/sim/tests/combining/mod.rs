@@ -249,3 +249,27 @@ fn so_does_an_add_that_reads_a_range_and_cannot_be_combined() {
     assert!(slowest.iter().all(|&it| it < 2 * SECOND), "{slowest:?}");
     adders.check_sum("a").unwrap();
 }
+
+#[test]
+fn wide_writers_that_collide_at_ever_different_keys_are_on_time() {
+    let mut adders = adders(1, None);
+    for number in 0..500_usize {
+        let keys =
+            (0..20).map(|place| put(&format!("m{:03}", (number * 37 + place * (1 + number % 11)) % 251)));
+        adders.send(if number < 200 { "first" } else { "later" }, Vec::from_iter(keys));
+        adders.run_for(SECOND / 100);
+    }
+    let slowest = ["first", "later"].map(|kind| adders.slowest(kind));
+    assert!(slowest[1] < ON_TIME, "{slowest:?}");
+}
+
+#[test]
+fn a_flood_of_adds_is_refused_without_effect_beyond_what_the_batches_take() {
+    let mut adders = adders(1, None);
+    find_combiner(&mut adders);
+    adders.add_for(SECOND / 2, 20_000, |_, _| {});
+    adders.check_sum("a").unwrap();
+    let refusals = Vec::from_iter(adders.ended.iter().filter_map(|call| call.result.as_ref().err()));
+    assert!(refusals.iter().all(|&&refusal| refusal == Refusal::Overloaded), "{refusals:?}");
+    assert!((1..6000).contains(&refusals.len()), "{} of 10,000 were refused", refusals.len());
+}

@@ -303,7 +303,16 @@ impl Combiner {
             Duration::from_millis(1) + cx.io.jitter(cx.peers.detector.slow_round_trip().min(longest) / 2);
         match failure {
             LockFailure::Conflict(Some(key)) if self.contended.only_key() != Some(&key) => {
-                self.queue.note_obstacle(now, KeyRange::single(&key), backoff, false)
+                // Outside a range, the lock may be one of hundreds that the batch of a neighbouring range holds.
+                let mut outside =
+                    ranges.iter().flat_map(|range| range.intersect(&CLIENT_KEYS).without(&self.contended));
+                let around = outside.find(|it| it.contains(&key) && self.contended.only_key().is_none());
+                self.queue.note_obstacle(
+                    now,
+                    around.unwrap_or_else(|| KeyRange::single(&key)),
+                    backoff,
+                    false,
+                )
             }
             LockFailure::NoMajority => {
                 ranges.into_iter().for_each(|range| self.queue.note_obstacle(now, range, longest, true))

@@ -50,7 +50,7 @@ impl Route {
             return None;
         }
         let Poll::Ready(view) = cx.view_of(&contended.start) else { return None };
-        let combiner = choose(cx, &view, contended.only_key().unwrap_or(&view.range.start))?;
+        let combiner = choose(cx, &view, common_prefix(&contended))?;
         if let Some(key) = collided_at.filter(|&it| Some(it) == key) {
             cx.peers.contended.note_conflict(now, key);
         }
@@ -60,7 +60,7 @@ impl Route {
 
 /// A member of the view, and so never a gateway. Every batch needs a stamp, so one at the sequencer's site is best. A mere doubt
 /// about it does not count, since other nodes would not share it, and two combiners are far slower than one.
-fn choose(cx: &Context, view: &View, name: &Key) -> Option<Sender> {
+fn choose(cx: &Context, view: &View, name: &[u8]) -> Option<Sender> {
     let (now, detector, appointment) = (cx.io.now, &cx.peers.detector, cx.io.appointments.best?);
     let has_fallen_silent = |node| {
         let found_at = cx.peers.contended.found_silent_at(node);
@@ -76,6 +76,12 @@ fn choose(cx: &Context, view: &View, name: &Key) -> Option<Sender> {
         (SiteDigest::of(&member.location.site) != appointment.site, xxh3_64_with_seed(name, member.peer.id.0))
     })?;
     Some(Sender { peer: detector.locate(now, chosen.peer), incarnation: chosen.incarnation })
+}
+
+/// It tells apart the ranges of one segment, and stays the same while their ends move a little.
+fn common_prefix(KeyRange { start, end }: &KeyRange) -> &[u8] {
+    let end = end.key().map_or(&[][..], |end| end);
+    &start[..start.iter().zip(end).take_while(|(one, other)| one == other).count()]
 }
 
 /// The smallest range with all of the sorted `keys` that clients can name.

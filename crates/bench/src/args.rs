@@ -58,6 +58,9 @@ pub struct Args {
     /// Requests in flight while loading and auditing [default: two for each endpoint, from 32 to 96]
     #[arg(long)]
     pub bulk_requests: Option<NonZero<usize>>,
+    /// The percentage of the unedited data that the audit reads back, in random stretches
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u32).range(..=100))]
+    pub audit_percent: u32,
     // Loads as an ordinary client would, into a range that nobody has split. It is off because that takes several times as
     // long. Turn it on to test how the ring keeps up with such a client. See journal/bulk-load.md.
     /// Load by ordinary transactions, as etcd is loaded, and not by bulk files

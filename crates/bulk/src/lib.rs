@@ -12,4 +12,5 @@ pub use piece::{Cutter, DEADLINE, Piece};
 pub use sizes::{Sizes, segment_bytes};
 pub use spread::{presplit, spread_and_load};
 pub use torc_protocol::bulk_file::BadFile;
+pub use torc_protocol::keys::KeyRange;
 pub use torc_protocol::presplit::{PlannedSegment, Presplit, Readiness};

@@ -54,6 +54,11 @@ impl Stream {
 
     /// From now on it sends only at the rate that other traffic leaves of its path.
     pub(crate) fn yielding(self) -> io::Result<Self> {
+        // Within one machine there is no link to share, and a busy receiver would pass for a queue.
+        let peer = self.socket().peer_addr()?.ip();
+        if peer.is_loopback() || peer == self.socket().local_addr()?.ip() {
+            return Ok(self);
+        }
         let pacer = Pacer::start(self.socket().as_fd().try_clone_to_owned()?);
         Ok(Self(self.0, Some(pacer)))
     }

@@ -54,6 +54,19 @@ impl Site {
         key
     }
 
+    /// For two records that follow each other among those of one share: whether no other share has a key between them.
+    pub fn are_adjacent(&self, one: Record, next: Record) -> bool {
+        use Listing::{Articles, Category, History, Links};
+        match (self.shape.layout, one.listing, next.listing) {
+            (Layout::ByArticle, Articles | History(_) | Links(_), Articles | History(_) | Links(_))
+            | (Layout::ByKind, History(_), History(_)) => true,
+            (Layout::ByKind, Articles | Links(_), _) | (_, Category(_) | History(_), _) => {
+                one.listing == next.listing
+            }
+            _ => false,
+        }
+    }
+
     pub fn place(&self, listing: Listing, position: u64) -> Place {
         let (name, owner, article) = match listing {
             Listing::Articles => ("article/", None, Some(position as u32)),

@@ -116,6 +116,7 @@ impl Site {
                 }
             })
             .collect();
+        members.iter_mut().for_each(Vec::shrink_to_fit);
         let mut busy_categories = category_by_size.ranked;
         busy_categories.truncate(if shape.bots { bots::BUSY_CATEGORIES } else { 0 });
         Self { prefix, shape, corpus: Corpus::new(rng), articles, members, busy_categories }

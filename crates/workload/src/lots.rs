@@ -6,8 +6,10 @@ use std::ops::Range;
 use super::{Layout, Listing, Record, Share, Site, Stamp};
 
 const RUN_ENTRIES: u32 = 1024;
-/// The mean sizes of values whose own would take too long to draw.
+/// The mean, since to draw each one's size would take too long.
 const REVISION_BYTES: usize = 500;
+/// A typical key, without the prefix.
+const KEY_BYTES: usize = 32;
 
 /// Neighbouring records of one listing, by their places in it.
 #[derive(Clone)]
@@ -27,7 +29,7 @@ pub struct Lot {
 impl Site {
     /// Roughly the length of all the keys and values that it begins with.
     pub fn first_bytes(&self) -> u64 {
-        self.weighed_runs().map(|(_, bytes)| bytes).sum()
+        self.runs().map(|run| self.bytes_of(&run)).sum()
     }
 
     /// The lots of all the shares cover the site's keys without a gap, and each share has about as many bytes.
@@ -35,9 +37,21 @@ impl Site {
         let total = self.first_bytes();
         let [from, to] =
             [0, 1].map(|next| total * u64::from(share.index() + next) / u64::from(share.count()));
+        self.cut(self.runs(), self.key_range(), from..to, bytes_of_a_lot)
+    }
+
+    /// Takes those of the runs in `whole` that begin within these bytes.
+    fn cut(
+        &self,
+        runs: impl Iterator<Item = Run>,
+        whole: Range<Vec<u8>>,
+        Range { start: from, end: to }: Range<u64>,
+        bytes_of_a_lot: u64,
+    ) -> Vec<Lot> {
         let count = (to - from).div_ceil(bytes_of_a_lot);
-        let (mut lots, mut offset, whole) = (Vec::<Lot>::new(), 0, self.key_range());
-        for (run, bytes) in self.weighed_runs() {
+        let (mut lots, mut offset) = (Vec::<Lot>::new(), 0);
+        for run in runs {
+            let bytes = self.bytes_of(&run);
             if offset >= from + (to - from) * lots.len() as u64 / count.max(1) {
                 let start = if offset == 0 { whole.start.clone() } else { self.key(self.first_of(&run)) };
                 lots.last_mut().into_iter().for_each(|last| last.keys.end.clone_from(&start));
@@ -53,6 +67,11 @@ impl Site {
             offset += bytes;
         }
         lots
+    }
+
+    /// Cuts a lot into equal parts of about so many bytes at most.
+    pub fn parts_of(&self, lot: &Lot, bytes_of_a_part: u64) -> impl Iterator<Item = Lot> {
+        self.cut(lot.runs.iter().cloned(), lot.keys.clone(), 0..lot.bytes, bytes_of_a_part).into_iter()
     }
 
     /// In key order.
@@ -77,16 +96,12 @@ impl Site {
         Record { listing, stamp }
     }
 
-    fn weighed_runs(&self) -> impl Iterator<Item = (Run, u64)> {
-        let key_bytes = self.key_at(Listing::History(0), 0).len();
-        self.runs().map(move |run| {
-            let value_bytes = match run.listing {
-                Listing::History(_) => REVISION_BYTES,
-                _ => self.value_bytes(self.first_of(&run)),
-            };
-            let bytes = (run.places.len() * (key_bytes + value_bytes)) as u64;
-            (run, bytes)
-        })
+    fn bytes_of(&self, run: &Run) -> u64 {
+        let value_bytes = match run.listing {
+            Listing::History(_) => REVISION_BYTES,
+            _ => self.value_bytes(self.first_of(run)),
+        };
+        (run.places.len() * (self.prefix.len() + KEY_BYTES + value_bytes)) as u64
     }
 
     /// In key order.

@@ -11,6 +11,8 @@ use super::{Anomaly, Flaw, Oracle};
 
 const STRETCH_ENTRIES: usize = 1_000;
 const STRETCH_BYTES: usize = 2 << 20;
+/// Each of more shares than this would read mostly the keys of others, and hold their records.
+const FEW_SHARES: u32 = 8;
 
 /// A range of keys, and all that it must hold of this process's articles.
 pub struct Stretch {
@@ -22,6 +24,9 @@ impl Oracle {
     /// Stretches that cover the site's key range without a gap, so that a stray key falls in one, except for
     /// those that lie wholly among other processes' keys.
     pub fn stretches(&self) -> Vec<Stretch> {
+        if self.share.count() > FEW_SHARES {
+            return self.own_stretches();
+        }
         let records = self.records();
         let batches = self.site.batches(&records, STRETCH_ENTRIES, STRETCH_BYTES);
         let Range { mut start, end } = self.site.key_range();
@@ -34,6 +39,21 @@ impl Oracle {
                 .then_some(Stretch { keys, records })
         };
         batches.iter().enumerate().filter_map(stretch).collect()
+    }
+
+    /// Stretches with hardly any other process's keys. A stray key between two of them goes unnoticed.
+    fn own_stretches(&self) -> Vec<Stretch> {
+        let (site, records) = (&self.site, self.records_among(self.own.clone()));
+        let stretch = |batch: &[Record]| {
+            let last = batch[batch.len() - 1];
+            // The next place in a history is where a refused edit would have left its trace.
+            let is_latest =
+                matches!(last.listing, Listing::History(it) if self.versions(it).latest() == last.stamp);
+            let end = if is_latest { site.key_at(last.listing, Listing::END) } else { site.key(last) };
+            Stretch { keys: site.key(batch[0])..[&end[..], &[0]].concat(), records: batch.to_vec() }
+        };
+        let runs = records.chunk_by(|&one, &next| site.are_adjacent(one, next));
+        runs.flat_map(|run| site.batches(run, STRETCH_ENTRIES, STRETCH_BYTES)).map(stretch).collect()
     }
 
     /// Every difference between what a stretch must hold and what a scan of it `found`.

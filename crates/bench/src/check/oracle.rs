@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::{Instant, UNIX_EPOCH};
 
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use torc_etcd_api::pb::KeyValue;
 use torc_workload::{Listing, Record, Share, Site, Stamp};
 
@@ -15,10 +15,11 @@ use super::{Anomaly, Counters, Flaw};
 pub struct Oracle {
     pub site: Site,
     pub counters: Counters,
-    share: Share,
+    pub(super) share: Share,
     /// The articles that no other process writes.
-    own: Range<u32>,
-    articles: Vec<Mutex<Versions>>,
+    pub(super) own: Range<u32>,
+    /// Most articles of a large site are never met, and have none.
+    articles: Vec<Mutex<Option<Box<Versions>>>>,
     /// Every known commit by its edit's number: what recent changes must hold.
     pub(super) commits: RwLock<BTreeMap<u64, Commit>>,
     /// Appends that may have been written, or may yet, and when each was sent.
@@ -30,8 +31,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(site: Site, share: Share) -> Self {
-        let loaded = |article| Stamp::loaded(article, site.article(article).loaded_version);
-        let articles = site.articles().map(|article| Mutex::new(Versions::new(loaded(article)))).collect();
+        let articles = site.articles().map(|_| Mutex::default()).collect();
         let (commits, open_appends, bots, last_edit, counters) = Default::default();
         let own = share.of(site.articles());
         let oracle = Self { own, site, counters, share, articles, commits, open_appends, bots, last_edit };
@@ -86,24 +86,32 @@ impl Oracle {
 
     /// Whether an edit of the article may have committed unseen, or may yet.
     pub fn is_in_doubt(&self, article: u32) -> bool {
-        self.versions(article).is_in_doubt()
+        self.articles[article as usize].lock().as_ref().is_some_and(|versions| versions.is_in_doubt())
     }
 
     /// What the store holds once no article is in doubt, in key order. Of other processes' articles, it is
     /// only what is known. A bot may have overwritten any entry of a busy category.
     pub fn records(&self) -> Vec<Record> {
+        self.records_among(self.site.articles())
+    }
+
+    /// Those that belong to the `wanted` articles.
+    pub(super) fn records_among(&self, wanted: Range<u32>) -> Vec<Record> {
         let site = &self.site;
         let latest = |listing, article| Record { listing, stamp: self.versions(article).latest() };
-        let articles = site.articles().map(|article| latest(Listing::Articles, article));
+        let articles = wanted.clone().map(|article| latest(Listing::Articles, article));
         let categories = site.categories().flat_map(|category| {
-            site.members(category).iter().map(move |&article| latest(Listing::Category(category), article))
+            site.members(category)
+                .iter()
+                .filter(|article| wanted.contains(article))
+                .map(move |&article| latest(Listing::Category(category), article))
         });
-        let histories = site.articles().flat_map(|article| {
+        let histories = wanted.clone().flat_map(|article| {
             let stamps = self.versions(article).history();
             stamps.into_iter().map(move |stamp| Record { listing: Listing::History(article), stamp })
         });
         let links = site.link_slots().flat_map(|slot| {
-            let links = site.articles().map(move |article| latest(Listing::Links(slot), article));
+            let links = wanted.clone().map(move |article| latest(Listing::Links(slot), article));
             links.filter(|&link| self.writes(link) > 0)
         });
         let mut records: Vec<_> = articles.chain(categories).chain(histories).chain(links).collect();
@@ -114,12 +122,15 @@ impl Oracle {
                 .map(|commit| Record { listing: Listing::Recent, stamp: commit.stamp }),
         );
         records.extend(self.past_records());
+        records.retain(|record| wanted.contains(&record.stamp.article));
         records.sort_unstable_by_key(|record| site.place(record.listing, record.position()));
         records
     }
 
-    pub(super) fn versions(&self, article: u32) -> MutexGuard<'_, Versions> {
-        self.articles[article as usize].lock()
+    pub(super) fn versions(&self, article: u32) -> MappedMutexGuard<'_, Versions> {
+        let loaded =
+            || Versions::new(Stamp::loaded(article, self.site.article(article).loaded_version)).into();
+        MutexGuard::map(self.articles[article as usize].lock(), |it| &mut **it.get_or_insert_with(loaded))
     }
 
     pub(super) fn written(

@@ -15,7 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use torc_tls::Connector;
 
-use super::{Address, Endpoints, Failure, Node};
+use super::{Address, Endpoints, Node};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -66,7 +66,7 @@ impl Pool {
     }
 
     /// Repeats `attempt` until it is answered, or the store has been out of service for too long.
-    pub async fn persist<T>(&self, attempt: impl AsyncFn(&Node) -> Result<T, Failure>) -> Result<T, Failure> {
+    pub async fn persist<T, E>(&self, attempt: impl AsyncFn(&Node) -> Result<T, E>) -> Result<T, E> {
         let give_up = Instant::now() + RETRY_FOR.max(2 * self.timeout);
         loop {
             match attempt(&self.choose()).await {

@@ -5,6 +5,8 @@
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use torc_workload::Stamp;
 
 use super::counters::audit_counters;
 use super::visitor::Visitor;
@@ -44,7 +46,14 @@ async fn settle(visitor: Visitor<'_>, article: u32) -> Result<Option<Anomaly>, F
 }
 
 fn compare_all(args: &Args, oracle: &Oracle, audit: &Mutex<Audit>) -> Result<()> {
-    in_bulk(args, "audit", &oracle.stretches(), async |pool, stretch| {
+    let mut stretches = oracle.stretches();
+    stretches.retain(|stretch| {
+        stretch.records.iter().any(|it| it.stamp.edit >= Stamp::PAST_END)
+            || rand::random_ratio(args.audit_percent, 100)
+    });
+    // In key order, all the reads in flight would go to the same few nodes.
+    stretches.shuffle(&mut rand::rng());
+    in_bulk(args, "audit", &stretches, async |pool, stretch| {
         let found = scan(pool, &stretch.keys).await.context("cannot read the data back")?;
         let anomalies = oracle.audit(stretch, &found);
         let mut audit = audit.lock();

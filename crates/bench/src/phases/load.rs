@@ -2,11 +2,13 @@
 //! retried, so it can never overwrite an edit.
 
 use std::num::NonZero;
+use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::prelude::*;
-use torc_bulk::{Cutter, Piece};
+use tokio::sync::oneshot;
+use torc_bulk::{Cutter, KeyRange, Piece, PlannedSegment, presplit, segment_bytes, spread_and_load};
 use torc_etcd_api::pb::request_op::Request;
 use torc_etcd_api::pb::{RangeRequest, RequestOp, TxnRequest};
 use torc_workload::{Lot, Site};
@@ -21,6 +23,9 @@ pub const BATCH_ENTRIES: usize = 128;
 pub const BATCH_BYTES: usize = 1 << 20;
 /// So many keep a node's link busy while others are being made or committed.
 const PIECES_PER_NODE: usize = 4;
+/// Text of this size mostly fits into one piece.
+const PART_BYTES: u64 = 4 << 20;
+const REPLICAS: u64 = 5;
 const MOST_PIECES: usize = 24;
 
 pub fn load(args: &Args, site: &Site) -> Result<()> {
@@ -57,16 +62,42 @@ fn takes_bulk_files(args: &Args) -> Result<bool> {
     })
 }
 
-/// Each thread takes one lot at a time, which is one segment, so the pieces in flight go to different groups.
 fn by_files(args: &Args, site: &Site) -> Result<()> {
     let args = &Args { timeout: args.timeout.max(torc_bulk::DEADLINE), ..args.clone() };
-    let mut lots = site.lots(args.sharing.share, 32 << 20);
+    let nodes = REPLICAS.max(args.endpoints().list()?.len() as u64).max(args.sharing.share.count().into());
+    let mut lots = site.lots(args.sharing.share, segment_bytes(site.first_bytes() * REPLICAS / nodes));
+    let plan = |Lot { keys, bytes, .. }: &Lot| PlannedSegment {
+        range: KeyRange::new(keys.start.clone(), keys.end.clone()),
+        bytes: *bytes,
+    };
+    let segments = Vec::from_iter(lots.iter().map(plan));
     lots.shuffle(&mut rand::rng());
+    let (connector, lots) = (args.certificates.connector()?, &lots);
+    thread::scope(|scope| {
+        block_on(async {
+            let pool = connect(args, 0, 1).await?;
+            let announce = async |plan: &_| {
+                pool.persist(async |node| presplit(&connector, &node.address.to_string(), plan).await).await
+            };
+            let load = async |_| {
+                let (done, outcome) = oneshot::channel();
+                scope.spawn(move || done.send(send_lots(args, site, lots)));
+                outcome.await?
+            };
+            spread_and_load(&segments, announce, drop, load).await
+        })
+    })
+}
+
+/// Each lot is one segment. They take turns, so that all their groups are busy from the start to the end.
+fn send_lots(args: &Args, site: &Site, lots: &[Lot]) -> Result<()> {
+    let mut parts = Vec::from_iter(lots.iter().flat_map(|lot| site.parts_of(lot, PART_BYTES).enumerate()));
+    parts.sort_by_key(|(turn, _)| *turn);
     let nodes = args.endpoints().list()?.len().div_ceil(args.sharing.share.count() as usize);
     let threads =
-        args.bulk_requests.map_or(MOST_PIECES.min(PIECES_PER_NODE * nodes), NonZero::get).min(lots.len());
+        args.bulk_requests.map_or(MOST_PIECES.min(PIECES_PER_NODE * nodes), NonZero::get).min(parts.len());
     let progress = Progress::new("load", lots.iter().map(|lot| lot.bytes).sum());
-    let (queue, done) = (Mutex::new(lots.iter()), Mutex::new((0, 0)));
+    let (queue, done) = (Mutex::new(parts.iter()), Mutex::new((0, 0)));
     let note = |piece: &Piece| {
         let (keys, bytes) = &mut *done.lock();
         (*keys, *bytes) = (*keys + piece.keys(), *bytes + piece.plain_bytes() as u64);
@@ -75,8 +106,8 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
     let next = || queue.lock().next();
     on_threads(threads, async |thread| {
         let pool = connect_by(args.certificates.connector()?.yielding(), args, thread, threads).await?;
-        while let Some(lot) = next() {
-            for piece in pieces_of(site, lot) {
+        while let Some((_, part)) = next() {
+            for piece in pieces_of(site, part) {
                 send(&pool, piece.clone()).await.inspect_err(|_| *queue.lock() = [].iter())?;
                 note(&piece);
             }

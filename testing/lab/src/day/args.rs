@@ -109,6 +109,9 @@ pub struct Extras {
     /// A job of torc's that begins with the day, as in --beside="import FILE". It is stopped if it outlasts the day
     #[arg(long, value_name = "COMMAND")]
     pub beside: Option<String>,
+    /// Play no day, but measure a bulk load in which each node makes its share. Give --segments-per-node 0
+    #[arg(long, conflicts_with = "keep")]
+    pub only_load: bool,
     /// Every node in turn is stopped and started again, once `torc safe-to-stop` allows it
     #[arg(long)]
     pub restart_all: bool,

@@ -7,6 +7,7 @@ mod args;
 mod clients;
 mod fleet;
 mod incidents;
+mod load;
 mod meter;
 mod plot;
 mod recipe;
@@ -53,7 +54,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     create_empty(&out)?;
 
     // Everything is started from this thread, and dies with it.
-    let row = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if args.extras.only_load {
+        let measured = runtime.block_on(async {
+            load::measure(args, &mut Fleet::new(sandbox, args, &recipe, out.clone())?, &recipe).await
+        });
+        let figures = measured.with_context(|| format!("the load failed; see {}/logs", out.display()))?;
+        writeln!(std::io::stdout(), "{figures}")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let row = runtime.block_on(async {
         let mut fleet = Fleet::new(sandbox, args, &recipe, out.clone())?;
         play(args, &mut fleet, recipe, &tail)
             .await

@@ -111,3 +111,24 @@ fn a_crawl_must_show_every_key_once_and_fresh() {
         Some(Flaw::Corrupt)
     );
 }
+
+#[test]
+fn many_shares_audit_every_key_between_them_and_none_reads_anothers() {
+    for layout in [Layout::ByKind, Layout::ByArticle, Layout::Hashed] {
+        let site = || Site::new("t/".into(), 1, Shape { layout, revisions: 3, ..Shape::plain(1000) });
+        let whole = Oracle::new(site(), torc_workload::Share::WHOLE);
+        let keys = Vec::from_iter(whole.records().into_iter().map(|record| whole.site.key(record)));
+        let shares = (1..=20).map(|number| Oracle::new(site(), format!("{number}/20").parse().unwrap()));
+        let mut audited = 0;
+        for stretch in shares.flat_map(|oracle| oracle.stretches()) {
+            let [start, end] =
+                [stretch.keys.start, stretch.keys.end].map(|it| keys.partition_point(|key| *key < it));
+            assert!(
+                stretch.records.iter().map(|&it| whole.site.key(it)).eq(keys[start..end].to_vec()),
+                "{layout:?}"
+            );
+            audited += end - start;
+        }
+        assert_eq!(audited, keys.len());
+    }
+}

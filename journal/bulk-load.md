@@ -48,6 +48,17 @@ default one, and all nodes shared four cores of a busy machine.
 
 The times include about 9 s of splitting and spreading. On six nodes a sixth of the bytes stay on their machine, so a large ring sends 0.62.
 
+### Beside the site's traffic
+
+A client at one site loaded 261 MB into six such nodes, during a calm day of 80 s at 300 operations a second. All shared four cores, which were 99% busy. Each row is one run.
+
+| what held the load back | its speed | the day on time | worst 10 s |
+|---|--:|--:|--:|
+| the copies' pacer, and their rate | 9 MB/s | 92.6% | 67% |
+| also gaps between files while requests queue | 2.2 MB/s | 99.2% | 94% |
+
+Most of the remaining misses came in the load's first seconds, when it makes and sends 24 files at once.
+
 ## Wrong guesses
 
 - **That RocksDB never appends to its manifest with our options.** For an ingestion it relaxes the limit by a quarter. The test that garbles each write in turn lost the whole store at that append.

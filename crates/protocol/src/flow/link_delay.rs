@@ -71,6 +71,11 @@ impl LinkDelay {
         self.bytes_by_tick = [self.bytes_by_tick[1], 0];
     }
 
+    /// The ring's own reads, of leases for instance, are too few to count.
+    pub fn has_readers(&self) -> bool {
+        self.bytes_by_tick.iter().any(|&bytes| bytes >= BYTES_WHEN_BUSY / 8)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.bytes_by_tick.iter().any(|&bytes| bytes >= BYTES_WHEN_BUSY)
     }

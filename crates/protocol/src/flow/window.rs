@@ -93,6 +93,13 @@ impl Windows {
         Pressure::of_halvings(self.processor.halvings.max(self.link.halvings)).wide_window()
     }
 
+    /// When any of them last had a longer delay than it aims at.
+    pub fn missed_aim_at(&self) -> Instant {
+        [&self.link, &self.loads, &self.syncs]
+            .iter()
+            .fold(self.processor.missed_aim_at, |at, it| at.max(it.missed_aim_at))
+    }
+
     pub fn is_far_behind(&self) -> bool {
         self.processor.delay > FAR_BEHIND
     }

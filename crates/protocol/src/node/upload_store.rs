@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::load_queue::Incoming;
-use crate::io::Io;
+use crate::quorum::Context;
 use crate::types::{Instant, encoded_size};
 use crate::wire::{Decision, Payload, Prepare, Reply, Request, UploadId, Write};
 
@@ -19,8 +19,6 @@ const OVERHEAD_BYTES: usize = 16 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// The largest request takes half as long to reach four members at 10 Mbit/s.
 const MAX_WAIT: Duration = Duration::from_secs(60);
-/// Bulk files may come faster than the rate for copies for so long.
-const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 struct Stored {
@@ -49,8 +47,13 @@ pub(super) struct UploadStore {
 
 impl UploadStore {
     /// Returns the reply, and the requests that have been waiting for these writes.
-    pub fn store(&mut self, io: &mut Io, id: UploadId, payload: Payload) -> (Option<Reply>, Vec<Incoming>) {
-        let (now, mut released) = (io.now, Vec::new());
+    pub fn store(
+        &mut self,
+        cx: &mut Context,
+        id: UploadId,
+        payload: Payload,
+    ) -> (Option<Reply>, Vec<Incoming>) {
+        let (now, mut released) = (cx.io.now, Vec::new());
         for waiting in self.waiting.extract_if(.., |waiting| waiting.upload == id) {
             released.push(complete(waiting.prepare, &payload));
             released.extend(waiting.decision);
@@ -59,14 +62,8 @@ impl UploadStore {
         if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
             return (Some(Reply::NoRoom), released);
         }
-        let mut confirmed_from = now;
-        if payload.file.is_some() {
-            confirmed_from = now + (io.downlink.next_at - now).saturating_sub(BURST);
-            // Coordinators go on without a member that is far behind, and its repairs must not wait for ever.
-            if confirmed_from < now + MAX_WAIT {
-                io.downlink.spend(io.copy_rate(), now, payload.file_bytes() as u64);
-            }
-        }
+        let confirmed_from =
+            payload.file.as_ref().map_or(now, |file| cx.flow.turn_of_file(&mut cx.io, file.bytes().len()));
         self.stored.insert(id, Stored { payload, confirmed_from, bytes, until: now + KEPT_FOR });
         (self.query(now, id), released)
     }

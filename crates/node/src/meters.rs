@@ -130,6 +130,12 @@ impl Meters {
     }
 
     /// `events` are the protocol's, which counts most refusals.
+    /// Rises with clients' requests, and with the writes that other nodes coordinate. A backup adds nothing.
+    pub fn requests_and_syncs(&self) -> u64 {
+        self.by_kind.iter().flat_map(|kind| &kind.outcomes).map(Counter::get).sum::<u64>()
+            + self.syncs.lock().0
+    }
+
     pub fn trouble(&self, events: &Events) -> Trouble {
         let (syncs, sync_time) = *self.syncs.lock();
         let refusals = events.refusals().chain(self.budget.refusals()).collect();

@@ -5,6 +5,7 @@
 
 mod changes;
 mod pages;
+mod rest;
 
 use std::io;
 
@@ -29,7 +30,8 @@ use crate::backup_calls::{BORDERS, CHANGES, Compressed, HIGHEST_LEVEL, MOST_RANG
 use crate::driver::Handle;
 
 /// Each holds a frame or two in memory.
-static STREAMS: Semaphore = Semaphore::const_new(16);
+const MOST_STREAMS: usize = 16;
+static STREAMS: Semaphore = Semaphore::const_new(MOST_STREAMS);
 /// A donor gives only one core.
 static COMPRESSIONS: Semaphore = Semaphore::const_new(1);
 

@@ -1,20 +1,32 @@
 //! `POST /pages` streams a range at one revision, in compressed pages that a backup stores as they come.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::stream;
+use parking_lot::Mutex;
+use tokio::time::sleep;
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Effect, Entry, LeaseId, Operation, Page, Read, Refusal};
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::reserved::unescape;
 
-use super::{Refused, admit, compress, readable, respond, timestamp};
+use super::rest::Activity;
+use super::{MOST_STREAMS, Refused, STREAMS, admit, compress, readable, respond, timestamp};
 use crate::backup_calls::{
     BordersQuery, CompressedPage, FIRST_KEYS, LONGEST_WAIT, PAGE_BYTES, Query, next_limit,
 };
 use crate::driver::Handle;
+
+/// Beside clients a page is this much smaller, so that one round reads it and the rests are short.
+const SMALLER_BY: usize = 6;
+const WAIT_IN_OVERLOAD: Duration = Duration::from_secs(1);
+const WAITS_IN_OVERLOAD: u32 = 5;
+
+static ACTIVITY: Mutex<Option<Activity>> = Mutex::new(None);
 
 pub async fn borders(
     State(node): State<Handle>,
@@ -26,7 +38,7 @@ pub async fn borders(
 
 pub async fn pages(State(node): State<Handle>, Json(query): Json<Query>) -> Result<Response, Refused> {
     let unread = admit(&node, &query)?.swap_remove(0);
-    let scan = Scan { node: node.clone(), query, unread, limit: FIRST_KEYS };
+    let scan = Scan { node: node.clone(), query, unread, limit: FIRST_KEYS, rest: Duration::ZERO };
     respond(&node, stream::try_unfold(scan, async |mut scan| Ok(scan.next_page().await?.zip(Some(scan)))))
 }
 
@@ -35,6 +47,8 @@ struct Scan {
     query: Query,
     unread: KeyRange,
     limit: usize,
+    /// Before the next page.
+    rest: Duration,
 }
 
 impl Scan {
@@ -42,7 +56,9 @@ impl Scan {
         if self.unread.is_empty() {
             return Ok(None);
         }
-        let Page { mut entries, more, .. } = self.read().await.map_err(|refusal| refusal.to_string())?;
+        sleep(self.rest).await;
+        let (Page { mut entries, more, .. }, took) =
+            self.read().await.map_err(|refusal| refusal.to_string())?;
         // Large values may follow small ones. Those beyond the page's size are read again rather than kept for a slow caller.
         let (mut keys, mut bytes) = (0, 0);
         while keys < entries.len() && bytes < 2 * PAGE_BYTES {
@@ -51,7 +67,10 @@ impl Scan {
         }
         let last_key = (more || keys < entries.len()).then(|| entries[keys - 1].key.clone());
         entries.truncate(keys);
-        self.limit = next_limit(keys, bytes);
+        let (now, count) = (Instant::now(), self.node.meters.requests_and_syncs());
+        let scans = MOST_STREAMS - STREAMS.available_permits();
+        self.rest = ACTIVITY.lock().get_or_insert(Activity::new(now, count)).rest(now, count, took, scans);
+        self.limit = next_limit(keys, if self.rest > took { SMALLER_BY * bytes } else { bytes });
         self.unread = last_key
             .as_ref()
             .map_or(KeyRange::NONE, |last| self.unread.split_after(last, Direction::Ascending).1);
@@ -68,14 +87,20 @@ impl Scan {
         }))
     }
 
-    async fn read(&mut self) -> Result<Page, Refusal> {
+    async fn read(&mut self) -> Result<(Page, Duration), Refusal> {
+        let mut waits = 0;
         loop {
+            let began = Instant::now();
             let (at, limit) = (Some(timestamp(self.query.until)), Some(self.limit));
             let read = Operation::Read(Read { at, limit, ..Read::of(self.unread.clone()) });
             match self.node.execute(read.into(), self.query.timeout.min(LONGEST_WAIT)).await.result {
                 Err(Refusal::TooLarge) if self.limit > 1 => self.limit = self.limit.div_ceil(16),
+                Err(Refusal::Overloaded) if waits < WAITS_IN_OVERLOAD => {
+                    waits += 1;
+                    sleep(WAIT_IN_OVERLOAD).await;
+                }
                 answer => match answer?.outcome.effects.pop() {
-                    Some(Effect::Read(page)) => return Ok(page),
+                    Some(Effect::Read(page)) => return Ok((page, began.elapsed())),
                     _ => unreachable!("a read gives a page"),
                 },
             }

@@ -26,8 +26,8 @@ use crate::copy::full;
 use crate::copy::pager::glance;
 use crate::copy::store::Store;
 
-/// It doubles with each failure, since a large transaction may be slow to read.
-const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node cuts a long sweep short well within this. It doubles with each failure, since a large transaction may be slow to read.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node is given this much longer, to say that it has run out of time.
 const GRACE: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);

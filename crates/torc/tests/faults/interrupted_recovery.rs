@@ -369,12 +369,11 @@ mod as_root {
                 ([&members[..2], &others[..3]].concat(), [&members[2..], &others[3..]].concat());
             cut(fleet, &near, &far);
 
-            // The balancer may have taken the seat of one of the three just before the cut. Nothing else excuses a refusal.
-            let client = Client::new(fleet[far[0]].client);
-            let is_majority = eventually(async || {
-                let reply = client.call(Transport::Grpc, &put(FAR_KEY, "")).await;
-                let is_majority = voters_among(fleet, &far[..3]).await.len() == 3;
-                if is_majority { reply.map(|_| true).map_err(|it| it.message) } else { Ok(false) }
+            // A move of one of the three seats may have been accepted before the cut, and take effect only after it.
+            let is_majority = eventually(async || match voters_among(fleet, &far).await.len() {
+                0..3 => Ok(false),
+                5 => Ok(true),
+                voters => Err(format!("{voters} voters do not repair their group")),
             });
             if is_majority.await {
                 return Ok((near, far));

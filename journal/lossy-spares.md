@@ -43,3 +43,6 @@ The table is for the harder story, in which the only sound spare crowds a site.
 
 The cost is that a holder which was cut off, and not restarted, returns about 3 s later. A finished copy waits and is not dropped, since a copy may itself make probes late.
 At first the seat of a lossy holder was filled at once. An existing story showed that this cost a bulk copy for half a minute of trouble, so it is now waited for as long as an absent one.
+
+With that, 300 seeds of both stories were whole within 70 s, and one was short again for 36 of the next 600 s. Every unproven contact was probed at every tick, which in a starved ring is all of them.
+Now two are, and the slowest of 200 seeds takes 67 s.

@@ -58,7 +58,11 @@ This was measured with 2,200 segments on five of eight nodes, on four busy cores
 | That, and 128 walks a turn for both pullers and sources | 6.0 s | 17 s |
 | Only the pullers' budget, raised to one walk for every sixteen segments | 17.8 s | 49 s |
 
-None was kept. The sources' budget probably has to grow too, and what the longer turns would cost has not been measured.
+None was kept. A profile showed that the walks cost next to nothing, and the passes nearly everything. So the budget stays at eight. The waiting pulls now have a list of their own, and a pass over more than 64 jobs
+is followed by a rest of 100 µs for each further one. With 2,030 segments on five of ten nodes, on four busy cores, the merge fell from 26.5 to 4.5 s and the pause from 73.5 to 15.7 s, in one run each.
+
+With 100 processes and 580 segments on four overloaded cores, noise hid any gain: the pause was 28, 15 and 41 s, against 16, 34 and 34 s before. With 2,300 segments there, both versions stopped
+with the ring paused, since nodes stayed silent beyond the command's patience. The 400 processes have not been measured again.
 
 **The tests** stop the command just before one of its orders, by a preloaded library, so the product has no hook for them. They then kill it or a signer, or
 run a second command, all under writes that are checked afterwards. `scripts/soak` goes through every order.

@@ -30,6 +30,9 @@ impl Maintenance {
         invitation: Invitation,
     ) {
         let is_too_risky = is_too_risky(&cx.peers.detector, &invitation);
+        // After a mere outage the lines will have proved themselves within a few renewals.
+        let is_hopeless =
+            is_too_risky && invitation.view.peers().any(|peer| cx.peers.detector.is_lossy(peer.id));
         if is_too_risky {
             invitation.view.peers().for_each(|peer| ring.watch(peer));
         }
@@ -49,7 +52,7 @@ impl Maintenance {
         let is_wanted = (is_thin || has_bandwidth)
             && self.balancer.welcomes(io, &server.replicas, &key, &invitation)
             && !descriptor.leaving
-            && !is_too_risky
+            && !is_hopeless
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
         let reconciler =

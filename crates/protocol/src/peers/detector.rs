@@ -336,11 +336,9 @@ impl Detector {
         self.peers.get(&node).is_some_and(doubtful)
     }
 
-    /// Whether further probes are needed for a verdict, on the peer or on the line to it.
+    /// Whether a probe is outstanding that has not led to a verdict yet.
     pub fn awaits(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| {
-            (peer.unanswered > 0 || peer.answers_owed > 0) && peer.suspected_since.is_none()
-        })
+        self.peers.get(&node).is_some_and(|peer| peer.unanswered > 0 && peer.suspected_since.is_none())
     }
 
     /// Whether the peer has been heard lately, and seems to hear this node too. Wrong suspicions do not count.

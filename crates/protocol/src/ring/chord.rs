@@ -21,6 +21,8 @@ pub(super) const MAX_HOPS: u8 = 24;
 const GOSSIP: usize = 4;
 /// This many partners are probed at each tick even though they have been heard from.
 const PARTNERS_PER_TICK: usize = 4;
+/// So are this many contacts that have lately missed a probe. In a starved ring that is all of them.
+const LINES_PER_TICK: usize = 2;
 /// In probe intervals: how often the members of a quiescent segment send heartbeats.
 pub(crate) const QUIESCENT_TICKS: u32 = 4;
 /// In probe intervals: how often to probe a seed, and to save the addresses to try after a restart.
@@ -220,6 +222,8 @@ impl Ring {
         let sends_heartbeats = !is_quiescent || self.ticks.is_multiple_of(QUIESCENT_TICKS.into());
         self.watch_some_partners(cx, if sends_heartbeats { PARTNERS_PER_TICK } else { 0 });
 
+        self.watch_some_lines(cx);
+
         let mut probes = BTreeMap::new();
         for peer in std::mem::take(&mut self.watched).into_values() {
             probes.insert(peer.id, (peer, None));
@@ -252,6 +256,15 @@ impl Ring {
             self.successors.iter().chain(&self.predecessors).filter_map(|&id| self.contacts.get(id));
         let stale = descriptors.filter(|descriptor| !self.contacts.is_recent(descriptor));
         self.watched.extend(stale.map(|descriptor| (descriptor.peer.id, descriptor.peer)));
+    }
+
+    fn watch_some_lines(&mut self, cx: &Context) {
+        let peers = self.contacts.all().map(|descriptor| descriptor.peer);
+        let detector = &cx.peers.detector;
+        let unproven =
+            Vec::from_iter(peers.filter(|it| detector.loses_probes(it.id) && !detector.suspects(it.id)));
+        let first = self.ticks as usize * LINES_PER_TICK % unproven.len().max(1);
+        self.watched.extend(unproven.iter().cycle().skip(first).take(LINES_PER_TICK).map(|&it| (it.id, it)));
     }
 
     /// Every node is probed at every tick by its predecessor, which is how a death is noticed where nothing else is

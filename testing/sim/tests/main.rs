@@ -36,6 +36,7 @@ mod seeds;
 mod shortcuts;
 mod sick;
 mod stalls;
+mod succession;
 mod thin_voters;
 mod thrift;
 mod tombstones;

@@ -1,7 +1,12 @@
 //! The best appointment of a sequencer that this node has heard of.
 
+use std::time::Duration;
+
 use crate::types::{Instant, Sender};
 use crate::wire::Appointment;
+
+/// By then the transactions that name a former sequencer have been decided, unless something else holds them up.
+const HANDOVER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Appointments {
@@ -31,6 +36,11 @@ impl Appointments {
     /// The sequencer, unless this node has lately been unable to reach it.
     pub fn usable_sequencer(&self, now: Instant) -> Option<Sender> {
         self.sequencer().filter(|_| now >= self.avoided_until)
+    }
+
+    /// Whether writers of two sequencers are to be expected. That soon passes, unless somebody fences or does without a stamp.
+    pub fn is_changing(&self, now: Instant) -> bool {
+        now - self.changed_at < HANDOVER
     }
 
     pub fn adopt(&mut self, now: Instant, appointment: Appointment) {

@@ -14,8 +14,20 @@ use crate::wire::{Appointment, Health, Message, NodeDescriptor, Remoteness, Site
 
 /// A sequencer that still answers is not replaced more often than this, since each change delays some readers.
 const MIN_TENURE: Duration = Duration::from_secs(2);
-/// How much longer than a round trip a sequencer has to answer a witness.
+/// A node that has been heard as lately as this is not silent.
 const MARGIN: Duration = Duration::from_millis(25);
+/// How much longer than a round trip a sequencer has to answer a witness. Busy hosts often stop a process for a
+/// tenth of a second, and to sit that out costs less than to recover every commit that names it (journal/storms.md).
+const PATIENCE: Duration = Duration::from_millis(130);
+/// Witnesses act in one of eight such slots, so that the first appointment mostly reaches the others in time.
+const SLOT: Duration = Duration::from_millis(10);
+/// How much longer a witness waits at most because its site is less central than the sequencer's.
+const MAX_DEFERENCE: Duration = Duration::from_millis(60);
+
+/// A correction keeps the term's parity, and so the residue of the stamps. A successor gets the other one, and outranks a
+/// correction that is made at the same time.
+const TERMS_PER_CORRECTION: u64 = 2;
+const TERMS_PER_SUCCESSION: u64 = 3;
 
 /// About how many nodes of a ring may take over in one tick for being better placed.
 const CONTENDERS: u64 = 10;
@@ -35,7 +47,7 @@ pub(crate) struct Succession {
 
 impl Succession {
     /// Keeps the sequencer at the most central site, since every stamp and every cut travels to it.
-    pub fn tick(cx: &mut Context, ring: &Ring) {
+    pub fn tick(&mut self, cx: &mut Context, ring: &Ring) {
         let own = remoteness(cx, ring);
         let Some(best) = cx.io.appointments.best else {
             if own != Remoteness::UNFIT {
@@ -58,17 +70,16 @@ impl Succession {
             let (own, told) = (remoteness_in_office(cx, ring), best.remoteness);
             if own.sites != told.sites || own.is_clearly_below(told) || told.is_clearly_below(own) {
                 let site = SiteDigest::of(&cx.io.location.site);
-                let corrected =
-                    Appointment { term: best.term.saturating_add(1), site, remoteness: own, ..best };
+                let term = best.term.saturating_add(TERMS_PER_CORRECTION);
+                let corrected = Appointment { term, site, remoteness: own, ..best };
                 cx.io.appointments.adopt(cx.io.now, corrected);
             }
         } else if cx.flow.checkup.has_just_stalled(cx.io.now) {
             // Its news is old, and the others cannot reach it yet.
         } else if own != Remoteness::UNFIT
             && cx.peers.detector.silent_for(cx.io.now, best.sequencer.peer.id).is_some()
-            && !may_be_reconnecting(cx, ring)
         {
-            take_over(cx, best, own, SuccessionCause::Silent);
+            self.on_silence_reported(cx, best.sequencer.incarnation);
         } else if own.is_clearly_below(best.remoteness)
             && cx.io.now - cx.io.appointments.changed_at >= MIN_TENURE
             && draws_the_lot(cx)
@@ -85,19 +96,20 @@ impl Succession {
         }
     }
 
-    /// Another node has had no answer from this run.
+    /// Some node has had no answer from this run.
     pub fn on_silence_reported(&mut self, cx: &mut Context, run: Incarnation) {
         let now = cx.io.now;
-        let Some(sequencer) = cx.io.appointments.sequencer().filter(|it| it.incarnation == run) else {
+        let Some(best) = cx.io.appointments.best.filter(|it| it.sequencer.incarnation == run) else {
             return;
         };
+        let sequencer = best.sequencer;
         let is_checking = self.check.is_some_and(|check| check.sequencer == sequencer);
         if sequencer == cx.io.me || is_checking || now - cx.io.appointments.heard_at < MARGIN {
             return;
         }
         let ping = StampQuery { sequencer: run, asked_at: Timestamp::ZERO, ids: Vec::new() };
         cx.io.send(sequencer.peer, Message::StampQuery(ping));
-        let ends_at = now + cx.peers.detector.timeout(now, sequencer.peer.id) + MARGIN;
+        let ends_at = now + cx.peers.detector.timeout(now, sequencer.peer.id) + PATIENCE + stagger(cx, best);
         self.check = Some(Check { sequencer, began: now, ends_at });
     }
 
@@ -123,6 +135,12 @@ impl Succession {
             }
         }
     }
+}
+
+/// Each slot is twice as likely as the one before, so the first that is drawn has one or two witnesses, however many there are.
+fn stagger(cx: &mut Context, best: Appointment) -> Duration {
+    let farther = remoteness_of_site(cx).millis.saturating_sub(best.remoteness.millis);
+    SLOT * cx.io.rng.u8(1..).ilog2() + (2 * Duration::from_millis(farther.into())).min(MAX_DEFERENCE)
 }
 
 /// When a cut heals, a node hears of the other side's sequencer before it has a connection to it.
@@ -196,7 +214,7 @@ fn appoint(
     cause: SuccessionCause,
 ) {
     let io = &mut cx.io;
-    let term = former.term.saturating_add(1);
+    let term = former.term.saturating_add(TERMS_PER_SUCCESSION);
     let follows_silence = cause == SuccessionCause::Silent;
     let site = if follows_silence { former.site } else { SiteDigest::of(&io.location.site) };
     io.appointments.adopt(io.now, Appointment { term, sequencer, site, remoteness, follows_silence });

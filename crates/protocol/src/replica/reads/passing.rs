@@ -48,7 +48,8 @@ impl ParkedRead {
 
 impl Participant {
     pub(super) fn plan_query(&mut self, pending: &PendingReply, awaited: &[TxnId]) {
-        if pending.may_pass() {
+        // A former sequencer knows its writers' outcomes sooner than their coordinators, who do not tell a new member at all.
+        if pending.may_pass() || matches!(pending, PendingReply::Disturbed { .. }) {
             let is_stamped = |id: &&TxnId| self.intents.stamper_of(**id).is_some();
             self.stamp_queries.plan(awaited.iter().filter(is_stamped));
         }

@@ -33,3 +33,24 @@ fn only_a_few_wait_for_a_segment_that_is_out_of_reach() {
     flood(&mut ring, "healing", 2);
     assert_eq!(flood(&mut ring, "after", 2), 0.0);
 }
+
+/// The member takes 60 ms over each turn and says that it is overloaded. The other four are idle.
+#[test]
+fn reads_do_not_wait_for_one_overloaded_member() {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let overloaded = *members.iter().find(|&&id| ring.site(id) == 0).expect("each site has a member");
+    let readers = Vec::from_iter(ring.running().into_iter().filter(|id| !members.contains(id)));
+    let mut late = 0;
+    for round in 0..100 {
+        if round >= 50 {
+            ring.keep_busy(overloaded, SECOND * 6 / 100);
+        }
+        let submit =
+            |&via: &MachineId| ring.submit(via, 100 * round + via.0, Request::of([get("k")]), SECOND);
+        let reads = Vec::from_iter(readers.iter().map(submit));
+        ring.run_for(SECOND / 10);
+        late += reads.into_iter().filter(|&read| round >= 50 && ring.outcome(read).is_none()).count();
+    }
+    assert!(late <= 10, "{late} of 500 reads were late");
+}

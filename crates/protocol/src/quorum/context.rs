@@ -55,6 +55,16 @@ impl Context {
                 && view.peers().any(|peer| self.health_of(peer.id).is_overloaded())
     }
 
+    /// Whether one more request to the member `peer` would add to no overload. If too many members are overloaded to leave a
+    /// majority, the cause is the segment's traffic, and the others are about to be.
+    pub(super) fn has_room_at(&self, view: &View, peer: Peer) -> bool {
+        let is_overloaded = |peer: &Peer| self.health_of(peer.id).is_overloaded();
+        !self.is_overloaded(view)
+            || !self.health().is_overloaded()
+                && !is_overloaded(&peer)
+                && view.peers().filter(is_overloaded).count() <= view.slack()
+    }
+
     pub fn health_of(&self, node: NodeId) -> Health {
         if node == self.io.me.peer.id {
             self.health()

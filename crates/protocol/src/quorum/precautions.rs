@@ -18,7 +18,6 @@ impl Call {
             if matches!(state, State::Asked)
                 && *peer != cx.io.me.peer
                 && is_unreliable(cx, *peer)
-                && !cx.is_overloaded(self.view())
                 && self.has_trusted_reserve(cx)
             {
                 self.ask_reserve(cx);
@@ -33,7 +32,12 @@ impl Call {
 
     fn has_trusted_reserve(&self, cx: &Context) -> bool {
         let next = self.targets.iter().find(|target| matches!(target.state, State::InReserve));
-        next.is_some_and(|target| !cx.peers.detector.is_doubtful(target.peer.id))
+        next.is_some_and(|target| self.is_spare(cx, target.peer))
+    }
+
+    /// Whether a member is likely to answer, and another request to it would add to no overload.
+    fn is_spare(&self, cx: &Context, peer: Peer) -> bool {
+        !cx.peers.detector.is_doubtful(peer.id) && cx.has_room_at(self.view(), peer)
     }
 
     /// Thus a wrong doubt costs a request no time, and ends with the member's answer. Nor does avoiding a slow member,
@@ -49,7 +53,7 @@ impl Call {
             let is_worth_a_try = if cx.peers.detector.is_doubtful(peer.id) {
                 cx.peers.detector.take_try(cx.io.now, peer.id)
             } else {
-                cx.peers.detector.is_clearly_nearer(peer.id, farthest) && !cx.is_overloaded(self.view())
+                cx.peers.detector.is_clearly_nearer(peer.id, farthest) && cx.has_room_at(self.view(), *peer)
             };
             if is_worth_a_try {
                 self.try_also(cx, index);
@@ -86,12 +90,10 @@ impl Call {
         self
     }
 
-    /// The next reserve that is likely to answer, unless another request would add to an overload.
     fn spare_reserve(&self, cx: &Context) -> Option<usize> {
-        let is_trusted_reserve = |target: &Target| {
-            matches!(target.state, State::InReserve) && !cx.peers.detector.is_doubtful(target.peer.id)
-        };
-        self.targets.iter().position(is_trusted_reserve).filter(|_| !cx.is_overloaded(self.view()))
+        let is_trusted_reserve =
+            |target: &Target| matches!(target.state, State::InReserve) && self.is_spare(cx, target.peer);
+        self.targets.iter().position(is_trusted_reserve)
     }
 
     fn try_also(&mut self, cx: &mut Context, index: usize) {

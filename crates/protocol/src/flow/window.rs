@@ -18,7 +18,7 @@ const FAR_BEHIND: Duration = Duration::from_millis(150);
 /// The delay is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(40);
 /// A narrower window than this also holds back requests that have done no harm.
-const NARROW: f32 = 4.0;
+pub(super) const NARROW: f32 = 4.0;
 /// At twice the delay that it aims at, the window halves in this time.
 const HALVING_TIME: Duration = Duration::from_millis(150);
 /// Without any delay it doubles in this time at first, and then ever faster.

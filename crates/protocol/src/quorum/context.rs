@@ -157,10 +157,13 @@ impl Context {
     /// majority.
     pub fn window_of(&self, view: &View, is_write: bool) -> f32 {
         let coordinators = self.flow.usual_load.coordinators_in(&view.range.start);
+        (self.window_of_a_node(view, is_write) * coordinators).min(Pressure::OPEN_WINDOW)
+    }
+
+    fn window_of_a_node(&self, view: &View, is_write: bool) -> f32 {
         let own = self.flow.windows.for_own_clients();
-        let widened = |window: f32| (window * coordinators).min(Pressure::OPEN_WINDOW);
         if !self.peers.detector.knows_of_overload(self.io.now) {
-            return widened(own);
+            return own;
         }
         let pressure = |health: Health| {
             if is_write { health.pressure.max(health.write_pressure) } else { health.pressure }
@@ -172,14 +175,16 @@ impl Context {
         let is_stamped = is_write && self.peers.views.heat_at(&view.range.start).is_some();
         let sequencer = self.io.appointments.sequencer().filter(|_| is_stamped);
         let of_sequencer = sequencer.map(|it| self.health_of(it.peer.id).pressure).unwrap_or_default();
-        widened(of_majority.window().min(of_sequencer.wide_window()).min(own))
+        of_majority.window().min(of_sequencer.wide_window()).min(own)
     }
 
     pub fn note_usual_load(&mut self) {
         let mut usual_load = std::mem::take(&mut self.flow.usual_load);
-        let is_calm =
-            |segment: &Key| self.peers.views.view_at(segment).is_none_or(|view| !self.is_overloaded(view));
-        usual_load.tick(self.flow.open_requests.by_segment(), is_calm);
+        let window_in = |segment: &Key| {
+            let view = self.peers.views.view_at(segment);
+            view.map_or(Pressure::OPEN_WINDOW, |view| self.window_of_a_node(view, true))
+        };
+        usual_load.tick(self.flow.open_requests.by_segment(), window_in);
         self.flow.usual_load = usual_load;
     }
 

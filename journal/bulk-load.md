@@ -64,6 +64,8 @@ Most of the remaining misses came in the load's first seconds, when it makes and
 - **That RocksDB never appends to its manifest with our options.** For an ingestion it relaxes the limit by a quarter. The test that garbles each write in turn lost the whole store at that append.
   Now file deletions are paused, and the manifest before the ingestion is pinned. That also replaced a note of the spans to be emptied again after a crash.
 - **That the pacer suits every connection.** Between a client and a node on one machine it took the busy receiver for a queue, and held to 6 or 13 Mbit/s.
+- **That each file can be given its turn as it arrives.** Files whose clients had given up kept their turns, and tiny ones got whole gaps. On starved cores the audit's loads then never
+  got through. Now the oldest waiting file goes when a gap has passed, and the gap follows its size. The second row above was measured before that.
 
 ## What is left
 

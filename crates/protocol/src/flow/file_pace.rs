@@ -6,30 +6,34 @@ use std::time::Duration;
 
 use crate::types::Instant;
 
+/// The gaps are those after a file of this size.
+const USUAL_BYTES: usize = 5 << 19;
 /// A donor's link brings a file in about this time, so a shorter gap would change nothing.
 const FIRST_GAP: Duration = Duration::from_millis(300);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-/// Coordinators go on without a member that is far behind, so its debt must not grow for ever.
-pub(crate) const LONGEST_FILE_WAIT: Duration = Duration::from_secs(35);
 
 #[derive(Debug, Default)]
 pub(crate) struct FilePace {
     gap: Duration,
-    last_came: Instant,
-    last_turn: Instant,
+    last_taken: Instant,
+    next_at: Instant,
 }
 
 impl FilePace {
-    /// When a file that has just come may be locked. `suffered_at` is when clients' requests last queued for too long.
-    pub fn next_turn(&mut self, now: Instant, suffered_at: Option<Instant>) -> Instant {
+    /// Takes a file, unless it is too soon. `suffered_at` is when clients' requests last queued for too long.
+    pub fn take(&mut self, now: Instant, bytes: usize, suffered_at: Option<Instant>) -> bool {
+        if now < self.next_at {
+            return false;
+        }
         self.gap = match suffered_at {
-            Some(at) if at > self.last_came => (2 * self.gap).clamp(FIRST_GAP, LONGEST_GAP),
+            Some(at) if at > self.last_taken => (2 * self.gap).clamp(FIRST_GAP, LONGEST_GAP),
             Some(_) => self.gap * 15 / 16,
-            None => self.gap / 2,
+            None => Duration::ZERO,
         };
-        self.last_came = now;
-        self.last_turn = (self.last_turn + self.gap).clamp(now, now + LONGEST_FILE_WAIT);
-        self.last_turn
+        self.last_taken = now;
+        let millis = self.gap.as_millis() as u64 * bytes as u64 / USUAL_BYTES as u64;
+        self.next_at = now + Duration::from_millis(millis);
+        true
     }
 }
 
@@ -38,17 +42,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn files_are_spaced_out_only_while_clients_suffer() {
-        let (mut pace, mut now) = (FilePace::default(), Instant(1));
-        let mut wait_of_last = |files, do_suffer: bool| {
-            (0..files).fold(Duration::ZERO, |_, _| {
-                let came = now + Duration::from_millis(10);
-                now = pace.next_turn(came, do_suffer.then_some(came));
-                now - came
-            })
+    fn large_files_are_spaced_out_while_clients_suffer_however_many_ask() {
+        let taken_in_a_minute = |bytes, do_suffer: bool| {
+            let mut pace = FilePace::default();
+            let times = (1..=600).map(|tenths| Instant(tenths * 100_000));
+            times.filter(|&now| pace.take(now, bytes, do_suffer.then_some(now))).count()
         };
-        assert_eq!(wait_of_last(10, false), Duration::ZERO);
-        assert_eq!(wait_of_last(10, true), LONGEST_GAP - Duration::from_millis(10));
-        assert_eq!(wait_of_last(10, false), Duration::ZERO);
+        assert_eq!(taken_in_a_minute(USUAL_BYTES, false), 600);
+        assert_eq!(taken_in_a_minute(1000, true), 600);
+        assert_eq!(taken_in_a_minute(USUAL_BYTES, true), 32);
     }
 }

@@ -23,8 +23,8 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 struct Stored {
     payload: Payload,
-    /// The coordinator hears nothing before then, and that slows a bulk load down.
-    confirmed_from: Instant,
+    /// The coordinator hears nothing of a bulk file while that waits for its turn, which slows a load down.
+    queued_at: Option<Instant>,
     bytes: usize,
     until: Instant,
 }
@@ -62,16 +62,22 @@ impl UploadStore {
         if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
             return (Some(Reply::NoRoom), released);
         }
-        let confirmed_from =
-            payload.file.as_ref().map_or(now, |file| cx.flow.turn_of_file(&mut cx.io, file.bytes().len()));
-        self.stored.insert(id, Stored { payload, confirmed_from, bytes, until: now + KEPT_FOR });
-        (self.query(now, id), released)
+        let queued_at = payload.file.is_some().then_some(now);
+        self.stored.insert(id, Stored { payload, queued_at, bytes, until: now + KEPT_FOR });
+        (self.query(cx, id), released)
     }
 
-    pub fn query(&mut self, now: Instant, id: UploadId) -> Option<Reply> {
+    pub fn query(&mut self, cx: &mut Context, id: UploadId) -> Option<Reply> {
+        // No turn is promised ahead, so a file whose client has given up delays no other.
+        while let Some(oldest) =
+            self.stored.values_mut().filter(|it| it.queued_at.is_some()).min_by_key(|it| it.queued_at)
+            && cx.flow.take_file(&mut cx.io, oldest.payload.file_bytes())
+        {
+            oldest.queued_at = None;
+        }
         let Some(stored) = self.stored.get_mut(&id) else { return Some(Reply::WritesMissing) };
-        stored.until = now + KEPT_FOR;
-        (now >= stored.confirmed_from).then_some(Reply::Uploaded)
+        stored.until = cx.io.now + KEPT_FOR;
+        stored.queued_at.is_none().then_some(Reply::Uploaded)
     }
 
     /// Returns the decisions that were behind prepares whose writes will now never come.

@@ -45,8 +45,10 @@ default one, and all nodes shared four cores of a busy machine.
 |--:|--:|--:|--:|--:|--:|--:|
 | 6 | 9,000 | 1,713 MB | 43.6 | 0.52 | 1.28 | 20.3 |
 | 6 | 9,000 | 1,704 MB | 34.6 | 0.51 | 1.30 | 18.2 |
+| 9 | 9,000 | 1,679 MB | 52.9 | 0.61 | 1.35 | 27.0 |
 
-The times include about 9 s of splitting and spreading. On six nodes a sixth of the bytes stay on their machine, so a large ring sends 0.62.
+The times include about 9 s of splitting and spreading. On six nodes a sixth of the bytes stay on their machine, so a large ring sends 0.62 or more.
+On nine nodes, eight shares had ended after 35 s. Why the last took 18 s longer was not found. All these runs are too short to show a steady rate.
 
 ### Beside the site's traffic
 

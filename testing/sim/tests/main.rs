@@ -23,6 +23,7 @@ mod learning_readers;
 mod lease_moves;
 mod lease_segments;
 mod leases;
+mod loaders;
 mod maintenance;
 mod near_replicas;
 mod overload;

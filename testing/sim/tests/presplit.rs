@@ -181,3 +181,19 @@ fn segments_stay_put_during_a_load_and_merge_once_it_is_abandoned() {
         job.run_for(MINUTE / 4);
     }
 }
+
+#[test]
+fn the_spreading_goes_on_when_its_steward_and_other_nodes_crash() {
+    for seconds in [1, 4, 6] {
+        let mut job = Job::new(Layout::even(12, 5), 48, 2);
+        let members = Topology::of(&job.ring).groups[0].machines();
+        job.run_for(seconds * SECOND);
+        for victim in [members[0], members[3], MachineId(7)] {
+            job.ring.crash(victim);
+            job.run_for(SECOND);
+            job.ring.start(victim);
+        }
+        job.spread_within(2 * MINUTE);
+        job.assert_even();
+    }
+}

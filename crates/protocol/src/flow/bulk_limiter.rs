@@ -2,7 +2,7 @@
 //!
 //! However large a ring is, an import may aim all its writes at one segment. Each coordinator has only one of them
 //! and sees no overload, so the queue is kept by the segment's members. It only paces: a write without a permit is
-//! served too.
+//! served too. A write that runs out of time comes again as a new request. It is known by its key, and keeps its place.
 //!
 //! Once the import has spread, a few writes at every member may still be too many for what the members share, such
 //! as a disk or a link. So the limit widens only while permits come back in time, and a late one causes a pause. So does
@@ -11,9 +11,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::window::TARGET_LAG;
 use crate::io::Io;
-use crate::types::{Instant, RefusalReason};
+use crate::types::{Instant, Key, RefusalReason, Timestamp};
 use crate::wire::{Caller, Reply, TxnId};
 
 /// A write that has waited this long is turned away at the next tick, so that it asks again in the current view.
@@ -27,10 +29,21 @@ const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
 const GRACE: Duration = Duration::from_millis(400);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const MAX_QUEUED: usize = 1 << 14;
+/// A write asks the members at random, and its client pauses between attempts.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(15);
+/// Writes that have waited this long are a backlog. A shorter queue is served sooner than its segment could be spread.
+const BACKLOG_AFTER: Duration = Duration::from_secs(3);
+
+pub(crate) struct BulkWrite<'a> {
+    pub id: TxnId,
+    pub key: &'a Key,
+    pub bytes: usize,
+}
 
 #[derive(Debug)]
 struct Claim {
     caller: Caller,
+    key: Key,
     cost: usize,
     /// When a waiting write is to be turned away, or when a granted permit is due back.
     until: Instant,
@@ -38,7 +51,13 @@ struct Claim {
 
 #[derive(Debug)]
 pub(crate) struct BulkLimiter {
-    waiting: BTreeMap<TxnId, Claim>,
+    /// By when each write first came, under whichever id.
+    waiting: BTreeMap<(Timestamp, TxnId), Claim>,
+    deferred: BTreeMap<(Timestamp, TxnId), Claim>,
+    first_came: BTreeMap<TxnId, Timestamp>,
+    /// By a hash of its key: when a write that has been turned away first came, and when it last did.
+    places: BTreeMap<u64, (Timestamp, Instant)>,
+    last_asked: Option<Instant>,
     granted: BTreeMap<TxnId, Claim>,
     /// The limit on the total cost of the granted permits. One permit may be out however low it is.
     width: usize,
@@ -52,6 +71,10 @@ impl Default for BulkLimiter {
     fn default() -> Self {
         Self {
             waiting: BTreeMap::new(),
+            deferred: BTreeMap::new(),
+            first_came: BTreeMap::new(),
+            places: BTreeMap::new(),
+            last_asked: None,
             granted: BTreeMap::new(),
             width: WIDEST / 2 + 1,
             paused_until: None,
@@ -61,13 +84,29 @@ impl Default for BulkLimiter {
 }
 
 impl BulkLimiter {
-    pub fn on_permit_wanted(&mut self, io: &mut Io, caller: Caller, id: TxnId, bytes: usize, stay: Duration) {
+    /// A write that is deferred only waits for its time here to run out, and then asks again.
+    pub fn on_permit_wanted(
+        &mut self,
+        io: &mut Io,
+        caller: Caller,
+        write: BulkWrite,
+        stay: Duration,
+        is_deferred: bool,
+    ) {
+        let BulkWrite { id, key, bytes } = write;
         let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, HIGHEST_COST);
         self.granted.remove(&id);
-        self.waiting.insert(id, Claim { caller, cost, until: io.now + stay.min(MAX_STAY) });
+        self.dequeue(id);
+        self.last_asked = Some(io.now);
+        let came = self.places.get(&xxh3_64(key)).map_or(id.at, |&(came, _)| came.min(id.at));
+        self.first_came.insert(id, came);
+        // A copy, since the key may be a slice of a large packet.
+        let key = Key::copy_from_slice(key);
+        let queue = if is_deferred { &mut self.deferred } else { &mut self.waiting };
+        queue.insert((came, id), Claim { caller, key, cost, until: io.now + stay.min(MAX_STAY) });
         self.issue_permits(io);
-        let is_full = self.waiting.len() > MAX_QUEUED;
-        if (stay.is_zero() || is_full) && self.waiting.remove(&id).is_some() {
+        let is_full = self.first_came.len() > MAX_QUEUED;
+        if (stay.is_zero() || is_full) && self.dequeue(id).is_some() {
             if is_full {
                 io.count_refusal(RefusalReason::ReplicaBulkQueue);
             }
@@ -75,9 +114,35 @@ impl BulkLimiter {
         }
     }
 
+    fn dequeue(&mut self, id: TxnId) -> Option<Claim> {
+        let place = (self.first_came.remove(&id)?, id);
+        self.waiting.remove(&place).or_else(|| self.deferred.remove(&place))
+    }
+
+    fn turn_away(&mut self, io: &mut Io, (came, id): (Timestamp, TxnId), claim: &Claim) {
+        self.first_came.remove(&id);
+        if self.places.len() < 4 * MAX_QUEUED {
+            self.places.insert(xxh3_64(&claim.key), (came, io.now));
+        }
+        io.reply(claim.caller, Reply::Permit { is_granted: false });
+    }
+
+    /// A key of each write that has been waiting for a while, in order and each only once.
+    pub fn backlog(&self, io: &mut Io) -> Vec<&Key> {
+        let overdue = self.waiting.iter().take_while(|((came, _), _)| *came + BACKLOG_AFTER < io.timestamp());
+        let mut keys = Vec::from_iter(overdue.map(|(_, claim)| &claim.key));
+        keys.sort();
+        keys.dedup();
+        keys
+    }
+
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.last_asked.is_some_and(|at| now - at < MAX_PAUSE)
+    }
+
     pub fn on_permit_returned(&mut self, io: &mut Io, id: TxnId) {
         let now = io.now;
-        self.waiting.remove(&id);
+        self.dequeue(id);
         if let Some(Claim { until, .. }) = self.granted.remove(&id) {
             let lag = std::mem::take(&mut self.worst_lag);
             if now > until || lag > TARGET_LAG {
@@ -96,10 +161,12 @@ impl BulkLimiter {
         let now = io.now;
         self.granted.retain(|_, claim| now < claim.until + MAX_PAUSE);
         self.issue_permits(io);
-        let overdue = self.waiting.extract_if(.., |_, claim| now > claim.until);
-        for (_, claim) in overdue.collect::<Vec<_>>() {
-            io.reply(claim.caller, Reply::Permit { is_granted: false });
+        let queues = [&mut self.waiting, &mut self.deferred].into_iter();
+        let overdue = queues.flat_map(|queue| queue.extract_if(.., |_, claim| now > claim.until));
+        for (place, claim) in overdue.collect::<Vec<_>>() {
+            self.turn_away(io, place, &claim);
         }
+        self.places.retain(|_, (_, last_came)| now - *last_came < PLACE_KEPT_FOR);
     }
 
     pub fn note_lag(&mut self, lag: Duration) {
@@ -116,14 +183,17 @@ impl BulkLimiter {
         self.paused_until.take_if(|until| *until <= io.now);
         while !self.waiting.is_empty()
             && self.has_room(io.now)
-            && let Some((id, claim)) = self.waiting.pop_first()
+            && let Some((place @ (_, id), claim)) = self.waiting.pop_first()
         {
-            let is_granted = io.now <= claim.until;
-            io.reply(claim.caller, Reply::Permit { is_granted });
-            let until = io.now + io.tuning.commit_timeout + TIME_FOR_BYTES * claim.cost as u32;
-            if is_granted {
-                self.granted.insert(id, Claim { until, ..claim });
+            if io.now > claim.until {
+                self.turn_away(io, place, &claim);
+                continue;
             }
+            self.first_came.remove(&id);
+            self.places.remove(&xxh3_64(&claim.key));
+            io.reply(claim.caller, Reply::Permit { is_granted: true });
+            let until = io.now + io.tuning.commit_timeout + TIME_FOR_BYTES * claim.cost as u32;
+            self.granted.insert(id, Claim { until, ..claim });
         }
     }
 

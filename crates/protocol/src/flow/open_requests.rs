@@ -87,6 +87,10 @@ impl OpenRequests {
         has_room
     }
 
+    pub fn has_bulk(&self) -> bool {
+        self.bulk_bytes > 0
+    }
+
     pub fn end(&mut self, request: RequestId) {
         let Some(open) = self.requests.remove(&request) else { return };
         self.stuck -= usize::from(open.is_stuck);

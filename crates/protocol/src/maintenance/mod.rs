@@ -5,6 +5,7 @@
 //! which compares what the view says with what the node has, and starts whichever job closes the gap.
 //! `scheduling.rs` chooses those jobs, and `tick.rs` has what is done periodically.
 
+mod bulk_writes;
 mod callers;
 mod comparing;
 mod copy_priority;

@@ -9,6 +9,7 @@ mod steward;
 mod thin_seats;
 
 pub(crate) use balance::alignment::alignment;
+pub(crate) use balance::backlog::plan_for_backlog;
 pub(crate) use balance::balancer::Balancer;
 pub(crate) use balance::scale::Scale;
 pub(crate) use candidates::Candidates;

@@ -85,7 +85,10 @@ impl Permit {
                 self.queued_until = None;
                 break;
             }
-            // A member that was asked as a hedge may have granted a permit meanwhile.
+            // Only a member that was asked as a hedge may have granted a permit meanwhile.
+            if is_answered && call.reserves().count() + 1 == call.view().members.len() {
+                self.asked_in = None;
+            }
             self.hand_back(&mut cx.io);
             self.queued_until = is_answered.then(|| cx.io.now + queue_timeout(cx));
             if is_answered && cx.io.now >= self.waits_until {

@@ -17,10 +17,13 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// For one segment, so that a few silent ones cannot keep the others from hearing of the plan.
 const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
 const VISITS_AT_ONCE: usize = 64;
+/// It is only a guess, so it holds no longer than the spreading takes.
+const OWN_PLAN_LASTS: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub(crate) struct Presplitting {
-    request: RequestId,
+    /// None for a plan of the node's own.
+    request: Option<RequestId>,
     plan: Presplit,
     deadline: Instant,
     waiting: Vec<KeyRange>,
@@ -39,14 +42,14 @@ struct Visit {
 }
 
 impl Presplitting {
-    pub fn begin(now: Instant, request: RequestId, plan: Presplit) -> Self {
+    pub fn begin(now: Instant, request: Option<RequestId>, plan: Presplit) -> Self {
         let ends = plan.segments.first().zip(plan.segments.last());
         let waiting = Vec::from_iter(ends.map(|(first, last)| first.range.hull(&last.range)));
         let (visits, unready) = Default::default();
         Self { request, plan, deadline: now + TIMEOUT, waiting, visits, unready, fullest_percent: 0 }
     }
 
-    pub fn advance(&mut self, cx: &mut Context) -> Poll<Output> {
+    pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Output>> {
         for visit in std::mem::take(&mut self.visits) {
             self.advance_visit(cx, visit);
         }
@@ -66,7 +69,7 @@ impl Presplitting {
             return Poll::Pending;
         }
         let readiness = Readiness { unready: self.unready.len(), fullest_percent: self.fullest_percent };
-        Poll::Ready(Output::Readiness(self.request, readiness))
+        Poll::Ready(self.request.map(|request| Output::Readiness(request, readiness)))
     }
 
     fn advance_visit(&mut self, cx: &mut Context, mut visit: Visit) {
@@ -117,7 +120,7 @@ impl Presplitting {
     }
 
     fn call(&self, cx: &mut Context, view: &Arc<View>, range: &KeyRange) -> Call {
-        let until = cx.io.timestamp() + PLAN_LASTS;
+        let until = cx.io.timestamp() + if self.request.is_some() { PLAN_LASTS } else { OWN_PLAN_LASTS };
         let expected = self.plan.segments[self.planned_in(range)].iter().map(|planned| {
             // Where older borders run through a planned segment, its bytes are taken to fall evenly between them.
             let is_whole = view.range.covers(&planned.range);

@@ -36,6 +36,8 @@ const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
 /// In probe intervals.
 const STAMPING_MEMORY: f64 = 8.0;
+/// In units of the smallest segment: such a seat is worth moving, however large a share is.
+const LARGE_SEAT: u64 = 32;
 /// How many empty seats may be on their way from one node before a bulk load.
 const SPREAD_AT_ONCE: usize = 64;
 /// A node cuts a planned range into at least so many parts before it gives any away. Their recipients cut them further, so
@@ -82,7 +84,9 @@ impl Balancer {
         // On a crowded machine even idle nodes lag, and nothing would ever be moved to them.
         let has_work =
             replicas.load_of_seats(&cx.io).work > cx.io.tuning.light_work || cx.flow.open_requests.len() > 0;
-        if cx.health().is_overloaded() && has_work {
+        // A load takes all that there is, for as long as it lasts. It gives way to copies, and cannot do without them.
+        let is_loading = cx.flow.bulk_limiter.is_in_use(cx.io.now) || cx.flow.open_requests.has_bulk();
+        if cx.health().is_overloaded() && has_work && !is_loading {
             let ticks = COOL_DOWN.start + cx.io.me.peer.id.0 % (COOL_DOWN.end - COOL_DOWN.start);
             self.strained_until = cx.io.now + cx.io.tuning.probe_interval * ticks as u32;
         }
@@ -329,6 +333,7 @@ impl Balancer {
             seats,
             is_disk_crowded,
             sheds_all,
+            large_seat_bytes: cx.io.tuning.min_segment_bytes.saturating_mul(LARGE_SEAT),
         };
         let heading_for = |descriptor: &NodeDescriptor| {
             let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);
@@ -343,8 +348,8 @@ impl Balancer {
         motives
             .into_iter()
             .filter(|(_, is_felt)| *is_felt)
-            .find_map(|(motive, _)| giver.choose(motive, &recipients))
-            .filter(|choice| {
+            .filter_map(|(motive, _)| giver.choose(motive, &recipients))
+            .find(|choice| {
                 choice.motive != Motive::Work
                     || self.overwork >= price(&cx.io, scale, choice.seat.stats.bytes)
             })

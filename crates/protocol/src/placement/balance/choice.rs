@@ -48,6 +48,8 @@ pub(super) struct Giver<'a> {
     pub is_disk_crowded: bool,
     /// A hot spot needs all of the node's time, so even idle seats are worth moving.
     pub sheds_all: bool,
+    /// On a full node, even the largest seats are slight beside its share.
+    pub large_seat_bytes: u64,
 }
 
 impl<'a> Giver<'a> {
@@ -82,12 +84,13 @@ impl<'a> Giver<'a> {
     /// For work, small busy seats come first.
     fn merit(&self, motive: Motive, seat: &Replica) -> Option<f64> {
         let mine = self.scale.weigh(self.load);
+        let is_large = seat.stats.bytes > self.large_seat_bytes;
         let seat = self.scale.weigh(seat.load());
         let relief = |part: f64, whole: f64| part.min(2.0 * (whole - 1.0) - part);
         match motive {
             Motive::Work => (seat.work > SLIGHT || self.sheds_all)
                 .then(|| relief(seat.work, mine.work) / (seat.bytes + 0.1)),
-            Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT)
+            Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT || is_large)
                 .then(|| relief(seat.bytes, mine.bytes) + relief(seat.work, mine.work.max(1.0)) / 2.0),
         }
     }

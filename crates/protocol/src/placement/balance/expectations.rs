@@ -75,6 +75,10 @@ impl Expectations {
         })
     }
 
+    pub fn has_plan_for(&self, replica: &Replica) -> bool {
+        self.live(replica).next().is_some()
+    }
+
     pub fn is_abandoned(&self, replica: &Replica) -> bool {
         self.ranges.get(&replica.range.start).is_some_and(|expected| expected.until <= self.now)
     }
@@ -89,7 +93,7 @@ impl Expectations {
     }
 
     /// Whether the seat may still move for what is to come, at the price of hardly any copying.
-    pub(super) fn is_spreadable(&self, replica: &Replica) -> bool {
+    pub fn is_spreadable(&self, replica: &Replica) -> bool {
         replica.stats.bytes < self.bytes_to_come(replica) / 16 && !self.is_loading(replica)
     }
 

@@ -4,6 +4,7 @@
 //! segment's work: either one key, or a *tail*, such as the end of a log that is being appended to.
 
 pub(super) mod alignment;
+pub(super) mod backlog;
 pub(super) mod balancer;
 mod choice;
 mod expectations;

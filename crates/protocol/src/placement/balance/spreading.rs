@@ -1,7 +1,7 @@
 //! Which empty seat a node should give away before a bulk load, and to whom.
 //!
-//! Such a move copies nothing, so it is made for a far smaller gain than one for balance: until no node will hold much more
-//! than one seat above the mean. Each leaves its recipient better off than the giver was, so the moves come to an end.
+//! Such a move copies nothing, so it is made for a far smaller gain than one for balance: until no node will hold more
+//! than a few percent above the mean. Each leaves its recipient better off than the giver was, so the moves come to an end.
 
 use crate::membership::fits;
 use crate::replica::Replica;
@@ -9,6 +9,10 @@ use crate::wire::NodeDescriptor;
 
 /// Balance fills a disk up to this fraction of its limit. The rest is for growth and repairs.
 pub(super) const DISK_FILLED: f64 = 0.8;
+
+/// Each node knows only a changing sample of the others. Without this much slack, some node or other would keep finding itself
+/// above their mean.
+const SLACK: f64 = 0.02;
 
 /// What a node will hold once the planned loads are in.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +49,14 @@ impl Outlook {
         }
     }
 
+    /// Small differences between shares are overlooked. Being beyond the room for growth never is.
+    fn burden_overlooking(self, bytes: f64) -> Burden {
+        match (self.burden_with(0.0), self.burden_with(-bytes)) {
+            (Burden::Fullness(_), Burden::Share(_)) => Burden::Share(f64::INFINITY),
+            (_, lighter) => lighter,
+        }
+    }
+
     fn bytes_at(self, burden: Burden) -> f64 {
         match burden {
             Burden::Share(share) => (share * self.strength).min(self.limit * DISK_FILLED),
@@ -73,8 +85,8 @@ impl<'a> Spreading<'a> {
     /// have picked it too.
     pub fn give(&mut self, seat: &Replica, arc: usize, bytes: u64) -> Option<(&'a NodeDescriptor, u64)> {
         let bytes = bytes as f64;
-        let mine = self.me.burden_with(-bytes / 2.0);
-        if mine <= self.mean {
+        let mine = self.me.burden_overlooking(bytes / 2.0);
+        if self.me.burden_overlooking(bytes / 2.0 + self.me.bytes * SLACK) <= self.mean {
             return None;
         }
         let after = |outlook: &Outlook| outlook.burden_with(bytes);

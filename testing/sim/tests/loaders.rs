@@ -1,0 +1,140 @@
+//! Ordinary clients that load as fast as they can. Sizes and speeds are a tenth of a real ring's.
+
+use std::time::Duration;
+
+use torc_checker::{Outcome, Request};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_sim::script::{SECOND, put, write};
+use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
+
+const KEYS: usize = 16;
+const VALUE_BYTES: usize = 640;
+const TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+fn ring(nodes: usize, bits_a_second: u64) -> Scenario {
+    let usual = Tuning::default();
+    let tuning = Tuning {
+        copy_bandwidth: usual.copy_bandwidth / 10,
+        chunk_bytes: usual.chunk_bytes / 10,
+        bulk_write_bytes: usual.bulk_write_bytes / 10,
+        sample_bytes: usual.sample_bytes / 10,
+        min_segment_bytes: usual.min_segment_bytes / 10,
+        light_work: usual.light_work / 10,
+        ..usual
+    };
+    let mut ring = Scenario::calm(1, Layout::even(nodes, 5), tuning);
+    ring.ignore_invariants();
+    let micros = Duration::from_micros;
+    ring.processor = Some(Processor {
+        packet: micros(20),
+        message: micros(20),
+        client_request: micros(60),
+        kilobyte: micros(500),
+    });
+    for id in ring.running() {
+        ring.limit_line(id, bits_a_second);
+    }
+    ring.run_for(10 * SECOND);
+    ring
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    prefix: &'static str,
+    clients: usize,
+    in_flight: usize,
+    seconds: u32,
+}
+
+struct Batch {
+    number: usize,
+    began: Duration,
+    call: Result<CallId, Duration>,
+}
+
+impl Load {
+    /// Returns the longest that a batch has taken, with all its repeats.
+    fn run(self, ring: &mut Scenario) -> Duration {
+        let nodes = ring.running().len();
+        let (mut longest, mut calls) = (Duration::ZERO, 0);
+        let mut begun = vec![self.in_flight; self.clients];
+        let first = |slot| Batch { number: slot / self.clients, began: ring.now(), call: Err(ring.now()) };
+        let mut batches = Vec::from_iter((0..self.clients * self.in_flight).map(first));
+        for step in 1..=self.seconds * 50 {
+            for (batch, client) in batches.iter_mut().zip((0..self.clients).cycle()) {
+                let now = ring.now();
+                longest = longest.max(now - batch.began);
+                match batch.call.ok().and_then(|call| ring.outcome(call)) {
+                    Some(Outcome::Answered(_)) => {
+                        *batch = Batch { number: begun[client], began: now, call: Err(now) };
+                        begun[client] += 1;
+                    }
+                    Some(_) => batch.call = Err(now + RETRY_PAUSE),
+                    None => {}
+                }
+                if batch.call.is_err_and(|due| due <= now) {
+                    calls += 1;
+                    let request = self.request(client, batch.number, calls);
+                    batch.call = Ok(ring.submit(MachineId(calls % nodes), calls, request, TIMEOUT));
+                }
+            }
+            ring.run_for(SECOND / 50);
+            if step % 250 == 0 {
+                let (segments, moves) =
+                    (Topology::of(ring).groups.len(), ring.events().get(Event::SeatMoved));
+                let (done, peak) = (begun.iter().sum::<usize>() - batches.len(), peak_bytes(ring));
+                let copied = ring.events().get(Event::BytesCopied) >> 20;
+                println!(
+                    "{} s: {done} batches, at worst {longest:.1?}; {segments} segments, {moves} moves, {copied} MiB copied, peak {peak:.2}",
+                    step / 50
+                );
+            }
+        }
+        longest
+    }
+
+    fn request(self, client: usize, number: usize, call: usize) -> Request {
+        let place = (number as u32).wrapping_mul(2_654_435_761);
+        let key = |index| format!("{}{client}/{place:08x}/{index:02}", self.prefix);
+        Request::of((0..KEYS).map(|index| put(&key(index), format!("{call:VALUE_BYTES$}"))))
+    }
+}
+
+/// Of the node with the most, as a multiple of the mean.
+fn peak_bytes(ring: &Scenario) -> f64 {
+    let bytes = Vec::from_iter(ring.running().into_iter().filter_map(|id| Some(ring.report(id)?.bytes)));
+    *bytes.iter().max().unwrap() as f64 * bytes.len() as f64 / bytes.iter().sum::<u64>() as f64
+}
+
+#[test]
+fn no_batch_starves_when_nine_clients_each_load_a_new_prefix() {
+    let mut ring = ring(36, 100_000_000);
+    Load { prefix: "a", clients: 1, in_flight: 32, seconds: 5 }.run(&mut ring);
+    ring.run_for(40 * SECOND);
+    let longest = Load { prefix: "new", clients: 9, in_flight: 128, seconds: 25 }.run(&mut ring);
+    assert!(longest < 24 * SECOND, "{longest:?}");
+}
+
+#[test]
+fn a_new_ring_evens_out_although_a_load_keeps_it_overloaded() {
+    let mut ring = ring(15, 10_000_000);
+    Load { prefix: "new", clients: 1, in_flight: 96, seconds: 30 }.run(&mut ring);
+    assert!(peak_bytes(&ring) < 1.4, "{}", peak_bytes(&ring));
+}
+
+#[test]
+fn a_newcomer_is_filled_although_each_seat_is_a_small_part_of_a_share() {
+    let tuning =
+        Tuning { sample_bytes: 64, min_segment_bytes: 64, max_segment_bytes: 8 << 10, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of((0..700).map(|number| put(&format!("{number:03}"), format!("{attempt:500}"))))
+    });
+    ring.settle();
+    let newcomer = ring.add_machine();
+    ring.run_for(30 * SECOND);
+    let bytes = ring.report(newcomer).unwrap().bytes;
+    assert!(bytes > 150_000, "{bytes}");
+}

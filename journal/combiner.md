@@ -54,3 +54,33 @@ A transaction that names a range or is large cannot join, and its read of a busy
 - **Combiners followed a stand-in sequencer to its site**, and the old one kept the key locked for members whose segment was dead. Adds took 1.3 s.
 
 Nothing could be deleted. Wait-die is what orders two batches, and a batch among other writers.
+
+## Measured
+
+`torc-lab day calm --nodes 9 --rate N --bench-flag=--mix=KIND=1`, at three sites with donors' limits. All nine nodes shared four cores, on a machine with a load of 100 to 600, where a batch took about 80 ms
+in place of the simulator's 50. Each row is one run, and every count was exact, with no write in doubt.
+
+| a second | within 350 ms | p50, p99.9 |
+|---|--:|--:|
+| 1,000 adds to one key | 100% | 158, 289 |
+| 1,000 puts to one key, two runs | 98.95%, 100% | 157, 455 and 163, 315 |
+| 1,000 adds, the combiner killed or paused every 8 s | 77.2% | 213, 1,494 |
+| the same for the sequencer | 93.0% | 201, 952 |
+| 1,000 numbered keys; the pollers missed none of 110,000 | 99.33% | 186 |
+| 4,000 adds, of which 2% were refused | 58.6% | 256 |
+| 200 edits with one counter in each | 93.7% | 255, 753 |
+| 500 of those, of which about 340 commit | 0% | 881 |
+| 400 edits with one of 1,024 counters, and with none | 96.9%, 99.94% | 221 and 176 |
+
+Nearly all the misses of numbered keys were refusals by a window. A forwarded write now gives up its place there; that run was not repeated.
+
+**One counter in every edit cannot reach peak.** Every edit then leaves one node four times, in batches of 256 KiB, one at a time. Sixteen counters do not help, since they lie in one segment and have the same one or two combiners.
+There must be several counters for each edit in progress, or the add must be a request of its own. Neither was run at peak.
+
+| bots that are on time, in `torc-sim days bots` | before | after |
+|---|--:|--:|
+| 60 nodes with their share, which is 75 a second | 73 to 85% by site | 99.6 to 100% |
+| 150 nodes, all 500 a second, links of 100 Mbit/s, 4 s after the start | not run | 7% |
+
+The second row is open. The bots write 20 Mbit/s, and four combiners each sent 57 to 90, mostly as prepares that did not commit, while the categories were split 116 times in 6 s.
+My guess is that writers disagreed on the segment at the start of a range, and so on its combiner, and that batches were given up for segments which were only behind on the link.

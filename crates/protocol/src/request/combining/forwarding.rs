@@ -29,11 +29,21 @@ pub(in crate::request) enum Forwarded {
 
 #[derive(Debug)]
 enum Stage {
-    Waiting { looks_at: Instant, was_silent: bool, gives_up_at: Instant },
+    Waiting {
+        looks_at: Instant,
+        was_silent: bool,
+        gives_up_at: Instant,
+    },
     Pausing(Instant),
     LockingTicket(Locking),
     Revoking(Commit),
-    Recalling { at: Timestamp, facts: Facts, reading: Option<Reading> },
+    /// To announce a raised timestamp before it has come would push the ring's time ahead.
+    Revoked(Instant, Option<Finisher>),
+    Recalling {
+        at: Timestamp,
+        facts: Facts,
+        reading: Option<Reading>,
+    },
 }
 
 #[derive(Debug)]
@@ -105,6 +115,7 @@ impl Forwarding {
         const UNKNOWN: Poll<Forwarded> = Poll::Ready(Forwarded::Refused(RefusalReason::OutcomeUnknown));
         const RETURNED: Poll<Forwarded> = Poll::Ready(Forwarded::Returned { suits_a_batch: true });
         match cx.io.take_reply(self.call) {
+            _ if matches!(self.stage, Stage::Revoked(..)) => {}
             Some((_, Reply::Combined(combined))) => {
                 self.abandon(cx, finishers);
                 return Poll::Ready(self.on_answer(cx, *combined));
@@ -157,16 +168,24 @@ impl Forwarding {
                 },
                 Stage::Revoking(commit) => {
                     let (result, finisher) = ready!(commit.advance(cx));
-                    finishers.extend(finisher);
                     match result {
-                        Ok(_) => {
+                        Ok(at) => {
                             cx.io.count(Event::TicketRevoked);
-                            return RETURNED;
+                            let to_come = Duration::from_micros(at.0.saturating_sub(cx.io.timestamp().0));
+                            Stage::Revoked(cx.io.now + to_come.min(commit.id.residue().max_raise()), finisher)
                         }
-                        Err(Failure::Aborted) => self.back_off(cx),
+                        Err(Failure::Aborted) => {
+                            finishers.extend(finisher);
+                            self.back_off(cx)
+                        }
                         // A tombstone could now be either's.
                         Err(Failure::Forgotten) => return UNKNOWN,
                     }
+                }
+                Stage::Revoked(until, finisher) => {
+                    ready!(cx.io.sleep_until(*until));
+                    finishers.extend(finisher.take());
+                    return RETURNED;
                 }
                 Stage::Recalling { at, facts, reading } => {
                     if let Some(reading) = reading {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
 use torc_protocol::keys::KeyRange;
@@ -10,6 +11,7 @@ use torc_protocol::reserved::escape;
 use crate::driver::Handle;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+const AFTER_SHEDDING: Duration = Duration::from_millis(20);
 pub const ANY_KEY: &[u8] = b"health";
 
 /// Healthy means that peers can connect, as far as is known, that the node is not sick, and that a real read has just
@@ -21,11 +23,48 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(unfitness) = node.unfitness() {
         return Err(unfitness.to_string());
     }
-    try_read(node, ANY_KEY, HEALTH_TIMEOUT).await.map_err(|refusal| refusal.to_string())
+    until_admitted(|timeout| try_read(node, ANY_KEY, timeout)).await.map_err(|refusal| refusal.to_string())
+}
+
+/// A node that sheds a share of its reads still serves. If it failed that share of its checks, a load balancer would take
+/// nodes away at random, just when the ring needs them all.
+async fn until_admitted<F>(mut read: impl FnMut(Duration) -> F) -> Result<(), Refusal>
+where
+    F: Future<Output = Result<(), Refusal>>,
+{
+    let began = Instant::now();
+    loop {
+        match read(HEALTH_TIMEOUT.saturating_sub(began.elapsed())).await {
+            Err(Refusal::Overloaded) if began.elapsed() < HEALTH_TIMEOUT * 3 / 4 => {
+                sleep(AFTER_SHEDDING).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Takes a client's key.
 pub async fn try_read(node: &Handle, key: &[u8], timeout: Duration) -> Result<(), Refusal> {
     let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&escape(key))) };
     node.execute(Operation::Read(read).into(), timeout).await.result.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_serves_a_part_of_its_load_is_healthy_and_one_that_serves_none_is_not() {
+        let check = async |refusal, count| {
+            let mut refusals = std::iter::repeat_n(refusal, count);
+            until_admitted(|_| ready(refusals.next().map_or(Ok(()), Err))).await
+        };
+        assert_eq!(check(Refusal::Overloaded, 9).await, Ok(()));
+        assert_eq!(check(Refusal::Unavailable, 1).await, Err(Refusal::Unavailable));
+        let began = Instant::now();
+        assert_eq!(check(Refusal::Overloaded, usize::MAX).await, Err(Refusal::Overloaded));
+        assert!(began.elapsed() <= HEALTH_TIMEOUT);
+    }
 }

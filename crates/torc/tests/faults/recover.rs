@@ -332,8 +332,13 @@ async fn a_transaction_whose_outcome_is_lost_is_dropped_and_logged() {
 
     let entries = entries_of(&call(&fleet, Request::RequestRange(everything())).await);
     assert!(entries.iter().all(|entry| entry.key != "left" && entry.key != "right"));
-    let logs = String::from_iter(fleet.running().map(|node| node.log()));
-    assert!(logs.lines().any(|line| line.contains("orphan_dropped") && line.contains(r#""left" "right""#)));
+    // Another thread writes the log.
+    eventually(async || {
+        let logs = String::from_iter(fleet.running().map(|node| node.log()));
+        let tells = |line: &str| line.contains("orphan_dropped") && line.contains(r#""left" "right""#);
+        if logs.lines().any(tells) { Ok(()) } else { Err(logs) }
+    })
+    .await;
 }
 
 #[tokio::test]

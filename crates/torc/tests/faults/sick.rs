@@ -34,7 +34,7 @@ async fn a_node_that_stays_slow_gives_up_its_seats_and_its_clients_until_it_is_w
     pauses.spawn(keep_pausing(victim.pid()));
     victim.await_log("gives up its replicas and its clients").await;
     eventually(async || {
-        let has_left = !fleet.members().contains(&number);
+        let has_left = !fleet.await_members().await.contains(&number);
         has_left.then_some(()).ok_or("it still has its seat".into())
     })
     .await;

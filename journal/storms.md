@@ -33,11 +33,12 @@ These are the operations missed on 45 nodes with 5,000 edits, 4,000 pages and 2,
 | | before | after |
 |---|--:|--:|
 | three rivals | 1,054, with 15,700 prepares deferred | 134, with none |
-| the sequencer dies | 661, with none refused | 5,975 with a patience of 225 ms, of which 2,650 were refused |
+| the sequencer dies | 661, with none refused | 3,204, with 991 refused |
+| it pauses for 150 ms | not run | 1,036 |
 
-**So a real death costs more than it did.** The 1,700 commits that had piled up were recovered at once, and the tail narrowed its window. The patience was therefore cut to 130 ms, with which 990 were refused.
-That run was stopped before it counted its misses. The day `power-loss-sequencer` on 30 nodes misses 72 operations, where it missed 19.
-A pause of 150 ms on the 45 nodes deposed nobody and set no fence, but 578 commits were recovered all the same. That was not traced.
+**So a real death costs more than it did.** With a patience of 225 ms, the first choice, it cost 5,975. The 1,700 commits that had piled up were recovered at once, and the tail narrowed its window. The patience was therefore cut to 130 ms.
+The day `power-loss-sequencer` on 30 nodes misses 72 operations, where it missed 19.
+A pause of 150 ms on the 45 nodes deposed nobody and set no fence, but 578 requests for stamps got no reply. The likely cause is that the simulator drops what overflows a paused node's inbox.
 One machine in 400 dies every few hours, and the hiccups came every minute. A broken connection could tell the two apart for a killed process, and was not tried.
 
 **The simulator's storms ended within two seconds, so the long ones were not reproduced, and none of this has run on real machines.** The stories are in `testing/sim/tests/succession.rs`.

@@ -47,7 +47,7 @@ cores back. We take that machine for the cause, but have not shown it.
 
 ## The table again
 
-[Results](../docs/performance.md#when-something-fails) has both runs on 108 nodes, which were built without whole-program optimisation. Site a's cuts lasted about 130 s.
+[Results](earlier-trials.md#when-something-fails) has both runs on 108 nodes, which were built without whole-program optimisation. Site a's cuts lasted about 130 s.
 The first run met the target for nine of the eleven faults. **The second, on later code and other machines, met none.**
 
 | | first run | second run |

@@ -13,7 +13,7 @@ the wait for a reboot ([figures](pace-of-repair.md#hundreds-of-small-segments)).
 **In a crowd of watches of different wide ranges at one node, events come one or two seconds late.** They [share their reading](wide-watches.md), except for batches of more than 8 MiB, which each reads for itself.
 
 **The targets for failures are met only on quiet machines, and not reliably.** On 108 nodes, one run met them for nine of eleven faults. A later one, on machines whose hosts often held
-their cores back, met none: it had 98.9 to 99.9% on time while one machine failed ([figures](../docs/performance.md#when-something-fails)). A machine that is short of CPU now and then is late for its own clients, and seldom stays slow
+their cores back, met none: it had 98.9 to 99.9% on time while one machine failed ([figures](earlier-trials.md#when-something-fails)). A machine that is short of CPU now and then is late for its own clients, and seldom stays slow
 long enough to send them away. Under 8% packet loss, the newest page of a busy listing got no answer for 9 s in version 0.1.0 ([figures](acceptance.md#a-check-from-outside)).
 In four simulated runs of nine nodes with that loss and 200 appends a second, no page was refused and the longest gap between answers was 0.23 s. It has not been repeated on real processes.
 

@@ -52,6 +52,8 @@ A transaction that names a range or is large cannot join, and its read of a busy
   On real processes 176 of 397 attempts aborted, and the median was 198 ms. Now the decision leaves in the same step: no abort in 251, and 150 ms.
 - **A doubt chose another combiner.** A slow batch had its combiner probed, the probe made it doubtful, and its rivals slowed it further. Four combiners fought over one key, and adds took 750 ms. Now only a probe that stays unanswered counts.
 - **Combiners followed a stand-in sequencer to its site**, and the old one kept the key locked for members whose segment was dead. Adds took 1.3 s.
+- **Two atomic operations on one key raised its `version` by two**, whereas replicas add one for each later write of a batch. So writers were told versions that were never stored. It was found by reading, since no
+  random run commits such a transaction. Now a transaction raises a version once, which also fits its one event. Keeping such writers out of batches would have left them ten commits a second.
 
 Nothing could be deleted. Wait-die is what orders two batches, and a batch among other writers.
 

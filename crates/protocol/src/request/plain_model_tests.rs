@@ -133,8 +133,9 @@ fn has_outcome(
         }
         (Operation::Put { key, value }, Effect::Written) => {
             let old = rows.get(key).map(|row| row.version).filter(|version| version.is_live());
-            let (created, generation) =
-                old.map_or((Timestamp::MAX, 1), |old| (old.created, old.generation + 1));
+            let (created, generation) = old.map_or((Timestamp::MAX, 1), |old| {
+                (old.created, old.generation + u64::from(old.at != Timestamp::MAX))
+            });
             let version =
                 Version { at: Timestamp::MAX, created, generation, lease: LeaseId::NONE, is_packed: false };
             rows.insert(key.clone(), Row { key: key.clone(), version, value: value.clone() });

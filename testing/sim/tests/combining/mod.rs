@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use torc_checker::Request;
-use torc_protocol::api::{Operation, Read, Refusal};
+use torc_protocol::api::{Effect, Operation, Read, Refusal};
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
@@ -57,6 +57,25 @@ fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
     let slowest = ["add", "later"].map(|kind| adders.slowest(kind));
     assert!(slowest[0] < SECOND && slowest[1] < ON_TIME, "{slowest:?}");
     adders.check_sum("a").unwrap();
+}
+
+#[test]
+fn writers_that_add_twice_are_told_the_entries_that_are_stored() {
+    let mut adders = adders(1, None);
+    adders.add_for(SECOND / 2, 100, |adders, _| adders.send("twice", [add("a"), add("a")]));
+    let slowest = adders.slowest("twice");
+    assert!(slowest < SECOND, "{slowest:?}");
+    let last_entries = |effects: &[Effect]| match effects.last() {
+        Some(Effect::Read(page)) => page.entries.clone(),
+        other => panic!("{other:?}"),
+    };
+    for told in std::mem::take(&mut adders.ended).into_iter().map(|call| call.result.unwrap()) {
+        let read = Read { at: Some(told.timestamp), ..Read::of(KeyRange::single(b"a")) };
+        adders.send("read", [Operation::Read(read)]);
+        adders.finish();
+        let stored = adders.ended.pop().unwrap().result.unwrap();
+        assert_eq!(last_entries(&told.outcome.effects), last_entries(&stored.outcome.effects));
+    }
 }
 
 #[test]

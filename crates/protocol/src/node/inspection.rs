@@ -54,10 +54,13 @@ impl Node {
         replicas.map(|replica| replica.watermarks.history_gc_ts).max().unwrap_or_default()
     }
 
-    /// For each hole that damage has left within `range`, whether it is only in the history.
-    pub fn holes(&self, range: &KeyRange) -> Vec<bool> {
+    /// The keys of each hole that damage has left within `range`, and whether it is only in the history.
+    pub fn holes(&self, range: &KeyRange) -> Vec<(KeyRange, bool)> {
         let holes = self.server.replicas.overlapping(range).flat_map(|replica| &replica.holes);
-        holes.filter(|hole| hole.keys.overlaps(range)).map(|hole| hole.is_in_history()).collect()
+        holes
+            .filter(|hole| hole.keys.overlaps(range))
+            .map(|hole| (hole.keys.clone(), hole.is_in_history()))
+            .collect()
     }
 
     pub fn incarnation(&self) -> u64 {

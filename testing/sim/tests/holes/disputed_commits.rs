@@ -513,16 +513,22 @@ fn confirmed_by_the_lost(seed: u64, bug: Option<Bug>) -> Option<Dispute> {
     Some(dispute)
 }
 
+/// In most scenes a new member is a manager too, and finds the record on its own disk before that is collected. The story must
+/// run those in which its planted bug shows.
+const CLOSED_SCENES: usize = 25;
+
 #[test]
 fn a_closed_commit_reaches_every_member_of_a_range_that_has_lost_those_who_confirmed_it() {
-    scenes(10, |seed| confirmed_by_the_lost(seed, None)).for_each(|mut dispute| assert!(dispute.has("z")));
+    scenes(CLOSED_SCENES, |seed| confirmed_by_the_lost(seed, None))
+        .for_each(|mut dispute| assert!(dispute.has("z")));
 }
 
 #[test]
 #[should_panic(expected = "the commit is gone")]
 fn with_the_planted_bug_it_can_be_forgotten() {
-    // In most scenes a new member is a manager too, and finds the record on its own disk before that is collected.
-    for mut dispute in scenes(25, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits))) {
+    for mut dispute in
+        scenes(CLOSED_SCENES, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits)))
+    {
         assert!(dispute.has("z"), "the commit is gone");
     }
 }

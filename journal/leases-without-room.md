@@ -22,5 +22,8 @@ finds an open lease, and no write. The question covers the time since the last o
 
 That test failed the first version, in which only the refusing node remembered a refusal: full disks give their seats away. So a learner inherits the time of the last refusal from its sources.
 
-**What stays.** That time is kept in memory, by the ring's clock. It matters only for a lack of room that begins and ends between two scans, and a jump of the ring's time in the same
-interval could hide it. The node's report is kept for that case.
+**Jumps of the ring's time.** The question first named a span, which the members counted back on the ring's clock, so a jump hid a refusal. The node's report was thought to cover that, but its age went by
+the same clock, so a jump hid any backlog as well. Now the question names the last scan's timestamp, and a scanner takes the jumps that it has seen off a report's age.
+To count every jump as an outage would be simpler, but would make leases a minute late. The tests are `a_jump_of_the_rings_time_hides_no_lack_of_room` and `a_jump_of_the_rings_time_hides_no_backlog`.
+
+**What stays.** The time of a refusal is kept in memory. If a lack of room begins and ends between two scans, and all who know of it restart meanwhile, only the node's report tells of it.

@@ -203,6 +203,33 @@ fn a_renewal_that_finds_no_room_between_two_scans_keeps_its_lease() {
     });
 }
 
+#[test]
+fn a_jump_of_the_rings_time_hides_no_lack_of_room() {
+    [(1794, 300 * SECOND), (1796, LEAP), (1798, LEAP)].into_par_iter().for_each(|(calm, jump)| {
+        let mut ring = lack_of_room(1800, 3, calm * SECOND, SECOND, true);
+        ring.ignore_invariants();
+        ring.force_clock(MachineId(0), jump);
+        has_its_time_once_room_returns(ring, 60 * SECOND, 60 * SECOND);
+    });
+}
+
+#[test]
+fn a_jump_of_the_rings_time_hides_no_backlog() {
+    for jump in [30 * SECOND, LEAP] {
+        let mut ring = ring_with(1, None);
+        ring.ignore_invariants();
+        done(&mut ring, Request::Grant { lease: 1, seconds: 10 });
+        done(&mut ring, attach("key", 1));
+        ring.run_for(7 * SECOND);
+        done(&mut ring, attach(str::from_utf8(RENEWAL_BACKLOG).unwrap(), 0));
+        ring.force_clock(MachineId(0), jump);
+        ring.run_for(10 * SECOND);
+        assert_eq!(entries(&mut ring).len(), 1, "the backlog has counted after a jump of {jump:?}");
+        ring.run_for(5 * SECOND);
+        assert_eq!(entries(&mut ring), [], "the lease is late");
+    }
+}
+
 /// Or a full ring would not get its room back.
 #[test]
 fn a_lease_ends_on_time_on_full_disks_while_a_majority_would_renew_it() {

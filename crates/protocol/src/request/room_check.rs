@@ -1,23 +1,22 @@
 //! Finds out, without writing, whether a majority of each segment in a range has had room for renewals of leases.
 
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use crate::quorum::{Call, Context};
-use crate::types::KeyRange;
+use crate::types::{KeyRange, Timestamp};
 use crate::wire::{Reply, Request};
 
 #[derive(Debug)]
 pub(super) struct RoomCheck {
     range: KeyRange,
-    span: Duration,
+    since: Timestamp,
     /// One for each segment, once their views are known.
     calls: Vec<Call>,
 }
 
 impl RoomCheck {
-    pub fn new(range: &KeyRange, span: Duration) -> Self {
-        Self { range: range.clone(), span, calls: Vec::new() }
+    pub fn new(range: &KeyRange, since: Timestamp) -> Self {
+        Self { range: range.clone(), since, calls: Vec::new() }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<bool> {
@@ -52,7 +51,8 @@ impl RoomCheck {
     fn ask(&mut self, cx: &mut Context) -> Poll<()> {
         for tile in ready!(cx.tile(&self.range)) {
             let nearest = cx.nearest_first(&tile.view, usize::from(cx.io.me.peer.id.0 as u16));
-            let targets = nearest.into_iter().map(|member| (member.peer, Request::Room { span: self.span }));
+            let targets =
+                nearest.into_iter().map(|member| (member.peer, Request::Room { since: self.since }));
             self.calls.push(Call::hedged(cx, &tile.view, &tile.range.start, targets, tile.view.majority()));
         }
         Poll::Ready(())

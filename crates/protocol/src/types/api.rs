@@ -58,15 +58,15 @@ impl Transaction {
     }
 
     /// Reads and writes nothing. It succeeds if, in each segment of `range`, a majority has room for renewals of leases and
-    /// has refused none in the last `span`.
-    pub fn room_check(range: KeyRange, span: Duration) -> Self {
-        let limit = Some(span.as_millis() as usize);
+    /// has refused none `since` then.
+    pub fn room_check(range: KeyRange, since: Timestamp) -> Self {
+        let limit = Some(since.0 as usize);
         Operation::Read(Read { at: Some(Read::ROOM_CHECK), limit, ..Read::of(range) }).into()
     }
 
-    pub(crate) fn as_room_check(&self) -> Option<(&KeyRange, Duration)> {
+    pub(crate) fn as_room_check(&self) -> Option<(&KeyRange, Timestamp)> {
         let read = self.only_read().filter(|read| read.at == Some(Read::ROOM_CHECK))?;
-        Some((&read.range, Duration::from_millis(read.limit? as u64)))
+        Some((&read.range, Timestamp(read.limit? as u64)))
     }
 
     /// If so, it needs one replica and no majority.
@@ -229,7 +229,7 @@ impl Read {
     pub const PRESENT_UNLESS_COMPACTED: Timestamp = Timestamp(u64::MAX);
     /// As `at` in a transaction that only reads one key, this means whichever timestamp the nearest replica has got to.
     pub const POSSIBLY_STALE: Timestamp = Timestamp(u64::MAX - 1);
-    /// As `at`, this marks a [`Transaction::room_check`], whose `limit` is its span in milliseconds.
+    /// As `at`, this marks a [`Transaction::room_check`], whose `limit` is its timestamp.
     const ROOM_CHECK: Timestamp = Timestamp(u64::MAX - 2);
 
     pub fn is_of_present(&self) -> bool {

@@ -140,8 +140,8 @@ pub(crate) enum Request {
     },
 
     // Leases.
-    /// Asks whether the member has room for renewals, and has refused none in the last `span`.
-    Room { span: Duration },
+    /// Asks whether the member has room for renewals, and has refused none `since` then.
+    Room { since: Timestamp },
 }
 
 impl Request {

@@ -74,3 +74,7 @@ Most of the remaining misses came in the load's first seconds, when it makes and
 - Each piece stays a table file until a compaction meets it, so a full donor has some 4,000. A start opens them all, and each manifest lists them. That has not been measured.
 - A range that still has tombstones or dropped rows is stored row by row, on the node's thread.
 - Copies between nodes still go through the cache and the memtable.
+
+## Found by a second reading
+
+The check of a client's file compared the sizes with the header only at the end, so a few kilobytes could make it unpack about 100 GB first. And a packed value could be padded with frames that zstd skips, which replicas would store while quotas counted the unpacked length. Both are now refused at the row that shows it.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::keys::{Key, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value, successor};
-use super::packing::{Packing, unpack_value};
+use super::packing::{Packing, most_packed_bytes, unpack_value};
 use super::reserved::{escape, unescape};
 
 const MAGIC: &[u8] = b"torc bulk 1\n";
@@ -164,6 +164,10 @@ impl BulkFile {
             }
             check_lengths(clients_key.len(), entry.plain_length as usize)?;
             found.add(entry, index.len() - rest.len())?;
+            // A few kilobytes could otherwise unpack to a hundred gigabytes, or take far more room than they count for.
+            if !found.is_within_limits() || value.len() > most_packed_bytes(entry.plain_length as usize) {
+                return Err(BadFile::Damaged);
+            }
             index = rest;
         }
         if found == file.0.summary && values.is_empty() { Ok(file) } else { Err(BadFile::Damaged) }
@@ -334,9 +338,26 @@ mod tests {
         assert_eq!(with_row(&[b'b'; MAX_KEY_BYTES + 1], b"x", 1, false), Err(BadFile::BadKey));
         assert_eq!(with_row(b"b", b"x", 2, false), Err(BadFile::Damaged));
         assert_eq!(with_row(b"b", b"\x01\0\0\x01rubbish", 1, true), Err(BadFile::Damaged));
+        // zstd passes over such a frame, but replicas would store it without counting it.
+        let filler = [&[0x50, 0x2a, 0x4d, 0x18, 0, 16, 0, 0][..], &[0; 4096]].concat();
+        let packed = Packing::Always.pack(b"x").unwrap();
+        assert_eq!(with_row(b"b", &packed, 1, true), Ok(()));
+        assert_eq!(with_row(b"b", &[&packed[..], &filler].concat(), 1, true), Err(BadFile::Damaged));
         let mut understated = writer_with(&[(b"a", b""), (b"z", b"")]);
         understated.summary.last = Key::from_static(b"b");
         assert_eq!(BulkFile::check(understated.cut().unwrap().into()), Err(BadFile::Damaged));
+    }
+
+    #[test]
+    fn the_check_unpacks_no_more_than_a_file_may_hold() {
+        let mut writer = writer_with(&[]);
+        for key in 1..=8 {
+            assert_eq!(writer.push(&[key], &vec![0; MAX_VALUE_BYTES]), Ok(None));
+            writer.summary.plain_bytes = 0;
+        }
+        (writer.last, writer.summary.last) = Default::default();
+        assert_eq!(writer.push(&[1], b"out of order, but never reached"), Ok(None));
+        assert_eq!(BulkFile::check(writer.cut().unwrap().into()), Err(BadFile::Damaged));
     }
 
     #[test]

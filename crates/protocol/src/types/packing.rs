@@ -84,11 +84,15 @@ pub(crate) fn unpacked_length(packed: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
 }
 
+/// This is more than either codec can need.
+pub(crate) fn most_packed_bytes(unpacked: usize) -> usize {
+    unpacked + unpacked / 128 + 128
+}
+
 /// The first `kept` bytes stay as they are.
 fn pack(codec: Codec, bytes: &[u8], kept: usize) -> Vec<u8> {
     let (head, plain) = bytes.split_at(kept);
-    // This is more than either codec can need.
-    let mut packed = vec![0; bytes.len() + bytes.len() / 128 + 128];
+    let mut packed = vec![0; most_packed_bytes(bytes.len())];
     let (front, body) = packed.split_at_mut(kept + HEADER_BYTES);
     let [low, middle, high, _] = (plain.len() as u32).to_le_bytes();
     front[..kept].copy_from_slice(head);

@@ -165,6 +165,10 @@ impl Disk {
         measurement.room_after(written.saturating_sub(as_of))
     }
 
+    pub fn has_dropped_much(&self) -> bool {
+        self.tables.has_dropped_much()
+    }
+
     pub fn has_wasteful_files(&self) -> bool {
         self.tables.has_wasteful_files.load(Ordering::Relaxed)
     }
@@ -226,7 +230,7 @@ impl Disk {
         self.or_stop("write", self.write_out_on_a_full_disk_too(active));
         self.or_stop("sync", active.wal.sync());
         let room = self.or_stop("measure", self.tables.measure(active.wal.end()));
-        if room.is_short() {
+        if room.is_short() || wants_checkpoint && self.has_dropped_much() {
             self.or_stop("write", self.reclaim(active));
         }
         let synced =

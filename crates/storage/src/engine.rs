@@ -199,6 +199,12 @@ impl Engine {
         self.db.property_int_value_cf(self.family(table), LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
     }
 
+    /// Roughly what the span takes of the table's files, deleted rows included.
+    pub fn bytes_in(&self, table: Table, span: &Span) -> u64 {
+        let end = span.end.as_deref().unwrap_or(&[u8::MAX; 8]).max(&span.start);
+        self.db.get_approximate_sizes_cf(self.family(table), &[rocksdb::Range::new(&span.start, end)])[0]
+    }
+
     /// Rewrites the table without its deleted rows. A failure shows at the next flush.
     pub fn compact(&self, table: Table) {
         let mut options = CompactOptions::default();

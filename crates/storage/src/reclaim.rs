@@ -1,5 +1,5 @@
-//! Gives the room of deleted rows back to a store that is short of it. RocksDB does that only as further writes come in,
-//! and a full store takes none.
+//! Gives the room of deleted rows back to a store that is short of it, or idle. RocksDB does that only as further writes
+//! come in, and such a store takes none.
 
 use std::io;
 use std::thread::{self, JoinHandle};

@@ -25,6 +25,9 @@ use crate::values::Emptying;
 const EXIT_DELAY: Duration = Duration::from_millis(250);
 const PROTECTED_AT_ONCE: u64 = 64 << 20;
 const AWAIT_ROOM: Duration = Duration::from_secs(2);
+/// Deleted ranges are worth a compaction of all the tables if they take so many bytes, and this share of those.
+const MANY_DROPPED_BYTES: u64 = 4 << 20;
+const DROPPED_SHARE: u64 = 4;
 
 pub struct Tables {
     pub engine: Engine,
@@ -38,6 +41,8 @@ pub struct Tables {
     pub measured: Mutex<(Lsn, Measurement)>,
     /// Whether the tables may hold deleted rows that no compaction for room has seen.
     pub has_garbage: AtomicBool,
+    /// What those of them took that went with whole ranges.
+    dropped_bytes: AtomicU64,
     /// Whether a checkpoint would give room back by emptying files of values.
     pub has_wasteful_files: AtomicBool,
     protecting: Mutex<()>,
@@ -76,6 +81,7 @@ impl Tables {
             protecting: Mutex::default(),
             mended: 0.into(),
             has_garbage: true.into(),
+            dropped_bytes: 0.into(),
             has_wasteful_files: true.into(),
             checkpointed: checkpointed.into(),
             empty_ends: (checkpointed, empty_ends).into(),
@@ -142,8 +148,14 @@ impl Tables {
         Ok(())
     }
 
+    pub fn has_dropped_much(&self) -> bool {
+        let least = MANY_DROPPED_BYTES.max(self.holdings.lock().tables / DROPPED_SHARE);
+        self.dropped_bytes.load(Ordering::Relaxed) >= least
+    }
+
     /// The tables of old versions come first, since they shrink the most and so make room for the others.
     pub fn compact(&self) -> Result<(), OpenError> {
+        self.dropped_bytes.store(0, Ordering::Relaxed);
         for table in [
             Table::History,
             Table::ChangeIndex,
@@ -159,6 +171,8 @@ impl Tables {
                 self.has_garbage.store(true, Ordering::Relaxed);
             }
         }
+        // No checkpoint may follow for a long time.
+        self.protect_files();
         self.take_stock()
     }
 
@@ -166,6 +180,7 @@ impl Tables {
     pub fn checkpoint_when_there_is_room(&self, file: &FullFile) -> Result<bool, OpenError> {
         let checkpoint = Checkpoint::of(&file.logged);
         let needed = checkpoint.bytes() + ENGINE_OVERHEAD;
+        let dropped_bytes = checkpoint.dropped_bytes(&self.engine);
         // Compression may make it fit in less, which is worth one try.
         let mut least = if self.engine.is_writable() { 0 } else { needed };
         loop {
@@ -190,6 +205,7 @@ impl Tables {
                 return Ok(false);
             }
         }
+        self.dropped_bytes.fetch_add(dropped_bytes, Ordering::Relaxed);
         self.end_checkpoint(file)?;
         // The ballast takes back what was not needed.
         self.reserve.measure(*self.holdings.lock())?;

@@ -3,6 +3,8 @@
 use std::fs;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use torc_protocol::bulk_file::BulkWriter;
@@ -175,4 +177,31 @@ fn an_ingestion_outlasts_a_power_cut_in_its_table_file() {
 #[test]
 fn an_ingestion_outlasts_a_power_cut_in_any_manifest() {
     cut_the_power_in_an_ingestion("/store/MANIFEST-");
+}
+
+/// RocksDB compacts only as further writes come in.
+#[test]
+fn an_idle_store_gives_back_the_room_of_a_deleted_range() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), 1 << 20, 1 << 20);
+    let table_bytes = || -> u64 {
+        let files = fs::read_dir(folder.path().join("store")).unwrap().map(|entry| entry.unwrap().path());
+        let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+        tables.filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum()
+    };
+    let mut idle_until = |changes, wanted: Range<u64>| {
+        store.write(changes);
+        let began = Instant::now();
+        while !wanted.contains(&table_bytes()) {
+            assert!(began.elapsed().as_secs() < 120, "the tables have {} bytes", table_bytes());
+            store.tidy();
+            store.syncer().sync();
+            thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let table = Table::Current;
+    let put = |number| Change::Put { table, key: key(number), value: noise(number.into(), 500) };
+    idle_until((0..16_000).map(put).collect(), 8_000_000..u64::MAX);
+    idle_until(vec![Change::DeleteRange { table, start: key(1), end: None }], 0..1 << 20);
+    assert_eq!(everything(&store)[0].len(), 1);
 }

@@ -39,6 +39,12 @@ impl<'a> Checkpoint<'a> {
         Self { changes: TableChanges::of(logged), end: logged.contents.end() }
     }
 
+    /// The room that the newest versions in its deleted ranges take.
+    pub fn dropped_bytes(&self, engine: &Engine) -> u64 {
+        let spans = &self.changes[Table::Current as usize].deleted_spans;
+        spans.iter().map(|span| engine.bytes_in(Table::Current, span)).sum()
+    }
+
     /// The room that its rows take with their parity, if they do not compress.
     pub fn bytes(&self) -> u64 {
         let rows = self.changes.iter().flat_map(TableChanges::by_row);

@@ -25,6 +25,7 @@ mod lease_segments;
 mod leases;
 mod loaders;
 mod maintenance;
+mod many_drops;
 mod near_replicas;
 mod overload;
 mod presplit;

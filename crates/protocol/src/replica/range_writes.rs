@@ -13,8 +13,9 @@ use crate::io::Io;
 use crate::types::{Direction, Key, KeyRange, Source, Space, Store, Table, Timestamp, Value};
 use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
 
-/// A drop rewrites the records of all the earlier ones that it overlaps, so beyond this many it waits for them to be collected.
-const MAX_OVERLAPPED: usize = 4096;
+/// One message may carry all of a segment's range tombstones, each with two of the longest keys. Until some have been collected,
+/// clients must delete key by key.
+const MAX_PER_SEGMENT: usize = 1024;
 
 impl Participant {
     /// The key's newest version, which may be a range's tombstone.
@@ -37,14 +38,12 @@ impl Participant {
         if write.file.is_some() {
             return (io.disk.space() >= Space::Low).then_some(Reply::NoRoom);
         }
-        let dropped_after = |after| self.range_tombstones.within(&write.range, after, Timestamp::MAX);
-        if write.since < replica.watermarks.tombstone_gc_ts
-            || dropped_after(write.since).next().is_some()
-            || may_have_changed(io.disk.store(), write)
-        {
-            return Some(Reply::HistoryCollected);
-        }
-        dropped_after(Timestamp::ZERO).nth(MAX_OVERLAPPED).map(|_| Reply::NoRoom)
+        let dropped = |range, after| self.range_tombstones.within(range, after, Timestamp::MAX);
+        let objects = write.since < replica.watermarks.tombstone_gc_ts
+            || dropped(&write.range, write.since).next().is_some()
+            || dropped(&replica.range, Timestamp::ZERO).count() >= MAX_PER_SEGMENT
+            || may_have_changed(io.disk.store(), write);
+        objects.then_some(Reply::HistoryCollected)
     }
 
     pub(super) fn apply_range(

@@ -328,6 +328,8 @@ pub enum Refusal {
     AppendTooLong,
     #[error("the key with the counter's next number exists already; nothing was changed")]
     NumberTaken,
-    #[error("the range has been written since that revision, or that is too long ago to tell")]
+    #[error(
+        "the range has been written since that revision, or that is too long ago to tell, or too many ranges near it were deleted lately"
+    )]
     RangeChanged,
 }

@@ -1,0 +1,27 @@
+//! Range tombstones are held in memory, and one message may carry all those of a segment.
+
+use torc_checker::{Outcome, Span};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+fn has_dropped(ring: &mut Scenario, number: usize) -> bool {
+    let span = Span::new(format!("k{number:04}/"), format!("k{number:04}0"));
+    let call = ring.submit(MachineId(1), 1, drop_of(span), PROMISE);
+    ring.step_until(PROMISE, |ring| ring.outcome(call).is_some());
+    matches!(ring.outcome(call), Some(Outcome::Answered(_)))
+}
+
+#[test]
+fn a_segment_takes_only_so_many_drops_until_they_have_been_collected() {
+    let tuning = Tuning::default();
+    let history = tuning.history;
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    ring.settle();
+    assert_eq!((0..1024).find(|&number| !has_dropped(&mut ring, number)), None);
+    // A drop counts once its decision has arrived.
+    ring.run_for(SECOND);
+    assert!(!has_dropped(&mut ring, 1024));
+    ring.run_for(history + 30 * SECOND);
+    assert!(has_dropped(&mut ring, 1024));
+}

@@ -45,3 +45,9 @@ With 30 s of history the nodes held nothing after 46 s, and 8 segments were left
 ## Limits
 
 A watcher gets a segment's deletions as one revision, and is cancelled as compacted beyond about 400,000 keys. A copy still carries the hidden rows, and a quota counts them, until the history has expired.
+
+## Found by a second reading, and on three processes
+
+- **The tables still did not shrink.** 160 s after a drop of 199 MiB with 10 s of history, a node's files of values were gone, but its tables had all of their 106 MiB. RocksDB is set to compact after long runs of single deletions, and a range counts as none. An idle store now compacts once deleted ranges take a quarter of its tables. A busy one does not, since its writes bring compactions anyway, and every seat that moves deletes a range too. The count is not kept across a restart.
+- **Tombstones had no bound** unless they overlapped, and one chunk of anti-entropy carries all of a segment's. With the longest keys, 8,200 would exceed the largest packet. A segment now takes 1,024. A further drop is refused as if the range had changed, and not for lack of room, so the command goes on key by key.
+- **Watchers** got all 300,000 deletions of one drop, also with `prev_kv`, and were cancelled as compacted by one of 600,000. The old command never did that, so `--in-batches` keeps its way.

@@ -67,7 +67,7 @@ enum Command {
     Dump(copy::dump::Args),
     /// Copy the keys of a running etcd into a ring
     Import(copy::import::Args),
-    /// Delete a range of keys of any size, in batches
+    /// Delete a range of keys of any size
     DeleteRange(copy::delete_range::Args),
     /// Offer the Tallgrass workload to a ring, or to etcd, and check its answers
     Bench(torc_bench::Args),

@@ -51,3 +51,4 @@ A watcher gets a segment's deletions as one revision, and is cancelled as compac
 - **The tables still did not shrink.** 160 s after a drop of 199 MiB with 10 s of history, a node's files of values were gone, but its tables had all of their 106 MiB. RocksDB is set to compact after long runs of single deletions, and a range counts as none. An idle store now compacts once deleted ranges take a quarter of its tables. A busy one does not, since its writes bring compactions anyway, and every seat that moves deletes a range too. The count is not kept across a restart.
 - **Tombstones had no bound** unless they overlapped, and one chunk of anti-entropy carries all of a segment's. With the longest keys, 8,200 would exceed the largest packet. A segment now takes 1,024. A further drop is refused as if the range had changed, and not for lack of room, so the command goes on key by key.
 - **Watchers** got all 300,000 deletions of one drop, also with `prev_kv`, and were cancelled as compacted by one of 600,000. The old command never did that, so `--in-batches` keeps its way.
+- **A restore right after a drop is slow,** and stays so: 125 MiB took 82 s against 8 s into a range without rows (five processes, a crowded machine). The hidden rows make replicas store each file row by row. They used little of the processor, so it is probably the pacing that holds it back.

@@ -370,6 +370,11 @@ fn only_a_backlog_in_its_own_life_gives_a_lease_its_time_again_and_no_more() {
     assert!(is_late(17, 5, SECOND), "it was over before the grant");
     assert!(is_late(18, 17, SECOND), "it began after the lease was due");
     assert!(is_late(21, 10, SECOND), "the lease has had its time again");
+    assert_breaks(45, |record| {
+        let slow_look = Call { ended: at(15), ..record.calls[INSPECTION].clone() };
+        resend(record, INSPECTION, 17);
+        record.calls.push(slow_look);
+    });
 }
 
 #[test]

@@ -89,16 +89,24 @@ fn a_missing_torc_binary_is_reported_before_anything_starts() {
 }
 
 fn assert_a_minute_passes(faults: &str) {
-    assert_passes(&["--duration=1m", "--require=segment_split=1", faults]);
+    assert_bears_on_the_usual(&assert_passes(&["--duration=1m", "--require=segment_split=1", faults]));
 }
 
 /// With the nodes' usual history, which outlasts the run.
 fn assert_each_passes(faults: &str) {
-    assert_passes(&["--once", "--history-secs=300", faults]);
+    assert_bears_on_the_usual(&assert_passes(&["--once", "--history-secs=300", faults]));
 }
 
-fn assert_passes(options: &[&str]) {
+/// A promise without a case passes too. The ordinary load has many for each of these.
+fn assert_bears_on_the_usual(report: &str) {
+    for promise in [1, 2, 3, 4, 6, 7, 25, 26, 27, 28, 31, 34, 38, 39, 40, 44, 45, 47, 91, 92] {
+        assert!(report.contains(&format!("\n{promise:3}  kept in")), "{promise} is untested: {report}");
+    }
+}
+
+fn assert_passes(options: &[&str]) -> String {
     let output = Command::new(LAB).arg("audit").args(options).output().unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{report}");
+    report
 }

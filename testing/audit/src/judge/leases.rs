@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Verdict;
 use super::timeline::Timeline;
-use crate::record::{Call, Lease, Micros, Op, Outcome, Period, QUEUES, Record, Request, Revision, SECOND};
+use crate::record::{Call, Lease, Micros, Op, Outcome, QUEUES, Record, Request, Revision, SECOND};
 
 /// The promised second, and another for the commit that ends the lease on a machine which all the nodes share.
 const LATENESS: Micros = 2 * SECOND;
@@ -98,20 +98,15 @@ fn lives(record: &Record) -> BTreeMap<Lease, Life<'_>> {
     lives
 }
 
-/// When clients saw that the ring was not healthy, the earliest first: it shed a call, or failed or held up one on a lease.
-/// Nodes that are short of processor time have such outages and backlogs without any fault.
-fn hitches(record: &Record) -> Vec<Period> {
-    use Request::{Grant, Inspect, Renew, Revoke};
-    let is_hitch = |call: &&Call| match call.request {
-        Grant { .. } | Renew(_) | Inspect(_) | Revoke(_) => {
-            let has_failed = call.outcome.reply().is_none() && !call.outcome.says("lease not found");
-            has_failed || call.ended - call.began >= SLOW_CALL
-        }
-        _ => call.outcome.says("etcdserver: too many requests"),
+/// The calls on leases that failed or were held up, the earliest first. Nodes that are short of processor time have such
+/// outages and backlogs without any fault.
+fn hitches(record: &Record) -> Vec<&Call> {
+    use Request::{Grant, Inspect, Renew};
+    let is_hitch = |call: &&Call| {
+        matches!(call.request, Grant { .. } | Renew(_) | Inspect(_))
+            && (call.outcome.reply().is_none() || call.ended - call.began >= SLOW_CALL)
     };
-    let calls = record.calls.iter().filter(is_hitch);
-    let mut hitches =
-        Vec::from_iter(calls.map(|call| Period { began: call.began, ended: call.ended + BACKLOG_STANDS }));
+    let mut hitches = Vec::from_iter(record.calls.iter().filter(is_hitch));
     hitches.sort_by_key(|hitch| hitch.began);
     hitches
 }
@@ -171,20 +166,27 @@ impl Life<'_> {
         }
     }
 
-    fn check_lateness(&self, lease: Lease, record: &Record, hitches: &[Period], verdict: &mut Verdict) {
+    fn check_lateness(&self, lease: Lease, record: &Record, hitches: &[&Call], verdict: &mut Verdict) {
         let may_be_renewed = self.renewals.iter().any(|call| matches!(call.outcome, Outcome::Unknown(_)));
         let longest = record.at_the_slowest(self.ttl + LATENESS);
         let mut due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
         let seen_after = |time| self.alive.iter().find(|call| call.began > time);
-        for hitch in hitches {
+        let first_due = due;
+        // A slow ending would hold up a look at this very lease, and must not excuse itself.
+        for hitch in
+            hitches.iter().filter(|hitch| !matches!(hitch.request, Request::Inspect(id) if id == lease))
+        {
             // Promise 46 gives the lease its whole TTL again.
             if hitch.began < due && seen_after(due).is_some() {
-                due = due.max(hitch.ended + longest);
+                due = due.max(hitch.ended + BACKLOG_STANDS + longest);
             }
         }
-        let is_calm =
-            record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
-        if is_calm
+        let is_calm_until =
+            |due| record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
+        if due > first_due && is_calm_until(first_due) {
+            verdict.spared_leases += 1;
+        }
+        if is_calm_until(due)
             && !may_be_renewed
             && self.revoked.is_none()
             && self.ttl <= 60 * SECOND

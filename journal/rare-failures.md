@@ -6,14 +6,18 @@ process standing still for 1.2 s in each 24. That found one race. Starving the m
 | failure | cause | what was done |
 |---|---|---|
 | Seven of eleven audits at a load of 300 to 500 on 32 cores: the ring never became whole. | `/health` made one read, which a busy node sheds like any other. Wholeness needed some forty in a row. | `/health` repeats a shed read within its second, and the audit asks a shedding node again. With the latter alone, 22 of 22 passed at that load, half of them with syncs of 60 ms. |
-| Two leases ended late before any fault. | A starved gateway held a renewal for 1.3 s and reported a backlog, which gives every lease its TTL again. | The judge allows that time, and no more, after a hitch that the record shows. The failed record keeps all nine of its cases. |
+| Two leases ended late before any fault. | A starved gateway held a renewal for 1.3 s and reported a backlog, which gives every lease its TTL again. | The judge allows that time, and no more, after a hitch that the record shows. |
 | Neither side of a cut served, in 3 of 56 runs. | One of the majority's three seats moved to the other side. | The test waits until that side has repaired its group, and otherwise cuts anew: no failure in 64 runs. |
 | A write of 65,536 keys was shed. | The one before it had paused the bulk writes. | Tests send a large write again if it was shed. |
+| A copy that was to take a minute ended in six seconds. | The ballast was one byte repeated, and copies are now compressed. | It is noise. |
+| A test took the wrong line of the slow log. | A scan of leases had been refused at the node's start. | It takes the client's read. |
 | None yet; found by reading. | A node that waits out a stall in touch with one peer gave its clients up after one silent round, as after a pause of its own. | It takes three in a row. |
 
 ## Wrong guesses
 
 The late leases were first laid to the new question whether a majority has room. The gateway's log showed the backlog.
+
+The judge at first took any shed call for a hitch, and a slow look at the late lease itself. A slow ending would then have excused itself.
 
 The first remedy for the cut was to write on the far side and count its three voters. It changed nothing, since a move that was accepted before the cut takes effect after it.
 

@@ -44,7 +44,10 @@ async fn the_log_and_the_client_learn_that_peers_were_silent() {
 
     fleet[0].await_log("slow request: took").await;
     let log = fleet[0].log();
-    let line = log.lines().find(|line| line.contains("refused (deadline)")).expect("the refusal is logged");
+    // The node's own scans of leases are logged too.
+    let is_refused_read =
+        |line: &&str| line.contains("refused (deadline)") && line.contains(r#"kind="read""#);
+    let line = log.lines().rfind(is_refused_read).expect("the refusal is logged");
     assert!((2..5).any(|number| line.contains(&format!("for {} in read", fleet[number].peer))), "{line}");
     assert!(!log.contains("secret"));
 }

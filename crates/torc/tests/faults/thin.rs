@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 use torc_etcd_api::pb::RangeRequest;
@@ -89,8 +91,9 @@ fn ballast_key(index: usize) -> String {
     format!("z{index:02}")
 }
 
+/// Noise, since a copy is paced by its compressed bytes.
 fn ballast(index: usize) -> Vec<u8> {
-    vec![index as u8; 1 << 20]
+    SmallRng::seed_from_u64(index as u64).random_iter().take(1 << 20).collect()
 }
 
 #[tokio::test]

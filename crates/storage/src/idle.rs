@@ -25,6 +25,7 @@ pub struct IdleDetector {
     round_began_at: Lsn,
     written_last_round: u64,
     has_written_much: bool,
+    has_deleted_range: bool,
     quiet_rounds: u32,
     idle_rounds: u32,
 }
@@ -40,7 +41,7 @@ impl IdleDetector {
 
     /// A few bytes of the WAL may then free whole files.
     pub fn note_range_deletion(&mut self) {
-        self.has_written_much = true;
+        self.has_deleted_range = true;
     }
 
     pub fn end_round(&mut self, written: Lsn, cached_bytes: usize) {
@@ -62,12 +63,12 @@ impl IdleDetector {
     }
 
     /// Says yes once after each spell of much writing. A trickle is checkpointed when its file is full.
-    pub fn take_due_checkpoint(&mut self) -> bool {
-        let is_due = self.has_written_much
+    pub fn take_due_checkpoint(&mut self, has_much_to_free: bool) -> bool {
+        let is_due = (self.has_written_much || self.has_deleted_range && has_much_to_free)
             && self.written_last_round < HARDLY_ANY_BYTES
             && fastrand::u32(..CHECKPOINTS_ONE_ROUND_IN) == 0;
         if is_due {
-            self.has_written_much = false;
+            (self.has_written_much, self.has_deleted_range) = (false, false);
         }
         is_due
     }

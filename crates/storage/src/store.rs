@@ -509,7 +509,7 @@ impl DiskStore {
         if self.idleness.has_just_become_idle() {
             self.disk.engine().empty_block_cache(self.sizes);
         }
-        if !self.idleness.take_due_checkpoint() && !self.disk.has_dropped_much() {
+        if !self.idleness.take_due_checkpoint(self.disk.has_much_to_free()) && !self.disk.has_dropped_much() {
             return Tidied::Done;
         }
         self.disk.checkpoint_at_next_sync();

@@ -43,6 +43,8 @@ pub struct Tables {
     pub has_garbage: AtomicBool,
     /// What those of them took that went with whole ranges.
     dropped_bytes: AtomicU64,
+    /// Whether the files are large enough for a deleted range to be worth a checkpoint.
+    pub has_much_to_free: AtomicBool,
     /// Whether a checkpoint would give room back by emptying files of values.
     pub has_wasteful_files: AtomicBool,
     protecting: Mutex<()>,
@@ -82,6 +84,7 @@ impl Tables {
             mended: 0.into(),
             has_garbage: true.into(),
             dropped_bytes: 0.into(),
+            has_much_to_free: false.into(),
             has_wasteful_files: true.into(),
             checkpointed: checkpointed.into(),
             empty_ends: (checkpointed, empty_ends).into(),
@@ -142,9 +145,11 @@ impl Tables {
     }
 
     pub fn take_stock(&self) -> Result<(), OpenError> {
-        let values = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
+        let values: u64 = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
         let history = self.engine.bytes_of(Table::History);
-        *self.holdings.lock() = Holdings { tables: self.engine.table_bytes(), history, values, pending: 0 };
+        let tables = self.engine.table_bytes();
+        self.has_much_to_free.store(tables + values >= MANY_DROPPED_BYTES, Ordering::Relaxed);
+        *self.holdings.lock() = Holdings { tables, history, values, pending: 0 };
         Ok(())
     }
 

@@ -11,6 +11,8 @@ process standing still for 1.2 s in each 24. That found one race. Starving the m
 | A write of 65,536 keys was shed. | The one before it had paused the bulk writes. | Tests send a large write again if it was shed. |
 | A copy that was to take a minute ended in six seconds. | The ballast was one byte repeated, and copies are now compressed. | It is noise. |
 | A test took the wrong line of the slow log. | A scan of leases had been refused at the node's start. | It takes the client's read. |
+| A restore left a key that one client rewrites without a pause, in 2 of 4 runs. | Its write is guarded, and since colliding writes are combined it seldom gets in. The manual allows that. | The test then demands that a second run, without the writer, overwrites just that key. |
+| The guide's code met a shed write. | It repeated nothing. | It repeats what is refused as overload. |
 | None yet; found by reading. | A node that waits out a stall in touch with one peer gave its clients up after one silent round, as after a pause of its own. | It takes three in a row. |
 
 ## Wrong guesses

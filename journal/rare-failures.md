@@ -5,7 +5,7 @@ process standing still for 1.2 s in each 24. That found one race. Starving the m
 
 | failure | cause | what was done |
 |---|---|---|
-| Seven of eleven audits at a load of 300 to 500 on 32 cores: the ring never became whole. | `/health` made one read, which a busy node sheds like any other. Wholeness needed some forty in a row. | `/health` repeats a shed read within its second, and the audit asks a shedding node again. With the latter alone, 22 of 22 passed at that load, half of them with syncs of 60 ms. |
+| Seven of eleven audits at a load of 300 to 500 on 32 cores: the ring never became whole. | `/health` made one read, which a busy node sheds like any other. Wholeness needed some forty in a row. | `/health` repeats a shed read within its second. Having the audit ask again passed 22 of 22 at that load, but a second reading found that milder, and it was taken out. |
 | Two leases ended late before any fault. | A starved gateway held a renewal for 1.3 s and reported a backlog, which gives every lease its TTL again. | The judge allows that time, and no more, after a hitch that the record shows. |
 | Neither side of a cut served, in 3 of 56 runs. | One of the majority's three seats moved to the other side. | The test waits until that side has repaired its group, and otherwise cuts anew: no failure in 64 runs. |
 | A write of 65,536 keys was shed. | The one before it had paused the bulk writes. | Tests send a large write again if it was shed. |

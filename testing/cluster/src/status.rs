@@ -9,16 +9,13 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Deserializer, de};
 use tokio::process::Command;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use torc_tls::{Connector, Flags};
 
 use crate::child_command;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A node that sheds every check of its health for this long is not healthy.
-const SHED_FOR: Duration = Duration::from_secs(10);
-const AFTER_SHEDDING: Duration = Duration::from_millis(20);
 
 #[derive(Default, Deserialize)]
 pub struct Status {
@@ -154,17 +151,8 @@ impl Browser {
         Self(connector)
     }
 
-    /// A busy node sheds a share of all reads, and so of those behind `/health`. That is no answer, so it is asked again.
     pub async fn ensure_healthy(&self, node: SocketAddr) -> Result<()> {
-        let began = Instant::now();
-        loop {
-            match self.get(node, "health").await {
-                Err(error) if error.to_string().contains("is overloaded") && began.elapsed() < SHED_FOR => {
-                    sleep(AFTER_SHEDDING).await
-                }
-                answer => return answer.map(drop).with_context(|| format!("{node} is not healthy")),
-            }
-        }
+        self.get(node, "health").await.map(drop).with_context(|| format!("{node} is not healthy"))
     }
 
     /// What the node has counted since it started.

@@ -1,10 +1,14 @@
 //! Finds the leaf for a key, touching little memory. A node's caches are cold at every turn, and a search
 //! of a tree of whole keys would wait for memory a dozen times.
 
+use smallvec::SmallVec;
+
 use super::abbreviation::Abbreviator;
 use crate::span::Key;
 
 const BRANCH_LEAVES: usize = 128;
+/// So many abbreviations fill a line of the processor's cache. A binary search would wait for one line after another.
+const STRIDE: usize = 8;
 /// Abbreviating a branch again costs far more than a search, and does not help if its keys differ in many places.
 const MOST_NEWLY_ALIKE: usize = 16;
 
@@ -33,8 +37,21 @@ impl<Leaf> Index<Leaf> {
 
     /// The last leaf that begins at or below `key`.
     pub fn find(&self, key: &[u8]) -> LeafId {
-        let branch = self.0.partition_point(|branch| branch.first[..] <= *key) - 1;
+        let branch = self.find_branch(key);
         (branch, self.0[branch].reached_by(key) - 1)
+    }
+
+    /// Each round touches several branches before it compares any, so that their loads overlap.
+    fn find_branch(&self, key: &[u8]) -> usize {
+        let mut among = 0..self.0.len();
+        while among.len() > 1 {
+            let stride = among.len().div_ceil(STRIDE);
+            let pivots = among.clone().step_by(stride).skip(1);
+            let firsts: SmallVec<[&[u8]; STRIDE]> = pivots.map(|at| &self.0[at].first[..]).collect();
+            let start = among.start + stride * firsts.partition_point(|&first| first <= key);
+            among = start..among.end.min(start + stride);
+        }
+        among.start
     }
 
     pub fn last(&self) -> LeafId {
@@ -132,7 +149,9 @@ impl<Leaf> Branch<Leaf> {
     /// How many leaves begin at or below `key`, which is not below the first.
     fn reached_by(&self, key: &[u8]) -> usize {
         let wanted = self.abbreviator.abbreviate(key);
-        let below = self.abbreviations.partition_point(|&abbreviation| abbreviation < wanted);
+        let is_below = |abbreviation: &&u64| **abbreviation < wanted;
+        let near = STRIDE * self.abbreviations.iter().step_by(STRIDE).skip(1).filter(is_below).count();
+        let below = near + self.abbreviations[near..].iter().take(STRIDE).filter(is_below).count();
         let alike =
             self.abbreviations[below..].iter().take_while(|&&abbreviation| abbreviation == wanted).count();
         below + self.first_keys[below..below + alike].partition_point(|first| first[..] <= *key)
@@ -167,6 +186,18 @@ mod tests {
                 assert!(forwards.map(|id| &index[id]).eq(&model));
                 let backwards = successors(Some(index.last()), |&id| index.before(id));
                 assert!(backwards.map(|id| &index[id]).eq(model.iter().rev()));
+            }
+        }
+    }
+
+    #[test]
+    fn every_leaf_is_found_among_any_number_of_branches() {
+        let mut index = Index::new(0);
+        for newest in 1..10_000u32 {
+            index.insert_after(index.last(), Key::from_slice(&(2 * newest).to_be_bytes()), newest);
+            let all_below = if newest % 640 == 0 { 2 * newest + 4 } else { 0 };
+            for key in (0..all_below).chain([newest, 2 * newest]) {
+                assert_eq!(index[index.find(&key.to_be_bytes())], newest.min(key / 2));
             }
         }
     }

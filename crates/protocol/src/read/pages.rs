@@ -65,7 +65,7 @@ impl From<Readout> for ReplicaReply {
 }
 
 pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaReply]) -> Combined {
-    let mut sources = Vec::new();
+    let mut sources = Vec::with_capacity(replies.len());
     let mut accepted = Vec::new();
     let mut resolved_ts = None;
     let mut needed_resolved_ts = Timestamp::ZERO;
@@ -85,7 +85,7 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
     if resolved_ts < Some(needed_resolved_ts) {
         return Combined::ValuesMissing;
     }
-    let unpack = |mut page: Rows| page.rows.iter_mut().try_for_each(Row::unpack).map(|()| page);
+    let unpack = |mut page: Rows| Row::unpack_all(&mut page.rows).map(|()| page);
     let dropped = Vec::from_iter(replies.iter().flat_map(|reply| &reply.range_tombstones));
     combine(io, slice, sources, &dropped)
         .and_then(|page| add_chosen_rows(io, slice, page, &accepted, replies.len()))

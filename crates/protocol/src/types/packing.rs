@@ -7,6 +7,7 @@
 
 use std::cell::RefCell;
 
+use bytes::BytesMut;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::keys::{MAX_VALUE_BYTES, Value};
@@ -17,6 +18,7 @@ pub const MAX_UNPACKED_PACKET_BYTES: usize = 64 << 10;
 /// A packet begins with this many plain bytes, which are mostly those of the one before it, and then need not be sent.
 pub const PACKET_HEAD_BYTES: usize = 112;
 const MIN_UNPACKED_PACKET_BYTES: usize = PACKET_HEAD_BYTES + 256;
+const SHARED_BYTES: usize = 16 << 10;
 const ZSTD_LEVEL: i32 = 1;
 
 const _: () = assert!(MAX_VALUE_BYTES < 1 << 24);
@@ -65,6 +67,19 @@ pub(crate) fn unpack_value(packed: &[u8]) -> Option<Value> {
     unpack(packed, 0, MAX_VALUE_BYTES).map(Value::from)
 }
 
+/// The same for one of a page's values. The small ones take their memory from `shared`, a few dozen to an allocation.
+pub(crate) fn unpack_value_among(shared: &mut BytesMut, packed: &[u8], to_come: usize) -> Option<Value> {
+    let length = unpacked_length(packed)?;
+    if length > SHARED_BYTES / 16 {
+        return unpack_value(packed);
+    }
+    if shared.len() < length {
+        *shared = BytesMut::zeroed((length * (1 + to_come)).min(SHARED_BYTES));
+    }
+    let mut plain = shared.split_to(length);
+    unpack_into(packed, &mut plain).map(|()| plain.freeze())
+}
+
 /// Returns nothing if the encoded packet is to be sent as it is.
 pub fn pack_packet(codec: Codec, encoded: &[u8]) -> Option<Vec<u8>> {
     let may_pay = (MIN_UNPACKED_PACKET_BYTES..=MAX_UNPACKED_PACKET_BYTES).contains(&encoded.len());
@@ -110,12 +125,17 @@ fn unpack(bytes: &[u8], kept: usize, max_length: usize) -> Option<Vec<u8>> {
     let length = unpacked_length(packed).filter(|&length| kept + length <= max_length)?;
     let mut plain = vec![0; kept + length];
     plain[..kept].copy_from_slice(head);
-    let (body, rest) = (&packed[HEADER_BYTES..], &mut plain[kept..]);
-    let unpacked = match Codec::from_repr(packed[HEADER_BYTES - 1])? {
-        Codec::Lz4 => lz4::block::decompress_to_buffer(body, Some(length as i32), rest),
-        Codec::Zstd => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, rest)),
+    unpack_into(packed, &mut plain[kept..]).map(|()| plain)
+}
+
+/// Returns nothing unless the bytes are well formed, and fill `plain` exactly.
+fn unpack_into(packed: &[u8], plain: &mut [u8]) -> Option<()> {
+    let (&[.., codec], body) = packed.split_first_chunk::<HEADER_BYTES>()?;
+    let unpacked = match Codec::from_repr(codec)? {
+        Codec::Lz4 => lz4::block::decompress_to_buffer(body, Some(plain.len() as i32), plain),
+        Codec::Zstd => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, plain)),
     };
-    (unpacked.ok()? == length).then_some(plain)
+    (unpacked.ok()? == plain.len()).then_some(())
 }
 
 #[cfg(test)]
@@ -139,6 +159,16 @@ mod tests {
             assert!(packed.len() < length * 4 / 5);
             assert!(unpack_value(&packed).unwrap() == text);
         }
+    }
+
+    #[test]
+    fn values_that_share_memory_unpack_as_they_do_alone() {
+        let mut shared = BytesMut::new();
+        let values = Vec::from_iter((1..200).map(|number| random(number * 37 % 1500, 25)));
+        let mut unpack = |packed: &[u8]| unpack_value_among(&mut shared, packed, 20);
+        let packed = Vec::from_iter(values.iter().map(|value| Packing::Always.pack(value).unwrap()));
+        assert_eq!(Vec::from_iter(packed.iter().map(|packed| unpack(packed).unwrap())), values);
+        assert!((0..packed[9].len()).all(|length| unpack(&packed[9][..length]).is_none()));
     }
 
     #[test]

@@ -135,8 +135,21 @@ impl Row {
 
     /// Gives it the value that the client has written. Returns `None` if the packed one is malformed.
     pub fn unpack(&mut self) -> Option<()> {
+        self.unpack_with(unpack_value)
+    }
+
+    pub fn unpack_all(rows: &mut [Row]) -> Option<()> {
+        let mut shared = bytes::BytesMut::new();
+        let mut to_come = rows.iter().filter(|row| row.version.is_packed).count();
+        rows.iter_mut().filter(|row| row.version.is_packed).try_for_each(|row| {
+            to_come -= 1;
+            row.unpack_with(|packed| packing::unpack_value_among(&mut shared, packed, to_come))
+        })
+    }
+
+    fn unpack_with(&mut self, unpack: impl FnOnce(&[u8]) -> Option<Value>) -> Option<()> {
         if self.version.is_packed && !self.value.is_empty() {
-            self.value = unpack_value(&self.value)?;
+            self.value = unpack(&self.value)?;
         }
         self.version.is_packed = false;
         Some(())

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::table::{Lock, Locks};
 use crate::io::Io;
 use crate::types::store::encode;
@@ -23,7 +25,8 @@ fn of(id: TxnId) -> Range<IntentKey> {
 
 #[derive(Debug, Default)]
 pub(crate) struct Intents {
-    intents: BTreeMap<IntentKey, Intent>,
+    /// Boxed, because the tree moves its values at each change.
+    intents: BTreeMap<IntentKey, Box<Intent>>,
     /// Those of them that have expired, which are seldom any.
     expired: BTreeSet<IntentKey>,
     write_locks: Locks,
@@ -64,19 +67,19 @@ impl Intents {
 
     /// Oldest timestamp first.
     pub fn iter(&self) -> impl Iterator<Item = &Intent> {
-        self.intents.values()
+        self.intents.values().map(Box::as_ref)
     }
 
     pub fn from(&self, first: IntentKey) -> impl Iterator<Item = &Intent> {
-        self.intents.range(first..).map(|(_, intent)| intent)
+        self.intents.range(first..).map(|(_, intent)| &**intent)
     }
 
     pub fn of(&self, id: TxnId) -> impl Iterator<Item = &Intent> {
-        self.intents.range(of(id)).map(|(_, intent)| intent)
+        self.intents.range(of(id)).map(|(_, intent)| &**intent)
     }
 
     pub fn expired(&self) -> impl Iterator<Item = &Intent> {
-        self.expired.iter().map(|key| &self.intents[key])
+        self.expired.iter().map(|key| &*self.intents[key])
     }
 
     pub fn mark_expired(&mut self, id: TxnId) {
@@ -113,10 +116,10 @@ impl Intents {
             intent.earliest = earliest;
             let lock = intent.lock(&mut self.last_stamper);
             for write in &intent.part.writes {
-                self.write_locks.take(&write.key, &lock);
+                self.write_locks.renew(&write.key, &lock);
             }
             for root in &intent.part.roots {
-                self.intention_locks.take(root, &lock);
+                self.intention_locks.renew(root, &lock);
             }
             for (range, held) in &mut self.range_write_locks {
                 if held.id == id && intent.part.scope.covers(range) {
@@ -258,11 +261,12 @@ impl Intents {
     /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
     /// to, before it writes the returned deletions.
     pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
-        let keys: Vec<IntentKey> =
+        let keys: SmallVec<[IntentKey; 2]> =
             self.of(id).filter(|held| held.part.scope.overlaps(range)).map(Intent::key).collect();
-        let mut taken = Vec::new();
+        let mut taken = Vec::with_capacity(keys.len());
         let mut batch = Vec::new();
-        for mut intent in keys.iter().filter_map(|key| self.intents.remove(key)).collect::<Vec<_>>() {
+        let removed: SmallVec<[_; 2]> = keys.iter().filter_map(|key| self.intents.remove(key)).collect();
+        for mut intent in removed {
             self.unindex(&intent);
             batch.push(Change::Delete { table: Table::Intents, key: intent.table_key() });
             if !range.covers(&intent.part.scope) {
@@ -272,7 +276,7 @@ impl Intents {
                 }
                 intent.part = intent.part.within(range);
             }
-            taken.push(intent);
+            taken.push(*intent);
         }
         (taken, batch)
     }
@@ -299,14 +303,15 @@ impl Intents {
         if intent.expired {
             self.expired.insert(intent.key());
         }
-        self.intents.insert(intent.key(), intent);
+        self.intents.insert(intent.key(), Box::new(intent));
     }
 
     fn unindex(&mut self, intent: &Intent) {
-        self.expired.remove(&intent.key());
+        let key = intent.key();
+        self.expired.remove(&key);
         let Intent { id, part, stamper, .. } = intent;
         if let Entry::Occupied(mut holders) = self.residue_locks.entry(residue_bucket(*id, stamper)) {
-            holders.get_mut().remove(&intent.key());
+            holders.get_mut().remove(&key);
             if holders.get().is_empty() {
                 holders.remove();
             }

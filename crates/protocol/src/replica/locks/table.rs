@@ -52,6 +52,18 @@ impl Locks {
         }
     }
 
+    /// The same, but quicker if only `earliest` has changed.
+    pub fn renew(&mut self, key: &Key, lock: &Lock) {
+        if let Some(holders) = self.0.get_mut(key)
+            && let Ok(place) = holders.binary_search_by_key(&lock.id, |holder| holder.id)
+            && holders[place].stamper == lock.stamper
+        {
+            holders[place].earliest = lock.earliest;
+        } else {
+            self.take(key, lock);
+        }
+    }
+
     pub fn release(&mut self, key: &Key, id: TxnId) {
         if let btree_map::Entry::Occupied(mut holders) = self.0.entry(key.clone())
             && let Ok(place) = holders.get().binary_search_by_key(&id, |holder| holder.id)

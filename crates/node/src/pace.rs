@@ -24,9 +24,6 @@ const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: Duration::from_millis
 /// client that waits for each answer, and gathering would only slow it down.
 const WORTH_GATHERING_AMONG_MANY: Ramp = Ramp { over: 0.01..0.03, to: WHEN_CROWDED.to };
 const MANY_PEERS: usize = 64;
-/// Busy nodes that have begun to wait for cores have nearly filled their machine, and the next checkpoint or burst would
-/// overfill it. Over this span of crowding their turns grow to twice the length, which leaves it some room.
-const DOUBLED_OVER: Range<f64> = 0.1..0.2;
 /// A busy bottleneck gathers no longer than this, since every writer waits for it several times, and holds its locks meanwhile.
 const LONGEST_AT_BOTTLENECK: Duration = Duration::from_millis(2);
 const CROWDED_TURNS_PER_SYNC: u32 = 2;
@@ -62,14 +59,11 @@ fn choose(busy: f64, crowding: impl FnOnce() -> f64, situation: Situation) -> (D
         Situation { is_bottleneck: true, .. } => Duration::ZERO,
         Situation { is_bottleneck: false, .. } => WORTH_GATHERING_AMONG_MANY.at(busy),
     };
-    let crowding = if worthwhile.is_zero() { 0.0 } else { crowding() };
-    let (own, crowded) = (WHEN_BUSY.at(busy), WHEN_CROWDED.at(crowding).min(worthwhile));
+    let crowded = if worthwhile.is_zero() { worthwhile } else { WHEN_CROWDED.at(crowding()).min(worthwhile) };
     if situation.is_bottleneck {
-        return (own.min(LONGEST_AT_BOTTLENECK).max(crowded), Duration::ZERO);
+        return (WHEN_BUSY.at(busy).min(LONGEST_AT_BOTTLENECK).max(crowded), Duration::ZERO);
     }
-    let stretched = own + Ramp { over: DOUBLED_OVER, to: own }.at(crowding);
-    let stretched = if std::env::var_os("TORC_TRIAL").is_some() { own } else { stretched };
-    (stretched.max(crowded), CROWDED_TURNS_PER_SYNC * crowded)
+    (WHEN_BUSY.at(busy).max(crowded), CROWDED_TURNS_PER_SYNC * crowded)
 }
 
 /// How long this thread's last rest was to be and when it was to end, if it has had one since the last call.
@@ -158,8 +152,6 @@ mod tests {
     fn only_a_crowded_node_with_work_waits_long_and_no_bottleneck_of_a_large_ring_does() {
         assert_eq!(millis(0.13, 0.1, false, 400), (0, 0));
         assert_eq!(millis(0.9, 0.1, false, 400), (5, 0));
-        assert_eq!(millis(0.9, 0.21, false, 24), (10, 2));
-        assert_eq!(millis(0.9, 0.21, true, 24), (2, 0));
         assert_eq!(millis(0.005, 2.0, false, 400), (0, 0));
         assert_eq!(millis(1.0 / 32.0, 2.0, false, 400), (15, 30));
         assert_eq!(millis(1.0 / 32.0, 2.0, false, 4), (1, 2));

@@ -62,7 +62,6 @@ A second trial gave `b6e5f4fe` a temporary switch for each suspect, with `SETTLE
 
 No one change explains it, and no variant was adopted. The old turns saved 7 and 8 µs and gave reads their old speed. But edits were slower, and in one run too few succeeded to have a median.
 The unchanged build itself differed by 8 µs between the rounds. Smaller caches were a wrong guess, and were not tried: the default has grown from 320 to 512 MiB.
-The next trial should take the turns' three changes apart: the gentler ramp of crowding, the gap between syncs, and the bottlenecks' short turns.
 
 `49e22d8a` also ran once on 1,000 processes, for 10 s at each rate. From 45 s after the load, a node at rest took 6.9 ms a second.
 
@@ -72,6 +71,34 @@ The next trial should take the turns' three changes apart: the gentler ramp of c
 | at all nodes, just after that overload | 99.94% | 84.5% | 3.8% | | | |
 
 The generator got no figure for the gateways' CPU in that run.
+
+## The turns, taken apart
+
+One ring of 25 at `64680b9f` had its settings changed while it ran, in random order, with 6 s at peak for each. There were three such rings. The host withheld so much of the cores from the third
+that 35 to 85% were on time, and it is left out. A star marks the first period after the load, which was the dearest of its ring.
+
+| | µs an operation | on time, % |
+|---|---|---|
+| unchanged | 274, 276* | 99.6, 99.8* |
+| always as a large ring, with turns of up to 10 ms and a sync in each | 281*, 272 | 95.8*, 98.4 |
+| **always as a small ring** | 263, 269 | 99.0, 99.4 |
+| that, with no pacing of syncs and no haste at bottlenecks, as at `1fdf7a96` | 267, 269 | 99.6, 98.6 |
+| a small ring, no haste, and turns of 5 ms at most | 280, 265 | 96.5, 99.8 |
+| a small ring, no haste, and busy turns of 10 ms with a sync in each | 250, 273 | 99.9, 98.8 |
+
+The differences are hardly above the noise. A ring counted as large from 64 connections, and 24 peers can have that many in their lanes. So now it takes 64 peers.
+The commonest miss was a read that was late outside the coordinator's own account (`outside/client_or_network`), as when its process waits for a core.
+
+The last row suggested doubling the turns of busy nodes as soon as they wait for cores. With that and the changes below, fresh rings took 276, 285 and 273 µs with 91.6, 87.9 and 95.1% on time.
+In turn with them, `1fdf7a96` took 255, 257 and 260 µs with 97.8, 99.4 and 96.5%. So it was removed again.
+
+A profile by caller, of 8 nodes at 8,000 a second, was as flat as before: allocation 8%, sockets 7%, copying 6%, unpacking values 5.8%, and reads of RocksDB at least 4%. Neither range tombstones nor the combiner stood out. Three small costs were cut:
+
+- The search for a leaf of the cache, 2.6%, now lets its loads overlap.
+- The tree of intents, 1.3%, holds them in boxes. Raising a lock's timestamp clones nothing.
+- A page's small values are unpacked into shared memory.
+
+A cache of unpacked values was not built: it would hit on the benchmark's few articles, and seldom on a real site's. Nor was the least packed size raised. A value of 300 bytes costs a reader 1.3 µs, and saves a donor's link 8.
 
 ## What failed, and wrong guesses
 

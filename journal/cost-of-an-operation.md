@@ -94,9 +94,10 @@ In turn with them, `1fdf7a96` took 255, 257 and 260 µs with 97.8, 99.4 and 96.5
 
 A profile by caller, of 8 nodes at 8,000 a second, was as flat as before: allocation 8%, sockets 7%, copying 6%, unpacking values 5.8%, and reads of RocksDB at least 4%. Neither range tombstones nor the combiner stood out. Three small costs were cut:
 
-- The search for a leaf of the cache, 2.6%, now lets its loads overlap.
+- The search for a leaf of the cache, 2.6%, now lets its loads overlap within a branch. In 400 indexes of 10,000 leaves, 2.02 to 2.09 µs became 1.64 to 1.91, and in two it stayed at 0.16 (three runs).
+  Doing the same among the branches made a warm search 60 ns slower, and was removed.
 - The tree of intents, 1.3%, holds them in boxes. Raising a lock's timestamp clones nothing.
-- A page's small values are unpacked into shared memory.
+- A page's small values are unpacked into shared memory. Neither this nor the last was measured alone.
 
 A cache of unpacked values was not built: it would hit on the benchmark's few articles, and seldom on a real site's. Nor was the least packed size raised. A value of 300 bytes costs a reader 1.3 µs, and saves a donor's link 8.
 

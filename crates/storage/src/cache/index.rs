@@ -1,8 +1,6 @@
 //! Finds the leaf for a key, touching little memory. A node's caches are cold at every turn, and a search
 //! of a tree of whole keys would wait for memory a dozen times.
 
-use smallvec::SmallVec;
-
 use super::abbreviation::Abbreviator;
 use crate::span::Key;
 
@@ -37,21 +35,8 @@ impl<Leaf> Index<Leaf> {
 
     /// The last leaf that begins at or below `key`.
     pub fn find(&self, key: &[u8]) -> LeafId {
-        let branch = self.find_branch(key);
+        let branch = self.0.partition_point(|branch| branch.first[..] <= *key) - 1;
         (branch, self.0[branch].reached_by(key) - 1)
-    }
-
-    /// Each round touches several branches before it compares any, so that their loads overlap.
-    fn find_branch(&self, key: &[u8]) -> usize {
-        let mut among = 0..self.0.len();
-        while among.len() > 1 {
-            let stride = among.len().div_ceil(STRIDE);
-            let pivots = among.clone().step_by(stride).skip(1);
-            let firsts: SmallVec<[&[u8]; STRIDE]> = pivots.map(|at| &self.0[at].first[..]).collect();
-            let start = among.start + stride * firsts.partition_point(|&first| first <= key);
-            among = start..among.end.min(start + stride);
-        }
-        among.start
     }
 
     pub fn last(&self) -> LeafId {

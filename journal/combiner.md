@@ -86,3 +86,5 @@ There must be several counters for each edit in progress, or the add must be a r
 
 The second row is open. The bots write 20 Mbit/s, and four combiners each sent 57 to 90, mostly as prepares that did not commit, while the categories were split 116 times in 6 s.
 My guess is that writers disagreed on the segment at the start of a range, and so on its combiner, and that batches were given up for segments which were only behind on the link.
+So a range's combiner is now chosen at the common prefix of its keys, and a batch waits three times as long for a segment inside its range. Together, at 250 bots a second, that raised 71% to 92%.
+At 500 it is still 6%, with a median of 1.4 s in place of 2.7.

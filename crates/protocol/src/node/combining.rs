@@ -12,7 +12,7 @@ impl Node {
     pub(super) fn combine(&mut self, caller: Caller, request: CombineRequest) {
         let Self { cx, tasks, combiners, seen_tickets, .. } = self;
         // A node that only forwards would never hear of a later view, and so choose another combiner than the rest.
-        let view = cx.peers.views.view_at(&request.contended.start);
+        let view = cx.peers.views.view_at(&CombineRequest::home_of(&request.contended));
         if let Some(later) = view.filter(|view| view.epoch > request.epoch) {
             cx.io.send(caller.peer, Message::Views(vec![later.clone()]));
         }

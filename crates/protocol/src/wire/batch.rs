@@ -54,12 +54,21 @@ pub(crate) struct CombineRequest {
     pub ticket: Ticket,
     /// The key at which it collides with others, or the range in which wide writers do.
     pub contended: KeyRange,
-    /// That of the view at the start of that range, by which the combiner was chosen.
+    /// That of the view at the home of that range, by which the combiner was chosen.
     pub epoch: Epoch,
     pub first_tried: Timestamp,
     /// For how long it may wait for a batch.
     pub stay: Duration,
     pub transaction: Transaction,
+}
+
+impl CombineRequest {
+    /// The key by which a range's combiner is chosen, which is the prefix of all its keys. Writers know the ends only roughly, and
+    /// would not agree on the segment of either.
+    pub fn home_of(KeyRange { start, end }: &KeyRange) -> Key {
+        let end = end.key().map_or(&[][..], |end| end);
+        Key::copy_from_slice(&start[..start.iter().zip(end).take_while(|(one, other)| one == other).count()])
+    }
 }
 
 /// What a combiner has done with a write. After all but the first, it has not run and never will.

@@ -170,7 +170,9 @@ impl Combiner {
                         return Poll::Pending;
                     }
                     Poll::Pending => {
-                        ready!(cx.io.sleep_until(overdue_at));
+                        // Most members need a segment inside the range, and a repeat would only add to a full link.
+                        let is_inside = locking.unlocked().any(|range| range.overlaps(&self.contended));
+                        ready!(cx.io.sleep_until(overdue_at + patience(cx) * if is_inside { 2 } else { 0 }));
                         LockFailure::NoMajority
                     }
                 };

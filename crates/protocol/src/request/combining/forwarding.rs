@@ -217,7 +217,10 @@ impl Forwarding {
             Combined::GivenBack => Forwarded::Returned { suits_a_batch: true },
             Combined::Unsuited => Forwarded::Returned { suits_a_batch: false },
             Combined::NoRoom => Forwarded::Refused(RefusalReason::NoSpace),
-            Combined::Overloaded => Forwarded::Refused(RefusalReason::CombinerQueue),
+            Combined::Overloaded => {
+                cx.peers.contended.note(cx.io.now, self.route.contended.clone());
+                Forwarded::Refused(RefusalReason::CombinerQueue)
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use crate::types::reserved::CLIENT_KEYS;
 use crate::types::{
     Condition, Key, KeyRange, Operand, Operation, Relation, Sender, Timestamp, Transaction, encoded_size,
 };
-use crate::wire::{Epoch, Member, SiteDigest, View};
+use crate::wire::{CombineRequest, Epoch, Member, SiteDigest, View};
 
 /// A write that sends, stores or gives out more than this would hold up the rest of its batch.
 pub(super) const MAX_WRITE_BYTES: usize = 128 << 10;
@@ -49,8 +49,9 @@ impl Route {
         if transaction.compares_beyond(cx.io.timestamp()) || encoded_size(transaction) > MAX_WRITE_BYTES {
             return None;
         }
-        let Poll::Ready(view) = cx.view_of(&contended.start) else { return None };
-        let combiner = choose(cx, &view, common_prefix(&contended))?;
+        let home = CombineRequest::home_of(&contended);
+        let Poll::Ready(view) = cx.view_of(&home) else { return None };
+        let combiner = choose(cx, &view, &home)?;
         if let Some(key) = collided_at.filter(|&it| Some(it) == key) {
             cx.peers.contended.note_conflict(now, key);
         }
@@ -76,12 +77,6 @@ fn choose(cx: &Context, view: &View, name: &[u8]) -> Option<Sender> {
         (SiteDigest::of(&member.location.site) != appointment.site, xxh3_64_with_seed(name, member.peer.id.0))
     })?;
     Some(Sender { peer: detector.locate(now, chosen.peer), incarnation: chosen.incarnation })
-}
-
-/// It tells apart the ranges of one segment, and stays the same while their ends move a little.
-fn common_prefix(KeyRange { start, end }: &KeyRange) -> &[u8] {
-    let end = end.key().map_or(&[][..], |end| end);
-    &start[..start.iter().zip(end).take_while(|(one, other)| one == other).count()]
 }
 
 /// The smallest range with all of the sorted `keys` that clients can name.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use crate::types::{Instant, Key, KeyRange, NodeId};
 
-const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+const KEY_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// In a large ring a node writes in a range only every few seconds, and each write that goes alone holds a batch up.
+const RANGE_REMEMBERED_FOR: Duration = Duration::from_secs(15);
 /// One conflict shows little, so it counts only until a combiner can have said more.
 const CONFLICT_REMEMBERED_FOR: Duration = Duration::from_millis(500);
 const MAX_SILENT: usize = 8;
@@ -42,10 +44,10 @@ impl Contended {
 
     /// A combiner has said that a write has met another there.
     pub fn note(&mut self, now: Instant, range: KeyRange) {
-        let until = now + REMEMBERED_FOR;
         if let Some(key) = range.only_key() {
-            return self.note_key(now, key, until);
+            return self.note_key(now, key, now + KEY_REMEMBERED_FOR);
         }
+        let until = now + RANGE_REMEMBERED_FOR;
         self.all_lapse_at = until;
         self.ranges.retain(|(other, until)| now < *until && !other.overlaps(&range));
         self.ranges.insert(0, (range, until));

@@ -292,3 +292,37 @@ fn a_flood_of_adds_is_refused_without_effect_beyond_what_the_batches_take() {
     assert!(refusals.iter().all(|&&refusal| refusal == Refusal::Overloaded), "{refusals:?}");
     assert!((1..6000).contains(&refusals.len()), "{} of 10,000 were refused", refusals.len());
 }
+
+/// Writes 6 Mbit/s, which the combiner has to send up to three times. Returns how many of the last 500 were on time, and refused.
+fn overfill_a_combiners_link() -> (usize, usize) {
+    let mut adders = adders(1, None);
+    adders.ring.deepen_lines(SECOND / 2);
+    adders.ring.running().into_iter().for_each(|id| adders.ring.limit_line(id, 10_000_000));
+    for number in 0..1000_usize {
+        let put = |place| Operation::Put {
+            key: format!("m{:03}", (number * 37 + place * (1 + number % 11)) % 251).into(),
+            value: format!("{number:150}").into(),
+        };
+        adders.send(if number < 500 { "first" } else { "later" }, Vec::from_iter((0..20).map(put)));
+        adders.run_for(SECOND / 250);
+    }
+    adders.finish();
+    let later = adders.ended.iter().filter(|call| call.kind == "later");
+    let on_time = later.clone().filter(|call| call.result.is_ok() && call.took < ON_TIME).count();
+    let refused = later.filter(|call| matches!(call.result, Err(Refusal::Overloaded))).count();
+    (on_time, refused)
+}
+
+#[test]
+fn a_combiner_with_a_full_link_serves_some_on_time_and_refuses_the_rest() {
+    let (on_time, refused) = overfill_a_combiners_link();
+    assert!(on_time >= 100 && on_time + refused >= 450, "{on_time} were on time and {refused} refused");
+}
+
+/// The link idles while a batch is decided, and old and new combiners fight whenever a seat has moved.
+#[test]
+#[should_panic(expected = "were on time")]
+fn a_combiner_gets_three_quarters_of_what_its_link_could_carry() {
+    let (on_time, _) = overfill_a_combiners_link();
+    assert!(on_time >= 150, "only {on_time} were on time");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::queue::{BATCH_BYTES, Writer};
+use super::queue::Writer;
 use super::routing::MAX_WRITE_BYTES;
 use super::rows::{BelievedRow, BelievedRows};
 use crate::read::{Facts, Need};
@@ -41,8 +41,8 @@ impl Batch {
         self.members.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.len() == MAX_BATCH || self.bytes >= BATCH_BYTES
+    pub fn is_full(&self, max_bytes: usize) -> bool {
+        self.len() == MAX_BATCH || self.bytes >= max_bytes
     }
 
     pub fn has_key(&self, key: &Key) -> bool {

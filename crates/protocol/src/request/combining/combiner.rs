@@ -45,6 +45,8 @@ pub(crate) struct Combiner {
     /// In the order of the batch.
     members: Vec<Writer>,
     batch: Batch,
+    /// It stays the same while a batch is evaluated again, or that would not fit its locks.
+    max_bytes: usize,
     exchanges: u32,
     stage: Stage,
     stage_began: Instant,
@@ -60,6 +62,7 @@ impl Combiner {
             rows: BelievedRows::default(),
             members: Vec::new(),
             batch: Batch::default(),
+            max_bytes: 0,
             exchanges: 0,
             stage: Stage::Pausing(now),
             stage_began: now,
@@ -135,7 +138,7 @@ impl Combiner {
                     return Poll::Pending;
                 }
                 self.members.iter().for_each(|writer| self.rows.guess_from(&writer.request.transaction));
-                self.exchanges = 0;
+                (self.exchanges, self.max_bytes) = (0, self.queue.batch_bytes());
                 self.batch = self.evaluate(&mut cx.io);
                 self.prepare(&cx.io)
             }
@@ -217,7 +220,7 @@ impl Combiner {
     fn evaluate(&mut self, io: &mut Io) -> Batch {
         let mut batch = Batch::default();
         let mut writers = std::mem::take(&mut self.members).into_iter();
-        while !batch.is_full()
+        while !batch.is_full(self.max_bytes)
             && let Some(mut writer) = writers.next()
         {
             match batch.add(&mut writer, &self.rows) {
@@ -240,6 +243,7 @@ impl Combiner {
     }
 
     fn after_locking(&mut self, cx: &mut Context, locked: Locked) -> Stage {
+        self.queue.note_pace(cx, cx.io.now - self.stage_began);
         self.queue.note_locked(|key| self.batch.has_key(key));
         let (mut has_news, mut newest) = (false, Timestamp::ZERO);
         for (key, found) in locked.found() {
@@ -299,6 +303,7 @@ impl Combiner {
     fn after_failure(&mut self, cx: &mut Context, failure: LockFailure, ranges: Vec<KeyRange>) -> Stage {
         cx.io.count(Event::Aborted);
         let now = cx.io.now;
+        self.queue.note_pace(cx, now - self.stage_began);
         // After a pause of this node, its round trips seem to take seconds.
         let longest = cx.io.tuning.commit_timeout / 2;
         let backoff =

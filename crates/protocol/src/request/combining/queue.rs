@@ -10,7 +10,11 @@ use crate::types::{Instant, Key, KeyRange, encoded_size};
 use crate::wire::{Caller, CombineRequest, Combined, MAX_BATCH, Reply, Ticket, View};
 
 /// A batch is closed once it writes this much. Five copies take a tenth of a second at 100 Mbit/s.
-pub(super) const BATCH_BYTES: usize = 256 << 10;
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// If a batch of this size is slow, that is not for its bytes.
+const MIN_BATCH_BYTES: usize = 32 << 10;
+/// So many may wait for any time, since a few clients that take turns are no overload.
+const FEW_WRITERS: usize = 16;
 /// How many full batches may be waiting.
 const MAX_BATCHES: usize = 4;
 /// An obstacle that has not been met for this long counts as new.
@@ -46,13 +50,14 @@ pub(super) struct Writer {
     /// Those that it names, and any others that it has turned out to need, in order.
     pub keys: Vec<Key>,
     bytes: usize,
+    came_at: Instant,
     leaves_at: Instant,
 }
 
 impl Writer {
     pub fn new(now: Instant, caller: Caller, request: CombineRequest) -> Option<Self> {
         let (keys, bytes) = (request.transaction.single_keys()?, encoded_size(&request.transaction));
-        Some(Self { caller, leaves_at: now + request.stay, request, keys, bytes })
+        Some(Self { caller, came_at: now, leaves_at: now + request.stay, request, keys, bytes })
     }
 
     pub fn add_key(&mut self, key: &Key) {
@@ -120,6 +125,8 @@ pub(super) struct Queue {
     obstacles: Vec<Obstacle>,
     /// Nobody has to leave before this.
     next_leave: Instant,
+    /// By how much batches are kept below the largest, because they have been slow.
+    bytes_held_back: usize,
 }
 
 impl Queue {
@@ -127,9 +134,34 @@ impl Queue {
         self.waiting.is_empty()
     }
 
+    pub fn batch_bytes(&self) -> usize {
+        MAX_BATCH_BYTES - self.bytes_held_back
+    }
+
+    /// Sizes the next batches by how long one has waited for its locks, since other combiners and copies may share the link.
+    pub fn note_pace(&mut self, cx: &Context, took: Duration) {
+        // Present round trips would include the very queue that is to be kept short.
+        let farthest = cx.peers.detector.distances_of_sites().max().copied().unwrap_or_default();
+        let aim = cx.io.tuning.commit_timeout / 8 + farthest + 2 * cx.io.disk.last_wait;
+        let next = if took > aim { self.batch_bytes() * 2 / 3 } else { self.batch_bytes() * 9 / 8 };
+        self.bytes_held_back = MAX_BATCH_BYTES - next.clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+    }
+
+    /// Those who wait long are withdrawn and try alone, and as seniors they defeat the batches. So they are refused before that,
+    /// if later ones fill the next batch.
+    fn is_too_long(&self, io: &Io) -> bool {
+        let longest_wait = io.tuning.commit_timeout / 8 + 2 * io.disk.last_wait;
+        let is_surplus = |oldest: &Writer| {
+            self.bytes - oldest.bytes >= self.batch_bytes() && io.now - oldest.came_at > longest_wait
+        };
+        self.waiting.len() >= MAX_BATCHES * MAX_BATCH
+            || self.bytes >= MAX_BATCHES * MAX_BATCH_BYTES
+            || self.waiting.len() > FEW_WRITERS && self.waiting.front().is_some_and(is_surplus)
+    }
+
     pub fn push(&mut self, cx: &mut Context, writer: Writer) {
         // The oldest makes room, since it may be one that is kept out of the batches.
-        while (self.waiting.len() >= MAX_BATCHES * MAX_BATCH || self.bytes >= MAX_BATCHES * BATCH_BYTES)
+        while self.is_too_long(&cx.io)
             && let Some(oldest) = self.pop()
         {
             oldest.answer(&mut cx.io, Combined::Overloaded);

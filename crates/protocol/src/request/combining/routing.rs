@@ -128,6 +128,11 @@ impl Transaction {
         (has_all && keys.len() <= MAX_KEYS).then_some(keys)
     }
 
+    /// Stands for the key in the way, if a replica has named none. For a wide writer any will do.
+    pub(in crate::request) fn middle_key_if_wide(&self) -> Option<Key> {
+        self.single_keys().filter(|keys| keys.len() >= WIDE).map(|keys| keys[keys.len() / 2].clone())
+    }
+
     /// Of several such writers only one can succeed, and the others find that out sooner by reading.
     pub(in crate::request) fn expects_unchanged(&self, key: &Key) -> bool {
         let is_swap = |Condition { range, relation, operand }: &Condition| {

@@ -82,9 +82,35 @@ There must be several counters for each edit in progress, or the add must be a r
 | bots that are on time, in `torc-sim days bots` | before | after |
 |---|--:|--:|
 | 60 nodes with their share, which is 75 a second | 73 to 85% by site | 99.6 to 100% |
-| 150 nodes, all 500 a second, links of 100 Mbit/s, 4 s after the start | not run | 7% |
+| 150 nodes, all 500 a second, links of 100 Mbit/s, 4 s after the start | not run | 7% at first |
 
-The second row is open. The bots write 20 Mbit/s, and four combiners each sent 57 to 90, mostly as prepares that did not commit, while the categories were split 116 times in 6 s.
-My guess is that writers disagreed on the segment at the start of a range, and so on its combiner, and that batches were given up for segments which were only behind on the link.
-So a range's combiner is now chosen at the common prefix of its keys, and a batch waits three times as long for a segment inside its range. Together, at 250 bots a second, that raised 71% to 92%.
-At 500 it is still 6%, with a median of 1.4 s in place of 2.7.
+## Beyond its capacity
+
+In the second row the bots write 20 Mbit/s, and four combiners each sent 57 to 90, mostly as prepares that did not commit.
+My first guess was that writers disagreed on the segment at the start of a range, and that batches were given up for segments which were only behind on the link.
+So a range's combiner is now chosen at the common prefix of its keys, and a batch waits three times as long for a segment inside its range. At 250 bots a second that raised 71% to 92%.
+At 500 it gave over 99% on 45 and on 90 nodes, but still 6% on 150.
+
+A trace of every batch showed a circle. At the start no node has a hint, so hundreds of writers try alone, and a queue builds up. Batches of 256 KiB from several combiners then share one link.
+Writers that wait too long are revoked or given back, and try alone again. They are senior, so the batches abort and are sent again. Half of all writers or more were revoked, and few batches committed.
+
+1. **Batches fit the link.** One that waits for its locks 50 ms longer than the farthest site's round trip makes the next a third smaller, down to 32 KiB. A quick one adds an eighth.
+2. **A surplus is refused early.** The oldest writer is refused once it has waited 50 ms, if at least 16 later ones fill a batch.
+3. **Fewer write alone.** A range's hint lasts 15 s, not 5, and a wide writer is also forwarded after a conflict that names no key.
+
+These are the bots on time a second, of 500, on 30 nodes with links of only 30 Mbit/s (`--seconds 6 --warm-up 3 --churn 0 --mix bot=500,busy=50,edit=30,read=50`). Each is one run.
+
+| variant | on time |
+|---|--:|
+| none of the three | 0 |
+| a first version, which went by the present round trip and shrank only after large batches | 53 |
+| that without the first change, or without the second | 0, 0 |
+| by the shortest round trip, with a wait of 100 ms | 142 |
+| the same, down to 16 KiB, which would leave little room for small writes on slow machines | 160 |
+| with 100 ms for the locks as well, and that without the third change | 90, 37 |
+| as chosen, but down to 48 KiB | 80 |
+| **as chosen** | 153 |
+
+On the 150 nodes, **68 to 75% are now on time** by site. The variant with 100 ms for both gave 88 to 92% there, so the choice refuses some writes that could have been served. It holds up better in a real overload.
+The site's own requests were 90% on time in that run, in which the categories were split 124 times and 231 seats moved. When a seat moves, the old and the new combiner still fight for a moment.
+None of this has run on real processes, and one counter in every edit was not measured again. Smaller batches may lower its limit.

@@ -1,8 +1,10 @@
 //! How much of the past may be read: the history window, the holds that prolong it, and the compactions that cut it short.
 
+use std::time::Duration;
+
 use super::runtime::{COMPACTED_KEY, HOLDS_KEY, Io};
 use crate::types::{Change, FURTHEST_AHEAD, HOLD_LASTS, Instant, Refusal, Table, Timestamp};
-use crate::wire::{Hold, Holds};
+use crate::wire::{Hold, Holds, Packet};
 
 impl Io {
     /// Puts off garbage collection for a snapshot. One that takes longer to read than history is kept would otherwise start
@@ -73,13 +75,15 @@ impl Io {
     }
 
     /// Takes in what every packet says of the ring's time and its past.
-    pub fn hear_of_history(&mut self, clock: Timestamp, holds: Holds, compacted_ts: Timestamp) {
+    pub fn hear_of_history(&mut self, packet: &mut Packet) {
+        let Packet { clock, borrowed_micros, compacted_ts, .. } = *packet;
         if compacted_ts > self.compacted_ts {
             // The ring has been serving without this node, so the holds that have run out meanwhile must not be prolonged.
             self.holds.in_force(clock);
         }
-        self.hear_clock(clock);
-        self.holds.hear(holds, clock);
+        self.hear_clock(clock - Duration::from_micros(borrowed_micros.into()));
+        self.clock.pass(clock);
+        self.holds.hear(std::mem::take(&mut packet.holds), clock);
         // No compaction may reach the disk before a hold that outranks it. This also drops those that have run out.
         self.store_holds();
         self.hear_of_compaction(compacted_ts);

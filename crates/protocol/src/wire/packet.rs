@@ -41,6 +41,8 @@ pub struct Packet {
     pub(crate) health: Health,
     /// A reading of the sender's hybrid logical clock.
     pub(crate) clock: Timestamp,
+    /// How far bursts of readings have put that ahead of the time.
+    pub(crate) borrowed_micros: u16,
     pub(crate) pulse: Pulse,
     pub(crate) messages: Vec<Message>,
 }

@@ -59,6 +59,32 @@ fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
     adders.check_sum("a").unwrap();
 }
 
+/// At one site a packet arrives before its sender has paid back the readings that a batch took.
+#[test]
+fn batches_do_not_hurry_the_rings_time() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(9, 3) }, Tuning::default());
+    ring.settle();
+    let mut adders = Adders::new(ring);
+    let origin = |adders: &mut Adders| {
+        adders.finish();
+        adders.run_for(SECOND);
+        let asked = adders.ring.now();
+        adders.send("read", [Operation::Read(Read::of(KeyRange::single(b"z")))]);
+        adders.finish();
+        adders.ended.pop().unwrap().result.unwrap().timestamp - asked
+    };
+    let before = origin(&mut adders);
+    for _ in 0..40 {
+        (0..400).for_each(|_| adders.send("add", [add("a")]));
+        adders.finish();
+    }
+    let gained = Duration::from_micros(origin(&mut adders).0.abs_diff(before.0));
+    println!("gained {gained:?}");
+    assert!(gained < SECOND / 1000, "the ring's time has gained {gained:?}");
+    assert!(adders.ring.events().get(Event::WriteCombined) > 10_000);
+    adders.check_sum("a").unwrap();
+}
+
 #[test]
 fn writers_that_add_twice_are_told_the_entries_that_are_stored() {
     let mut adders = adders(1, None);

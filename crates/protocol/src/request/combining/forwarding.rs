@@ -38,7 +38,7 @@ enum Stage {
     LockingTicket(Locking),
     Revoking(Commit),
     /// To announce a raised timestamp before it has come would push the ring's time ahead.
-    Revoked(Instant, Option<Finisher>),
+    Revoked(Timestamp, Instant, Option<Finisher>),
     Recalling {
         at: Timestamp,
         facts: Facts,
@@ -172,7 +172,11 @@ impl Forwarding {
                         Ok(at) => {
                             cx.io.count(Event::TicketRevoked);
                             let to_come = Duration::from_micros(at.0.saturating_sub(cx.io.timestamp().0));
-                            Stage::Revoked(cx.io.now + to_come.min(commit.id.residue().max_raise()), finisher)
+                            Stage::Revoked(
+                                at,
+                                cx.io.now + to_come.min(commit.id.residue().max_raise()),
+                                finisher,
+                            )
                         }
                         Err(Failure::Aborted) => {
                             finishers.extend(finisher);
@@ -182,8 +186,9 @@ impl Forwarding {
                         Err(Failure::Forgotten) => return UNKNOWN,
                     }
                 }
-                Stage::Revoked(until, finisher) => {
+                Stage::Revoked(at, until, finisher) => {
                     ready!(cx.io.sleep_until(*until));
+                    cx.io.clock.pass(*at);
                     finishers.extend(finisher.take());
                     return RETURNED;
                 }

@@ -111,6 +111,18 @@ These are the bots on time a second, of 500, on 30 nodes with links of only 30 M
 | as chosen, but down to 48 KiB | 80 |
 | **as chosen** | 153 |
 
-On the 150 nodes, **68 to 75% are now on time** by site. The variant with 100 ms for both gave 88 to 92% there, so the choice refuses some writes that could have been served. It holds up better in a real overload.
+On the 150 nodes, **68 to 75% are now on time** by site. A wait of 100 ms gave 80 to 84% there, and 100 ms for the locks as well 88 to 92%, so the choice refuses some writes that could have been served. It holds up better in a real overload.
 The site's own requests were 90% on time in that run, in which the categories were split 124 times and 231 seats moved. When a seat moves, the old and the new combiner still fight for a moment.
 None of this has run on real processes, and one counter in every edit was not measured again. Smaller batches may lower its limit.
+
+## Other days
+
+These are the site's misses among 170,000 operations, with `--nodes 40 --seconds 20 --warm-up 6`. Each is one run, in which over 200 got no answer from their own node.
+
+| day | before the combiner and other changes | now | now, with no forwarding |
+|---|--:|--:|--:|
+| ordinary | 221 | 231 | not run |
+| bots, whose own share on time rose from 88 to 94% by site to over 99.6% | 281 | 310 | not run |
+| breaking news, two seeds | 256, 358 | 327, 753 | 351, 746 |
+
+So breaking news may have got worse, but not through the combiner. More reads wait behind a writer, and the cause is not known.

@@ -50,9 +50,11 @@ impl<'a> Histories<'a> {
 
     /// `eras` has the era that confirmed the watch, if it is from now, and then that of each notice.
     pub fn add_watch(&mut self, watch: &Watch, eras: &[Era]) -> Result<(), String> {
+        let eras_of_notices = &eras[watch.creation.iter().len()..];
+        assert_eq!(eras_of_notices.len(), watch.notices.len(), "each notice has one era");
         let mut pieces = vec![(self.eras.line_of(eras[0]), Watch { notices: Vec::new(), ..watch.clone() })];
         let mut told = watch.after;
-        for (notice, &era) in watch.notices.iter().zip(&eras[watch.creation.iter().len()..]) {
+        for (notice, &era) in watch.notices.iter().zip(eras_of_notices) {
             let told_before = told;
             loop {
                 let line = self.eras.line_of(era);

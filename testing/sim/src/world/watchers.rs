@@ -234,6 +234,7 @@ impl World {
             (Ok(batch), None) => {
                 let creation = Creation { began: watcher.asked_at.as_micros() as u64, ended: now };
                 watcher.watch = Some(record.len());
+                eras.insert(record.len(), vec![era]);
                 record.push(watcher.new_watch(batch.until.0 as Revision, Some(creation)));
             }
             (Ok(batch), Some(watch)) => {
@@ -244,6 +245,7 @@ impl World {
                     through: batch.until.0 as Revision,
                     events,
                 });
+                eras.entry(watch).or_default().push(era);
                 batch.until.hash(&mut self.digest);
             }
             (Err(FollowError::Collected { .. }), Some(watch)) => {
@@ -259,9 +261,6 @@ impl World {
         let dawdles = !*are_diligent && dice.chance(0.1);
         let pause = dice.millis(0.01, if dawdles { watcher.longest_pause.as_secs_f64() * 1e3 } else { 1.0 });
         let (watch, via) = (watcher.watch, watcher.via);
-        if let (Ok(_), Some(watch)) = (&result, watch) {
-            eras.entry(watch).or_default().push(era);
-        }
         if !watcher.is_scripted {
             self.schedule.plan(self.now + pause, WorldEvent::Watch(number));
         }
@@ -279,5 +278,25 @@ impl Watcher {
             with_previous: self.with_previous,
             notices: Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Layout, Scenario};
+
+    #[test]
+    fn a_batch_that_is_left_out_does_not_lend_its_era_to_the_next() {
+        const NEXT: Era = Era { number: 1, nonce: 0 };
+        let mut ring = Scenario::calm(1, Layout::even(3, 3), Default::default());
+        let world: &mut World = &mut ring;
+        let watcher = world.add_scripted_watcher(Span::new("a", "z"), Some(5));
+        for (era, until) in [(Era::FIRST, 5), (NEXT, 6)] {
+            let batch = ChangeBatch::new(Timestamp(5), Timestamp(until), Vec::new());
+            world.end_follow(CallId(FIRST_CALL + watcher as u64), era, Ok(Arc::new(batch)));
+        }
+        assert_eq!(world.watchers.record[0].notices.len(), 1);
+        assert_eq!(world.watchers.eras[&0], [NEXT]);
     }
 }

@@ -101,6 +101,8 @@ A profile by caller, of 8 nodes at 8,000 a second, was as flat as before: alloca
 
 A cache of unpacked values was not built: it would hit on the benchmark's few articles, and seldom on a real site's. Nor was the least packed size raised. A value of 300 bytes costs a reader 1.3 µs, and saves a donor's link 8.
 
+Caches left cold by a load of bulk files were a wrong guess. Loaded with `--load-by-puts`, `8a05ac96` took 283, 288 and 283 µs with 94.3, 95.8 and 94.8% on time (`SETTLE=8 DURATION=8`).
+
 ## What failed, and wrong guesses
 
 - **Bottlenecks that always hurry.** In a crowded ring of six, nearly every node is the sequencer or holds the tail. That ring took 235 µs at 9,000 a second, where an earlier run had 170 at 12,000. So they ignore crowding only in a large ring.

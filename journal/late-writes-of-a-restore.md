@@ -20,3 +20,6 @@ up to 30 s to revoke the lease. The test is `a_write_that_is_under_way_when_a_re
 
 After `kill -9`, a batch that has never run can still run once within those seven minutes, and add keys that are absent then, even if they were deleted meanwhile. It is not a copy of a write that has run,
 but a write of unknown outcome, which any client that is killed may leave behind. Revoking the lease ends it sooner.
+
+**A key that a client keeps writing** is now written by `--overwrite` with a name and no guard on its revision, once five guards have failed. So that write too can
+run once after `kill -9`, over a later value. To be sure to get in, it must replace values that it has not seen.

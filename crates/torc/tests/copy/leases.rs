@@ -1,9 +1,11 @@
 //! What backups and restores do with keys that have a lease.
 
+use std::process::Stdio;
+
 use etcd_client::{Client, LockOptions, PutOptions};
 
 use crate::copy::taps::tapped_ring;
-use crate::copy::{contents, run};
+use crate::copy::{command, contents, run};
 use crate::support::Ring;
 use crate::support::fleet::eventually;
 
@@ -110,5 +112,38 @@ async fn a_key_that_gets_a_lease_at_the_last_moment_is_spared_by_a_restore_but_n
         });
         said.unwrap();
         assert_eq!(contents(node, 0).await.contains_key(key.as_bytes()), stays, "{line:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_deletes_a_key_that_is_written_before_every_attempt_unless_it_gets_a_lease() {
+    const ATTEMPTS: usize = 6;
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    let file = &fleet.folder().join("backup").display().to_string();
+    run(node, &["backup", file]).await.unwrap();
+
+    taps.lock().unwrap().parks = Some("lock/busy");
+    for last_lease in [0, lease] {
+        client.put("lock/busy", "", None).await.unwrap();
+        let before = taps.lock().unwrap().parked;
+        let mut restore = command(proxy, &["restore", file, "--overwrite", "--yes"]);
+        let restore = restore.stdout(Stdio::piped()).spawn().unwrap();
+        for attempt in 1..=ATTEMPTS {
+            let has_come = || taps.lock().unwrap().parked >= before + attempt;
+            eventually(async || has_come().then_some(()).ok_or(format!("there is no attempt {attempt}")))
+                .await;
+            let lease = if attempt == ATTEMPTS { last_lease } else { 0 };
+            client.put("lock/busy", "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+            taps.lock().unwrap().released = if attempt == ATTEMPTS { usize::MAX } else { before + attempt };
+        }
+        let output = restore.wait_with_output().await.unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(said.contains("Deleted 1 key"), last_lease == 0, "{said}");
+        assert_eq!(contents(node, 0).await.is_empty(), last_lease == 0, "{said}");
+        taps.lock().unwrap().released = 0;
     }
 }

@@ -151,17 +151,8 @@ async fn a_key_that_is_written_without_a_pause_does_not_stop_an_overwrite() {
             _ = client.call(Transport::Grpc, &put("wiki/500", "hot")).await;
         }
     });
-    let restore = ["restore", &file, "--overwrite", "--yes"];
-    let outcome = run(endpoint, &restore).await;
+    run(endpoint, &["restore", &file, "--overwrite", "--yes"]).await.unwrap();
     let restored = contents(endpoint, 0).await;
     assert_eq!(restored.len(), 1000);
     assert!(restored.iter().all(|(key, value)| value == "good" || (key == "wiki/500" && value == "hot")));
-
-    // It is a matter of luck whether a guarded write ever gets in between two of the writer's.
-    if let Err(complaint) = outcome {
-        assert!(complaint.contains("stop their writers"), "{complaint}");
-        writer.shutdown().await;
-        let said = run(endpoint, &restore).await.unwrap();
-        assert!(said.contains("Overwrote 1 key"), "{said}");
-    }
 }

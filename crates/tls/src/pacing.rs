@@ -1,4 +1,4 @@
-//! Has the kernel send a socket's bytes at a [`Scavenger`]'s rate.
+//! Has the kernel send a socket's bytes at a `Scavenger`'s rate.
 //!
 //! The kernel spaces the packets and times their round trips, so neither depends on how busy this process is. The rate is
 //! only a ceiling for TCP's own congestion control, whichever that is.

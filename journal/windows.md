@@ -97,3 +97,16 @@ was not traced.
 
 On seven of those cores, 93% of 3,000 a second were on time. Offered 8,000 or 9,000, the ring had 3,300 and 2,300 a second on time, against 60 to 90 before. The second run took ten seconds to narrow its windows,
 and then had about 4,000.
+
+## A delay that comes and goes
+
+On cores that other programs crowded, 3 of 11 audits failed because the ring went on refusing. In two of them the load had ended, and in many spans of ten seconds a single
+client had at most one call in twenty answered. The narrowest window admits 3%. The first guess was one of the latest changes, or a leaked place in a window. Reading showed neither.
+
+A delay counted as incurable only after three seconds without a lull, and the next lull forgot that. Waits for a core have many lulls, and a window narrows faster than it widens.
+With 60 ms for seven tenths of each second and 5 ms otherwise, a unit test's window was still 0.03 after 90 s.
+
+- **To exempt a node with few requests** was only reasoned about. Among 400 nodes each has few, even in a rush.
+- **To remember any incurable delay for longer** would take a deep queue that is still draining for the normal state.
+- **Chosen:** a delay is noise if the queue has drained behind a nearly shut window, and three seconds later the delay is back and the window at its floor. Up to 100 ms of it are
+  put up with, until there have been ten seconds without. The price is that a real queue may be that much longer meanwhile.

@@ -25,6 +25,11 @@ const HALVING_TIME: Duration = Duration::from_millis(150);
 const DOUBLING_TIME: Duration = Duration::from_secs(2);
 /// A delay that has lasted this long, and that no window can cure, has another cause than the requests.
 const INCURABLE_AFTER: Duration = Duration::from_secs(3);
+/// A narrower window than this admits too little to fill a queue again once that has drained.
+const NEARLY_SHUT: f32 = 0.25;
+/// Noise hides a real queue of the same length, so only this much is put up with.
+const MAX_NOISE: Duration = Duration::from_millis(100);
+const NOISE_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
 /// What differs between the windows. journal/delay-and-admission.md has the trials behind these figures.
 #[derive(Debug)]
@@ -121,6 +126,11 @@ pub(crate) struct WindowControl {
     delay: Duration,
     /// The part of the delay that is put up with, since refusing requests has not ended it.
     incurable: Duration,
+    /// The same for a delay that comes and goes, as on cores that other programs crowd. It outlasts the lulls.
+    noise: Duration,
+    noisy_at: Instant,
+    /// When the delay was first tolerable since the window has been nearly shut.
+    drained_at: Option<Instant>,
     sampled_at: Instant,
     /// When the delay was last above the aim, and when it was last tolerable.
     missed_aim_at: Instant,
@@ -137,6 +147,9 @@ impl WindowControl {
             resource,
             delay: Duration::ZERO,
             incurable: Duration::ZERO,
+            noise: Duration::ZERO,
+            noisy_at: Instant(0),
+            drained_at: None,
             sampled_at: Instant(0),
             missed_aim_at: Instant(0),
             tolerable_at: Instant(0),
@@ -167,7 +180,8 @@ impl WindowControl {
         if self.delay <= aim {
             self.incurable = Duration::ZERO;
         }
-        let delay = self.delay.saturating_sub(self.incurable);
+        self.follow_noise(now);
+        let delay = self.delay.saturating_sub(self.incurable.max(self.noise));
         self.is_congested = is_busy && delay > tolerable;
         if delay <= tolerable {
             self.tolerable_at = now;
@@ -197,6 +211,25 @@ impl WindowControl {
         } else if !is_open && !is_draining {
             self.halvings =
                 (self.halvings + if is_narrow { step / caution } else { step }).min(Pressure::MAX_HALVINGS);
+        }
+    }
+
+    /// A delay that keeps coming back while next to nothing is admitted is not the requests' doing.
+    fn follow_noise(&mut self, now: Instant) {
+        if self.delay > self.resource.tolerable {
+            self.noisy_at = now;
+            let has_come_back = self.drained_at.is_some_and(|at| now - at >= INCURABLE_AFTER);
+            if has_come_back && self.halvings == Pressure::MAX_HALVINGS {
+                self.noise = self.noise.max(2 * self.delay).min(MAX_NOISE);
+            }
+        } else {
+            self.drained_at.get_or_insert(now);
+            if now - self.noisy_at >= NOISE_FORGOTTEN_AFTER {
+                self.noise = Duration::ZERO;
+            }
+        }
+        if self.pressure().window() >= NEARLY_SHUT {
+            self.drained_at = None;
         }
     }
 
@@ -280,6 +313,27 @@ mod tests {
         assert_eq!(window_after(12, 100), Pressure::OPEN_WINDOW);
         assert_eq!(window_after(1, 1), Pressure::OPEN_WINDOW);
         assert!(window_after(2, 100) < 1.0);
+    }
+
+    #[test]
+    fn a_delay_that_comes_and_goes_whatever_is_refused_is_put_up_with_until_it_ends() {
+        for resource in [&PROCESSOR, &LINK] {
+            let (mut control, mut now) = (WindowControl::new(resource), Instant(0));
+            let mut window_after = |hundredths: u32, millis| {
+                for _ in 0..hundredths {
+                    now = now + Duration::from_millis(10);
+                    control.note_delay(now, Duration::from_millis(millis), true, || 10);
+                }
+                control.pressure().window()
+            };
+            for second in 0..90 {
+                window_after(30, 5);
+                let window = window_after(70, 60);
+                assert!(second < 15 || window >= NARROW, "{window} after {second} s of {resource:?}");
+            }
+            assert_eq!(window_after(1100, 1), Pressure::OPEN_WINDOW);
+            assert!(window_after(200, 100) < 1.0);
+        }
     }
 
     #[test]

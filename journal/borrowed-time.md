@@ -18,13 +18,13 @@ We logged every reading and every hearing in the first 2.5 million of a failing 
 | A peer heard a burst that was mostly a batch's ticks. | 0 | 0 |
 | A commit was marked before its residue had come. | 0 | 0 |
 
-The log does not say who read the clock so often.
+Of 150 sampled readings, 147 were for the closed timestamp with which anti-entropy begins. Tickets had filled many tiny segments.
 
 ## Options
 
 | option | |
 |---|---|
-| Read the clock less often. | Every busy turn is a burst, and any new loop would bring the drift back. |
+| Only read the clock less often. | Every busy turn is a burst, and any new loop would bring the drift back. |
 | Hold packets back until their reading has come. | It adds up to 2 ms to the busiest turns. |
 | Take every small lead for a loan. | A clock that is a little slow would never catch up, and would move only in steps. |
 | **Say in each packet how much is borrowed.** | One byte a packet, and up to three after a burst. |
@@ -51,3 +51,5 @@ So a busy ring on one machine gained up to 0.6%, which is two seconds of five mi
 
 - We suspected a batch's ticks and the residues. Neither counted in that run, and on real nodes ordinary traffic drifted fifty times as fast as one contended key.
 - We believed that a clock always paid its own bursts back. Hearing its own last reading was enough to cancel the debt.
+- We took the loans for the whole cure. They kept that run on time for seven seconds instead of three, but then its readings outran the virtual microseconds, and nothing
+  could be paid back. A closed timestamp need not be distinct, so it no longer takes a reading.

@@ -1,6 +1,7 @@
 //! Requests for a segment without a majority do not pile up, and it serves again as soon as it has one.
 
-use torc_checker::Request;
+use torc_checker::{Outcome, Request};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
@@ -53,4 +54,35 @@ fn reads_do_not_wait_for_one_overloaded_member() {
         late += reads.into_iter().filter(|&read| round >= 50 && ring.outcome(read).is_none()).count();
     }
     assert!(late <= 10, "{late} of 500 reads were late");
+}
+
+/// All members decline the reads after a power cut. When they serve again, the reader's node is short of processor time.
+#[test]
+fn reads_that_have_waited_out_an_outage_do_not_starve_at_a_busy_node() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    lose(&mut ring, |it| it.carries(RequestKind::PromiseView));
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    ring.run_for(SECOND);
+    let submit =
+        |client| ring.submit(MachineId(0), client, Request::of([get(&format!("k{client}"))]), 60 * SECOND);
+    let reads = Vec::from_iter((0..20).map(submit));
+    ring.run_for(3 * SECOND);
+    let open = |ring: &Scenario| reads.iter().filter(|&&read| ring.outcome(read).is_none()).count();
+    assert_eq!(open(&ring), reads.len());
+
+    heal(&mut ring);
+    let votes = |ring: &Scenario, node| ring.report(node).unwrap().seats.iter().any(|seat| seat.voting);
+    let mut rounds_in_service = 0;
+    for _ in 0..200 {
+        ring.keep_busy(MachineId(0), SECOND * 6 / 100);
+        ring.run_for(SECOND / 10);
+        rounds_in_service += u32::from(ring.running().into_iter().all(|node| votes(&ring, node)));
+        if rounds_in_service == 15 {
+            break;
+        }
+    }
+    let outcomes = Vec::from_iter(reads.iter().map(|&read| ring.outcome(read)));
+    assert!(outcomes.iter().all(|it| matches!(it, Some(Outcome::Answered(_)))), "{outcomes:?}");
 }

@@ -103,6 +103,12 @@ impl Topology {
         self.seat(group, node).is_some_and(|seat| seat.complete)
     }
 
+    /// Whether a majority can show that their disks have kept everything, and so can catch up from each other.
+    pub(crate) fn trusts_most_of(&self, group: &Group) -> bool {
+        let seats = group.members.iter().filter_map(|member| self.seat(group, member.id));
+        2 * seats.filter(|seat| seat.trusted).count() > group.members.len()
+    }
+
     /// The distinct machines that vote in the group's newest epoch.
     pub fn voters(&self, group: &Group) -> BTreeSet<MachineId> {
         let voting = group.members.iter().filter(|member| self.votes(group, member.id));

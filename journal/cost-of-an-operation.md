@@ -103,6 +103,13 @@ A cache of unpacked values was not built: it would hit on the benchmark's few ar
 
 Caches left cold by a load of bulk files were a wrong guess. Loaded with `--load-by-puts`, `8a05ac96` took 283, 288 and 283 µs with 94.3, 95.8 and 94.8% on time (`SETTLE=8 DURATION=8`).
 
+**The gap remains.** With `SETTLE=6 DURATION=8`, fresh rings ran three times in turn, and every audit was clean.
+
+| | µs an operation | on time, % |
+|---|---|---|
+| `1fdf7a96` | 266, 284, 261 | 97.8, 93.5, 92.1 |
+| `8a05ac96` | 286, 281, 277 | 92.5, 96.5, 89.1 |
+
 ## What failed, and wrong guesses
 
 - **Bottlenecks that always hurry.** In a crowded ring of six, nearly every node is the sequencer or holds the tail. That ring took 235 µs at 9,000 a second, where an earlier run had 170 at 12,000. So they ignore crowding only in a large ring.

@@ -76,6 +76,8 @@ pub struct Nodes {
     known: RefCell<Vec<Rc<Node>>>,
     /// None for etcd, whose members are only those that were named.
     connector: Option<Connector>,
+    /// The last list of members, with its ring and era.
+    listed: RefCell<(ResponseHeader, Vec<String>)>,
     wants_search: Cell<bool>,
     last_search: Cell<Instant>,
 }
@@ -118,7 +120,8 @@ impl Nodes {
 
     fn new(known: Vec<Rc<Node>>, connector: Option<Connector>) -> Self {
         let last_search = Cell::new(Instant::now() - BETWEEN_SEARCHES);
-        Self { known: RefCell::new(known), connector, wants_search: Cell::new(false), last_search }
+        let (listed, wants_search) = Default::default();
+        Self { known: RefCell::new(known), connector, listed, wants_search, last_search }
     }
 
     /// None for etcd.
@@ -187,9 +190,27 @@ impl Nodes {
         }
     }
 
+    /// Members that were too slow to answer when they were listed may be the only ones left.
+    pub async fn search_if_all_have_failed(&self) {
+        let have_failed = self.known.borrow().iter().all(|node| node.failed_at.get().is_some());
+        if have_failed && self.last_search.get().elapsed() >= BETWEEN_SEARCHES {
+            self.last_search.set(Instant::now());
+            self.adopt_listed().await;
+        }
+    }
+
     async fn search(&self, informant: &Node) {
+        if self.connector.is_none() {
+            return;
+        }
+        let Some(listed) = informant.members().await else { return self.wants_search.set(true) };
+        self.listed.replace(listed);
+        self.adopt_listed().await;
+    }
+
+    async fn adopt_listed(&self) {
         let Some(connector) = &self.connector else { return };
-        let Some((ours, mut addresses)) = informant.members().await else { return };
+        let (ours, mut addresses) = self.listed.borrow().clone();
         addresses.retain(|address| !self.knows(address));
         let vet = async |address| {
             let node = Node::reach(connector, address).ok()?;

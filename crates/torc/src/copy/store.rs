@@ -296,6 +296,7 @@ impl Store {
             } else {
                 self.nodes.has_failed(&node);
             }
+            self.nodes.search_if_all_have_failed().await;
             sleep(pause).await;
             // An overloaded ring needs its room for the clients who cannot wait.
             if failure.code() == Code::ResourceExhausted {

@@ -28,10 +28,6 @@ impl Readings {
 
     pub fn add(&self, reading: ClockReading) -> io::Result<()> {
         self.unsaved.borrow_mut().push(reading);
-        self.note(reading)
-    }
-
-    fn note(&self, reading: ClockReading) -> io::Result<()> {
         // The note begins a line, since a power cut may have left the last one unfinished.
         let note = format!("\n{}", line(reading));
         File::options().create(true).append(true).open(&self.path)?.write_all(note.as_bytes())
@@ -41,16 +37,12 @@ impl Readings {
         self.unsaved.borrow().clone()
     }
 
+    /// For when a file with all of them has got its name.
     pub fn clear(&self) -> io::Result<()> {
-        self.forget(self.unsaved().len())
-    }
-
-    /// For when a file with the first so many has got its name.
-    pub fn forget(&self, count: usize) -> io::Result<()> {
-        self.unsaved.borrow_mut().drain(..count);
+        self.unsaved.take();
         match fs::remove_file(&self.path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.unsaved().into_iter().try_for_each(|reading| self.note(reading)),
+            _ => Ok(()),
         }
     }
 }
@@ -82,8 +74,6 @@ mod tests {
         fs::write(&open().path, &notes[..notes.len() - 20]).unwrap();
         add(3);
         assert_eq!(Vec::from_iter(open().unsaved().iter().map(|reading| reading.revision)), [1, 3]);
-        open().forget(1).unwrap();
-        assert_eq!(Vec::from_iter(open().unsaved().iter().map(|reading| reading.revision)), [3]);
         open().clear().unwrap();
         assert!(open().unsaved().is_empty());
     }

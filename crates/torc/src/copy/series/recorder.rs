@@ -6,7 +6,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::watch;
-use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 use torc_protocol::keys::KeyRange;
 
@@ -47,13 +46,6 @@ struct OpenFile {
     writer: RefCell<EditWriter>,
 }
 
-/// The syncs have a thread of their own. On a slow disk they would make every call to the ring run out of time.
-struct ClosingFile {
-    kept: JoinHandle<Result<()>>,
-    until: i64,
-    readings: usize,
-}
-
 pub struct Recorder<'a> {
     settings: Settings<'a>,
     rounds: &'a Rounds<'a>,
@@ -65,7 +57,6 @@ pub struct Recorder<'a> {
     /// With the open file, it has every change up to here.
     through: &'a Cell<i64>,
     file: Option<OpenFile>,
-    closing: Option<ClosingFile>,
     last_closed: Instant,
 }
 
@@ -86,7 +77,6 @@ impl<'a> Recorder<'a> {
             saved,
             through,
             file: None,
-            closing: None,
             last_closed: Instant::now(),
         })
     }
@@ -115,14 +105,13 @@ impl<'a> Recorder<'a> {
                 span / 2
             });
             if self.last_closed.elapsed() >= self.settings.every {
-                self.close_file().await.context("cannot write")?;
+                self.close_file().context("cannot write")?;
             }
         }
     }
 
     /// Records every write that has been acknowledged so far.
     pub async fn catch_up(&mut self, term: u64) -> Result<()> {
-        assert!(self.closing.is_none(), "the next file begins where a saved one ends");
         let sighting = clocks::read(self.rounds, term, self.readings).await?;
         self.record(sighting, sighting.present.highest.max(self.through.get())).await
     }
@@ -159,28 +148,15 @@ impl<'a> Recorder<'a> {
         Ok(OpenFile { draft, writer })
     }
 
-    pub async fn close_file(&mut self) -> Result<()> {
-        self.finish_closing().await?;
+    pub fn close_file(&mut self) -> Result<()> {
         let (after, until) = (self.saved.get(), self.through.get());
         let Some(OpenFile { draft, writer }) = self.file.take().filter(|_| after < until) else {
             return Ok(());
         };
         self.last_closed = Instant::now();
-        let unsaved = self.readings.unsaved();
-        let (readings, path) = (unsaved.len(), changes_path(self.settings.folder, after, until));
-        writer.into_inner().end(unsaved, until)?;
-        self.closing =
-            Some(ClosingFile { kept: spawn_blocking(move || draft.keep_as(&path)), until, readings });
-        self.finish_closing().await
-    }
-
-    /// Dropping the call loses nothing.
-    pub async fn finish_closing(&mut self) -> Result<()> {
-        let Some(ClosingFile { ref mut kept, until, readings }) = self.closing else { return Ok(()) };
-        let kept = kept.await;
-        self.closing = None;
-        kept??;
+        writer.into_inner().end(self.readings.unsaved(), until)?;
+        draft.keep_as(&changes_path(self.settings.folder, after, until))?;
         self.saved.set(until);
-        Ok(self.readings.forget(readings)?)
+        Ok(self.readings.clear()?)
     }
 }

@@ -127,6 +127,8 @@ fn a_value_that_is_still_on_its_way_is_not_sent_again() {
     let reader = outsiders(&ring, "news")[0];
     // With an old view, the reader would ask all the members of the new one.
     read(&mut ring, reader, Span::key("news"));
+    // That read's last requests are still under way, and their replies must not be counted.
+    ring.run_for(SECOND / 10);
     // The value takes over a second, and the network holds all of it.
     ring.deepen_lines(PROMISE);
     ring.limit_line(reader, 200_000);

@@ -169,6 +169,40 @@ The disk was written 3.45 times as much as the commits. The folders ended at 45 
 In four of the twelve half-minutes, 25 to 74 syncs took over 200 ms, and in the others none took 50. Over half of the misses were refusals by a full window. The stalls are their likely
 cause, but it is not known what stalls the disk.
 
+## The check after batches, drops and bulk jobs
+
+New clients recorded what they sent and got as JSON, through 7 or 9 nodes and two gateways on loopback. Those were killed, paused, cut off and replaced, the combiner above all. A model of its own evaluated every
+answer. Imports, restores, backups and the follower were killed and resumed meanwhile. On `a328b583` this check caught the known fault of two atomic operations on one key.
+
+On `dfb96054` no answer was wrong, and no write was lost.
+
+| promises | cases | verdict |
+|---|---|---|
+| Combined writes, atomic operations and names | 27,290 calls, 17,477 combined writes, 26 faults | kept |
+| Numbered keys | 8,693 polled | kept |
+| Drops, imports and restores, with `--part` and `--resume` | 83, 22 and 63 | kept |
+| Folder backups and `torc dump` | 36, and 12 damaged folders | kept |
+| The follower, across drops and loads | 162 dumps after 15 kills, 4 of them in a merge | kept |
+| Holds, and their status | One run with 5 s of history. Released holds ended after 304 s. | kept |
+| Leases on full disks | 24 with a TTL of 8 s, after 24 s in which no renewal succeeded | kept |
+| The audit, with faults that CI leaves out | 16 kinds, and 17 more on earlier commits | kept, except for 5 |
+
+It left out delayed links, and TLS under faults. A dump of a follower's folder is not in key order. While another program took every free byte, reads were refused too, which is a known limit.
+
+**Promise 5 is missed after a power cut with slow syncs.** The audit with seed 17 made twelve cuts of `orphans-in-blackout`, on a crowded machine each time.
+
+| code | cuts after which the keys took over 10 s |
+|---|---|
+| `8c08ee1c` | 8. In seven, a read hung until its deadline of 12 s, and its repeat was answered at once. |
+| A call that a majority has declined is repeated without budget after 2 s | 1, with 11.5 s |
+| The same after 0.5 s, `dfb96054` | 3, with 11 to 17 s, as the load rose to 680. The ring answered nothing for 8 to 11 s. |
+| `4bd65618`, with the same protocol, at a load of 30 to 390 | 1, with 10.8 s at syncs of 475 ms |
+
+Seed 8102 had 12.1 s before the change, and 10.2 s after it. The first guess was the load alone. But a narrowed window leaves a node two repeats a tick, and after an outage each of its calls needs three. The wait of 2 s failed
+`reads_that_have_waited_out_an_outage_do_not_starve_at_a_busy_node`, since a new view begins the call again. The remaining misses have not been traced, and no run had a quiet machine.
+
+The changes to tests were read a second time. Three checks were made strict again: what excuses a late lease, the first answer of `/health`, and audits without a case. Promise 45 may still have no case in CI.
+
 ## Seeds
 
 On `7c6dcb7`, [seed 25699 fails](revived-views.md), and the others from 0 to 100,031 pass. A few hundred of those ran to their end only with a slightly changed budget of

@@ -126,3 +126,8 @@ These are the site's misses among 170,000 operations, with `--nodes 40 --seconds
 | breaking news, two seeds | 256, 358 | 327, 753 | 351, 746 |
 
 So breaking news may have got worse, but not through the combiner. More reads wait behind a writer, and the cause is not known.
+
+## An overloaded combiner
+
+The story of a full link first had 119 of 500 writes on time, where 150 were hoped for. After later changes to the clock, the windows and repeats it has 91, and 395 refused, so its limit of 100 is missed too.
+Both limits stand as tests that are expected to fail. What holds is that few writes are late: the rest are refused at once.

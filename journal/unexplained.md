@@ -40,3 +40,9 @@ These have been seen, but not explained or not confirmed.
   The errors were not recorded. A second run, on idle cores and a later commit, read everything within 4 s.
 - Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`1b1f19a5`). In a fourth, `large-lease` did not end in time.
   No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. Whether a starved ring would ever have recovered is not known.
+- Seed 44200082 takes over a quarter of an hour for 26 simulated seconds (`9e31d8bd`), and was not run to its end. Tickets fill many tiny segments there, and anti-entropy begins very often.
+- In seed 297 at `8c08ee1c`, five groups had no majority for over 17 s while a killed member caught up. Its copies seem to have kept to their lowest pace although no client could be served.
+- On 40 simulated nodes, `breaking-news` missed 327 and 753 operations of 170,000 at `c1593924`, against 256 and 358 at `26564efb`. It is no better without the combiner, and was not bisected.
+- A follower once saved nothing for two minutes after all its first nodes had left. It used to forget nodes that it could not reach when they were listed, which gives that symptom and is mended. In 190 runs the old code did not fail again.
+- A restore of 125 MiB right after `torc delete-range` took 82 s, and 8 s into a fresh range, on crowded cores. Replicas take the files row by row there, but used little processor time.
+- `scripts/cost 25 85000` takes 20 s longer since the benchmark loads by files. The wait for the spread of the segments is suspected.

@@ -13,6 +13,7 @@ process standing still for 1.2 s in each 24. That found one race. Starving the m
 | A test took the wrong line of the slow log. | A scan of leases had been refused at the node's start. | It takes the client's read. |
 | A restore left a key that one client rewrites without a pause, in 2 of 4 runs. | Its write is guarded, and since colliding writes are combined it seldom gets in: 22 of 24 runs failed with syncs of 10 ms. | Easing the test was wrong, and is undone. After five lost guards the write goes with a name and no guard, but a deletion still spares a leased key. The price: after `kill -9`, one that has not run yet can replace a later write until its lease expires. `delete-range` keeps its guards. |
 | The guide's code met a shed write. | It repeated nothing. | It repeats what is refused as overload. |
+| A client that read its answers slowly had a renewal refused, in 14 of 400 runs. | Its stream chose at random what to work on, so a commit could wait out its deadline. | The oldest work goes first. |
 | In the simulator, a watch saw a value that nobody had written in its era. | The record noted the era of a sweep that got nowhere, though not the sweep, so each later notice took the era of an earlier response. The nodes had answered rightly. | An era is recorded together with its notice, and the judge asserts that their numbers agree. |
 | None yet; found by reading. | A node that waits out a stall in touch with one peer gave its clients up after one silent round, as after a pause of its own. | It takes three in a row. |
 

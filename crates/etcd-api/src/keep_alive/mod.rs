@@ -107,17 +107,25 @@ impl<B: Backend> Renewals<B> {
             if self.queue.has_ended() && self.in_order.is_empty() && self.overtaken.is_empty() {
                 return Ok(None);
             }
+            let newer = async {
+                tokio::select! {
+                    () = self.queue.read() => None,
+                    Some(turn) = self.in_order.next() => Some(turn),
+                }
+            };
+            // The oldest work goes first. A slow reader gives few turns, and it would run out of time waiting for one.
             let reply = tokio::select! {
-                () = self.queue.read() => continue,
-                Some(turn) = self.in_order.next() => match turn {
-                    Turn::Ended(reply) => reply,
-                    Turn::Overtaken(renewal) => {
+                biased;
+                never = &mut self.committing => match never {},
+                Some(reply) = self.overtaken.next() => reply,
+                turn = newer => match turn {
+                    Some(Turn::Ended(reply)) => reply,
+                    Some(Turn::Overtaken(renewal)) => {
                         self.overtaken.push(renewal);
                         continue;
                     }
+                    None => continue,
                 },
-                Some(reply) = self.overtaken.next() => reply,
-                never = &mut self.committing => match never {},
             };
             match reply {
                 Ok((response, arrived, repeats)) => {

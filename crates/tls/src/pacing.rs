@@ -66,25 +66,30 @@ impl Pacer {
         let written = Arc::new(Notify::new());
         Self {
             written: written.clone(),
-            _task: JoinSet::from_iter([async move { keep_pacing(&socket, &written).await }]),
+            _task: JoinSet::from_iter([async move { keep_pacing(&socket, &written, || false).await }]),
         }
     }
 }
 
-/// Ends only with an error. `written` must be notified whenever bytes are given to the socket.
-pub async fn keep_pacing(socket: &OwnedFd, written: &Notify) -> io::Result<()> {
+/// Ends only with an error. `written` must be notified whenever bytes are given to the socket. `is_alone` says that neither end has
+/// clients to yield to.
+pub async fn keep_pacing(socket: &OwnedFd, written: &Notify, is_alone: impl Fn() -> bool) -> io::Result<()> {
     loop {
         let mut scavenger = Scavenger::default();
         setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
         written.notified().await;
-        pace_until_delivered(socket, &mut scavenger).await?;
+        pace_until_delivered(socket, &mut scavenger, &is_alone).await?;
         while timeout(FORGET_AFTER, written.notified()).await.is_ok() {
-            pace_until_delivered(socket, &mut scavenger).await?;
+            pace_until_delivered(socket, &mut scavenger, &is_alone).await?;
         }
     }
 }
 
-async fn pace_until_delivered(socket: &OwnedFd, scavenger: &mut Scavenger) -> io::Result<()> {
+async fn pace_until_delivered(
+    socket: &OwnedFd,
+    scavenger: &mut Scavenger,
+    is_alone: impl Fn() -> bool,
+) -> io::Result<()> {
     let (mut before, mut sampled_at) = (getsockopt(socket, TcpInfo)?, Instant::now());
     loop {
         sleep(SAMPLE_EVERY).await;
@@ -98,6 +103,7 @@ async fn pace_until_delivered(socket: &OwnedFd, scavenger: &mut Scavenger) -> io
                 delivered_bytes: state.bytes_acked - before.bytes_acked,
                 has_lost: state.total_retrans != before.total_retrans,
                 has_backlog: state.notsent_bytes > 0,
+                is_alone: is_alone(),
             });
             setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
             tracing::trace!(state.rtt, state.min_rtt, state.notsent_bytes, ?socket, ?scavenger);

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// In seconds: the queue that all the copies on a link may keep between them.
 const TARGET_DELAY: f64 = 0.003;
+/// The same where no client has to wait in it. That is more than a path's jitter, which would otherwise leave the link half empty.
+const TARGET_DELAY_ALONE: f64 = 0.04;
 /// Each connection may add so many bytes to that. A slow one then bears more delay than a fast one, and so they even out.
 const OWN_QUEUE_BYTES: f64 = 3000.0;
 /// In bytes a second. Dozens of connections may begin together, or be held at the least rate.
@@ -29,6 +31,8 @@ pub struct Sample {
     pub has_lost: bool,
     /// Whether bytes are waiting to be sent. If not, the rate has not been put to the test.
     pub has_backlog: bool,
+    /// Whether neither end has clients to yield to.
+    pub is_alone: bool,
 }
 
 #[derive(Debug)]
@@ -67,7 +71,8 @@ impl Scavenger {
         self.delivery += (sample.delivered_bytes as f64 / elapsed - self.delivery) * step / (2.0 * feedback);
         self.delays = [delay, self.delays[0], self.delays[1]];
 
-        let target = TARGET_DELAY + OWN_QUEUE_BYTES / self.rate;
+        let shared = if sample.is_alone { TARGET_DELAY_ALONE } else { TARGET_DELAY };
+        let target = shared + OWN_QUEUE_BYTES / self.rate;
         let excess = (self.delays.into_iter().fold(delay, f64::min) / target - 1.0).min(MOST_EXCESS);
         if excess > 0.0 || sample.has_lost {
             let has_overshot = std::mem::take(&mut self.is_starting) || sample.has_lost;
@@ -107,6 +112,7 @@ mod tests {
                     delivered_bytes: (copy.rate() / 100.0) as u64,
                     has_lost: false,
                     has_backlog: true,
+                    is_alone: false,
                 });
             }
         }
@@ -140,6 +146,27 @@ mod tests {
             assert!(seconds[6..].iter().all(|&(delay, _)| delay < 45.0), "{round_trips:?}: {seconds:.2?}");
             assert!(seconds[15..].iter().all(|&(_, share)| share > 0.7), "{round_trips:?}: {seconds:.2?}");
         }
+    }
+
+    #[test]
+    fn jitter_holds_a_copy_back_only_if_there_are_clients() {
+        let rate_after_three_seconds = |is_alone| {
+            let mut copy = Scavenger::default();
+            for _ in 0..300 {
+                copy.note(Sample {
+                    elapsed: Duration::from_millis(10),
+                    round_trip: Duration::from_millis(60),
+                    shortest_round_trip: Duration::from_millis(40),
+                    delivered_bytes: (copy.rate().min(LINK) / 100.0) as u64,
+                    has_lost: false,
+                    has_backlog: true,
+                    is_alone,
+                });
+            }
+            copy.rate() / LINK
+        };
+        let [yielding, alone] = [false, true].map(rate_after_three_seconds);
+        assert!(yielding < 0.05 && alone >= 1.0, "{yielding}, {alone}");
     }
 
     #[test]

@@ -2,14 +2,16 @@
 //!
 //! ```text
 //! block   length: u32  a zstd frame with a checksum
+//! signal  0: u32 if the sender's node has clients from now on, and 1 if it has none. No frame is so short.
 //! ```
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, split};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use torc_tls::Stream;
 use torc_tls::pacing::{clamp_window, keep_pacing, widen_receive_buffer};
@@ -22,24 +24,33 @@ use super::Traffic;
 pub const BLOCK_BYTES: usize = 512 << 10;
 const READ_BYTES: usize = 16 << 10;
 const LEVEL: i32 = 1;
+const HAS_CLIENTS: u32 = 0;
+const IS_ALONE: u32 = 1;
 
-/// Carries the bytes of `plain` over `stream`, in both directions, until both have ended.
-pub async fn carry(plain: DuplexStream, stream: Stream, traffic: &Traffic) -> io::Result<()> {
+/// Carries the bytes of `plain` over `stream`, in both directions, until both have ended. `is_alone` says whether
+/// this node is without clients.
+pub async fn carry(
+    plain: DuplexStream,
+    stream: Stream,
+    traffic: &Traffic,
+    is_alone: &watch::Sender<bool>,
+) -> io::Result<()> {
     // The kernel must not run dry while the next block is being compressed.
     SockRef::from(stream.socket()).set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
     let socket = stream.socket().as_fd().try_clone_to_owned()?;
     widen_receive_buffer(&socket)?;
     let ((outgoing, incoming), (reader, writer)) = (split(plain), split(stream));
     let written = Notify::new();
+    let is_peer_alone = AtomicBool::new(false);
     let both_ways = async {
         tokio::try_join!(
-            send(outgoing, writer, &written, traffic),
-            receive(reader, incoming, traffic, || clamp_window(&socket))
+            send(outgoing, writer, &written, traffic, is_alone.subscribe()),
+            receive(reader, incoming, traffic, &is_peer_alone, || clamp_window(&socket))
         )
     };
     tokio::select! {
         biased;
-        failure = keep_pacing(&socket, &written) => failure,
+        failure = keep_pacing(&socket, &written, || *is_alone.borrow() && is_peer_alone.load(Relaxed)) => failure,
         outcome = both_ways => outcome.map(drop),
     }
 }
@@ -49,13 +60,21 @@ async fn send(
     mut writer: impl AsyncWrite + Unpin,
     written: &Notify,
     traffic: &Traffic,
+    mut is_alone: watch::Receiver<bool>,
 ) -> io::Result<()> {
+    is_alone.mark_changed();
     loop {
         let mut bytes = Vec::with_capacity(BLOCK_BYTES);
-        if plain.read_buf(&mut bytes).await? == 0 {
-            return writer.shutdown().await;
-        }
-        let block = spawn_blocking(move || pack(&bytes)).await??;
+        let block = tokio::select! {
+            biased;
+            Ok(()) = is_alone.changed() => {
+                if *is_alone.borrow_and_update() { IS_ALONE } else { HAS_CLIENTS }.to_be_bytes().into()
+            }
+            count = plain.read_buf(&mut bytes) => match count? {
+                0 => return writer.shutdown().await,
+                _ => spawn_blocking(move || pack(&bytes)).await??,
+            },
+        };
         written.notify_one();
         writer.write_all(&block).await?;
         writer.flush().await?;
@@ -76,11 +95,16 @@ async fn receive(
     mut reader: impl AsyncRead + Unpin,
     mut plain: impl AsyncWrite + Unpin,
     traffic: &Traffic,
+    is_peer_alone: &AtomicBool,
     before_read: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     loop {
         let length = match reader.read_u32().await {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return plain.shutdown().await,
+            Ok(signal @ (HAS_CLIENTS | IS_ALONE)) => {
+                is_peer_alone.store(signal == IS_ALONE, Relaxed);
+                continue;
+            }
             length => length? as usize,
         };
         if length > compress_bound(BLOCK_BYTES) {
@@ -105,6 +129,17 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn the_other_end_learns_whether_this_one_has_clients() {
+        for is_alone in [false, true] {
+            let (own, heard) = (watch::Sender::new(is_alone), AtomicBool::new(!is_alone));
+            let (traffic, mut sent, mut received) = (Traffic::default(), Vec::new(), Vec::new());
+            send(&b"rows"[..], &mut sent, &Notify::new(), &traffic, own.subscribe()).await.unwrap();
+            receive(&sent[..], &mut received, &traffic, &heard, || Ok(())).await.unwrap();
+            assert_eq!((heard.into_inner(), &received[..]), (is_alone, &b"rows"[..]));
+        }
+    }
+
+    #[tokio::test]
     async fn no_flipped_bit_changes_what_is_received() {
         let text = b"The prairie is a grassland. ".repeat(100);
         let block = pack(&text).unwrap();
@@ -112,7 +147,8 @@ mod tests {
         for bit in 0..=8 * block.len() {
             let (mut damaged, mut received) = (block.clone(), Vec::new());
             let is_flipped = damaged.get_mut(bit / 8).map(|byte| *byte ^= 1 << (bit % 8)).is_some();
-            let outcome = receive(&damaged[..], &mut received, &Traffic::default(), || Ok(())).await;
+            let outcome =
+                receive(&damaged[..], &mut received, &Traffic::default(), &false.into(), || Ok(())).await;
             assert!(received == text || is_flipped && outcome.is_err() && received.is_empty(), "bit {bit}");
         }
     }

@@ -26,6 +26,11 @@ impl Node {
         self.cx.flow.link_use = bytes_per_second;
     }
 
+    /// Whether it has lately worked for clients, so that copies have somebody to yield to.
+    pub fn has_clients(&self) -> bool {
+        self.cx.flow.has_clients(self.cx.io.now)
+    }
+
     /// Says how much processor time the last turn has used. Turns of a few milliseconds can be left out.
     pub fn note_long_turn(&mut self, now: Instant, used: Duration) {
         self.cx.flow.checkup.lateness.note_long_turn(now, used);

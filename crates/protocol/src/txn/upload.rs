@@ -89,7 +89,7 @@ impl Uploads {
                     waits_for_all_until = io.now + WAIT_FOR_ALL.min((deadline - io.now) / 3);
                     if not_before < deadline {
                         io.uplink.spend(
-                            io.copy_rate(),
+                            cx.flow.file_rate(io),
                             io.now,
                             (payload.file_bytes() * tile.view.members.len()) as u64,
                         );

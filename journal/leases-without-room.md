@@ -26,4 +26,22 @@ That test failed the first version, in which only the refusing node remembered a
 the same clock, so a jump hid any backlog as well. Now the question names the last scan's timestamp, and a scanner takes the jumps that it has seen off a report's age.
 To count every jump as an outage would be simpler, but would make leases a minute late. The tests are `a_jump_of_the_rings_time_hides_no_lack_of_room` and `a_jump_of_the_rings_time_hides_no_backlog`.
 
-**What stays.** The time of a refusal is kept in memory. If a lack of room begins and ends between two scans, and all who know of it restart meanwhile, only the node's report tells of it.
+**Restarts.** The time of a refusal is kept in memory. If a lack of room began and ended between two scans, and all who knew of it restarted meanwhile, the lease ended
+(`a_lack_of_room_is_not_forgotten_when_all_who_know_of_it_restart`).
+
+| option | why it was or was not taken |
+|---|---|
+| Log the refusal | It would be exact, but it writes and syncs just when the disk has no room. |
+| Every member starts as if it had just refused | One that catches up from three that kept running knows better. |
+| **A source that has not caught up in its run reports a refusal at its present clock** | Taken. It is the rule that ceilings already follow for lost read marks. |
+
+Alone, that would break promise 45. A restarted member is often one of its own sources, and a question covered up to a minute, so three restarts a minute would keep a long lease for ever.
+
+**Outages between two scans.** Thinking about that minute showed a plainer gap. A lease of half an hour or more is scanned every 15 or 60 s, so a partition that began and ended in between was not seen at all,
+and a node gives up its report after three seconds (`an_outage_between_two_scans_leaves_a_long_lease_its_minute`). One change mends both. A resting scanner already looked at the ring's clock every two seconds, and now
+it asks for room at each look. So restarts count only if a majority catches up within about three seconds (`a_lease_ends_on_time_although_most_members_restart_in_turn_between_any_two_scans`).
+
+A look that fails counts like a backlog: it leaves each lease a minute from then, and takes nothing else back. To count it like a failed scan would make a long lease three rests late at each hitch.
+The cost is three small requests every two seconds for each scanner with an open lease of two minutes or more.
+
+**What stays.** An outage of under three seconds can fall between two looks, and then only the node's report tells of it. A lease does not end while its segment has an outage in every minute, as promise 46 demands.

@@ -66,8 +66,8 @@ impl Countdown {
         self.remaining.max(grace.min(self.renewal.ttl))
     }
 
-    /// A backlog of renewals counts as an outage that ended so long ago.
-    pub fn note_backlog(&mut self, since: Duration, grace: Duration) {
+    /// Notes an outage between two scans, or a backlog of renewals, that ended so long ago.
+    pub fn note_past_outage(&mut self, since: Duration, grace: Duration) {
         self.remaining = self.remaining.max(grace.min(self.renewal.ttl).saturating_sub(since));
     }
 

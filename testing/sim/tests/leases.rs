@@ -203,6 +203,57 @@ fn a_renewal_that_finds_no_room_between_two_scans_keeps_its_lease() {
     });
 }
 
+/// The two members that go on counting have refused nothing, and are resting between two scans.
+#[test]
+fn a_lack_of_room_is_not_forgotten_when_all_who_know_of_it_restart() {
+    (1786..1800).into_par_iter().for_each(|calm| {
+        let mut ring = lack_of_room(1800, 3, calm * SECOND, SECOND, true);
+        for &member in &Topology::of(&ring).group_of("key").machines()[..3] {
+            ring.kill(member);
+            ring.set_room(member, Room::UNLIMITED);
+            ring.start(member);
+        }
+        has_its_time_once_room_returns(ring, 60 * SECOND, 60 * SECOND);
+    });
+}
+
+/// A ring with a key on a lease of half an hour that has so many seconds left.
+fn long_lease(left: u32) -> Scenario {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 1800 });
+    done(&mut ring, attach("key", 1));
+    ring.run_for((1800 - left) * SECOND);
+    ring
+}
+
+/// Each learns from the others that nothing was refused before its start.
+#[test]
+fn a_lease_ends_on_time_although_most_members_restart_in_turn_between_any_two_scans() {
+    let mut ring = long_lease(60);
+    let overdue = ring.now() + (60 + 30) * SECOND;
+    let counts = Topology::of(&ring).group_of("key").machines()[4];
+    let mut others = ring.machines().into_iter().filter(|&id| id != counts).cycle();
+    while ring.now() < overdue {
+        let members = Topology::of(&ring).group_of("key").machines();
+        let member = others.find(|id| members.contains(id)).unwrap();
+        ring.kill(member);
+        ring.start(member);
+        ring.run_for(3 * SECOND);
+    }
+    assert_eq!(entries(&mut ring), [], "the lease is late");
+}
+
+#[test]
+fn an_outage_between_two_scans_leaves_a_long_lease_its_minute() {
+    (7..22).into_par_iter().for_each(|left| {
+        let mut ring = long_lease(left);
+        lose(&mut ring, |_| true);
+        ring.run_for(6 * SECOND);
+        heal(&mut ring);
+        has_its_time_once_room_returns(ring, 60 * SECOND, 60 * SECOND);
+    });
+}
+
 #[test]
 fn a_jump_of_the_rings_time_hides_no_lack_of_room() {
     [(1794, 300 * SECOND), (1796, LEAP), (1798, LEAP)].into_par_iter().for_each(|(calm, jump)| {

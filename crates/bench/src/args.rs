@@ -58,7 +58,7 @@ pub struct Args {
     /// Requests in flight while loading and auditing [default: two for each endpoint, from 32 to 96]
     #[arg(long)]
     pub bulk_requests: Option<NonZero<usize>>,
-    /// The percentage of the unedited data that the audit reads back, in random stretches
+    /// The percentage of the articles whose every key the audit reads back. Of the others, it reads each edited body
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u32).range(..=100))]
     pub audit_percent: u32,
     // Loads as an ordinary client would, into a range that nobody has split. It is off because that takes several times as

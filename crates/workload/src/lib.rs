@@ -48,7 +48,7 @@ pub struct Shape {
     /// The median size of an article; the largest are 200 times that, up to 4 MiB
     #[arg(long, default_value_t = 1_500, value_parser = value_parser!(u32).range(64..=1 << 20))]
     pub article_bytes: u32,
-    /// Revisions that an ordinary article is loaded with; 47 give the real site's 50 keys an article
+    /// Revisions that an ordinary article is loaded with; 62 give the real site's 37 KB an article
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..200))]
     pub revisions: u32,
     /// Keys that an edit writes; those beyond five are small, and lie far apart

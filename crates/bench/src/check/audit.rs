@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use itertools::{EitherOrBoth, Itertools};
 use torc_etcd_api::pb::KeyValue;
-use torc_workload::{Listing, Record};
+use torc_workload::{Listing, Record, Stamp};
 
 use super::{Anomaly, Flaw, Oracle};
 
@@ -13,6 +13,8 @@ const STRETCH_ENTRIES: usize = 1_000;
 const STRETCH_BYTES: usize = 2 << 20;
 /// Each of more shares than this would read mostly the keys of others, and hold their records.
 const FEW_SHARES: u32 = 8;
+/// So that a sample meets every segment.
+const SAMPLED_BLOCKS: usize = 256;
 
 /// A range of keys, and all that it must hold of this process's articles.
 pub struct Stretch {
@@ -25,7 +27,7 @@ impl Oracle {
     /// those that lie wholly among other processes' keys.
     pub fn stretches(&self) -> Vec<Stretch> {
         if self.share.count() > FEW_SHARES {
-            return self.own_stretches();
+            return self.stretches_among(self.own.clone(), &self.edits_among(&self.own));
         }
         let records = self.records();
         let batches = self.site.batches(&records, STRETCH_ENTRIES, STRETCH_BYTES);
@@ -41,9 +43,29 @@ impl Oracle {
         batches.iter().enumerate().filter_map(stretch).collect()
     }
 
-    /// Stretches with hardly any other process's keys. A stray key between two of them goes unnoticed.
-    fn own_stretches(&self) -> Vec<Stretch> {
-        let (site, records) = (&self.site, self.records_among(self.own.clone()));
+    /// All keys of a random `percent` of this process's articles, and the body of each edited one, which shows its last edit.
+    /// A large site has too many keys to list, and soon has edits in every stretch.
+    pub fn sample(&self, percent: u32) -> Vec<Stretch> {
+        let edits = self.edits_among(&self.own);
+        let step = self.own.len().div_ceil(SAMPLED_BLOCKS).max(1);
+        let block = |first: u32| {
+            let room = step.min((self.own.end - first) as usize);
+            let length = (room * percent as usize).div_ceil(100);
+            let start = first + rand::random_range(0..=room - length) as u32;
+            self.stretches_among(start..start + length as u32, &edits)
+        };
+        let edited = edits.iter().map(|stamp| stamp.article).unique();
+        let body = |article| {
+            let record = Record { listing: Listing::Articles, stamp: self.versions(article).latest() };
+            let key = self.site.key(record);
+            Stretch { keys: key.clone()..[&key[..], &[0]].concat(), records: vec![record] }
+        };
+        self.own.clone().step_by(step).flat_map(block).chain(edited.map(body)).collect()
+    }
+
+    /// Stretches with hardly any other articles' keys. A stray key between two of them goes unnoticed.
+    fn stretches_among(&self, articles: Range<u32>, edits: &[Stamp]) -> Vec<Stretch> {
+        let (site, records) = (&self.site, self.records_among(articles, edits));
         let stretch = |batch: &[Record]| {
             let last = batch[batch.len() - 1];
             // The next place in a history is where a refused edit would have left its trace.

@@ -92,18 +92,24 @@ impl Oracle {
     /// What the store holds once no article is in doubt, in key order. Of other processes' articles, it is
     /// only what is known. A bot may have overwritten any entry of a busy category.
     pub fn records(&self) -> Vec<Record> {
-        self.records_among(self.site.articles())
+        self.records_among(self.site.articles(), &self.edits_among(&self.site.articles()))
     }
 
-    /// Those that belong to the `wanted` articles.
-    pub(super) fn records_among(&self, wanted: Range<u32>) -> Vec<Record> {
+    pub(super) fn edits_among(&self, wanted: &Range<u32>) -> Vec<Stamp> {
+        let commits = self.commits.read();
+        commits.values().map(|commit| commit.stamp).filter(|stamp| wanted.contains(&stamp.article)).collect()
+    }
+
+    /// Those that belong to the `wanted` articles, whose entries in recent changes are among `edits`.
+    pub(super) fn records_among(&self, wanted: Range<u32>, edits: &[Stamp]) -> Vec<Record> {
         let site = &self.site;
         let latest = |listing, article| Record { listing, stamp: self.versions(article).latest() };
         let articles = wanted.clone().map(|article| latest(Listing::Articles, article));
         let categories = site.categories().flat_map(|category| {
-            site.members(category)
+            let members = site.members(category);
+            members[members.partition_point(|&article| article < wanted.start)..]
                 .iter()
-                .filter(|article| wanted.contains(article))
+                .take_while(|article| wanted.contains(article))
                 .map(move |&article| latest(Listing::Category(category), article))
         });
         let histories = wanted.clone().flat_map(|article| {
@@ -115,12 +121,7 @@ impl Oracle {
             links.filter(|&link| self.writes(link) > 0)
         });
         let mut records: Vec<_> = articles.chain(categories).chain(histories).chain(links).collect();
-        records.extend(
-            self.commits
-                .read()
-                .values()
-                .map(|commit| Record { listing: Listing::Recent, stamp: commit.stamp }),
-        );
+        records.extend(edits.iter().map(|&stamp| Record { listing: Listing::Recent, stamp }));
         records.extend(self.past_records());
         records.retain(|record| wanted.contains(&record.stamp.article));
         records.sort_unstable_by_key(|record| site.place(record.listing, record.position()));

@@ -6,7 +6,6 @@
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use torc_workload::Stamp;
 
 use super::counters::audit_counters;
 use super::visitor::Visitor;
@@ -46,11 +45,10 @@ async fn settle(visitor: Visitor<'_>, article: u32) -> Result<Option<Anomaly>, F
 }
 
 fn compare_all(args: &Args, oracle: &Oracle, audit: &Mutex<Audit>) -> Result<()> {
-    let mut stretches = oracle.stretches();
-    stretches.retain(|stretch| {
-        stretch.records.iter().any(|it| it.stamp.edit >= Stamp::PAST_END)
-            || rand::random_ratio(args.audit_percent, 100)
-    });
+    let mut stretches = match args.audit_percent {
+        100 => oracle.stretches(),
+        percent => oracle.sample(percent),
+    };
     // In key order, all the reads in flight would go to the same few nodes.
     stretches.shuffle(&mut rand::rng());
     in_bulk(args, "audit", &stretches, async |pool, stretch| {

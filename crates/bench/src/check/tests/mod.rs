@@ -105,12 +105,16 @@ impl World {
     }
 
     fn audit(&self) -> Vec<Flaw> {
+        self.audit_of(self.oracle.stretches())
+    }
+
+    fn audit_of(&self, stretches: Vec<Stretch>) -> Vec<Flaw> {
         let audit = |stretch: Stretch| {
             let found: Vec<_> =
                 self.store.entries.range(stretch.keys.clone()).map(|(_, entry)| entry.clone()).collect();
             self.oracle.audit(&stretch, &found)
         };
-        self.oracle.stretches().into_iter().flat_map(audit).map(|anomaly| anomaly.flaw).collect()
+        stretches.into_iter().flat_map(audit).map(|anomaly| anomaly.flaw).collect()
     }
 }
 

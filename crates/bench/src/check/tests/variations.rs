@@ -132,3 +132,20 @@ fn many_shares_audit_every_key_between_them_and_none_reads_anothers() {
         assert_eq!(audited, keys.len());
     }
 }
+
+#[test]
+fn a_sampled_audit_stays_small_and_finds_any_lost_edit() {
+    let mut world = World::shaped(Shape { revisions: 10, ..Shape::plain(5120) });
+    for article in (0..5120).step_by(7) {
+        world.edit(article);
+    }
+    let sample = world.oracle.sample(10);
+    let keys: usize = sample.iter().map(|stretch| stretch.records.len()).sum();
+    let all = world.store.entries.len();
+    assert!((all / 20..all / 4).contains(&keys), "{keys} of {all}");
+    assert_eq!(world.audit_of(sample), []);
+
+    let lost = world.send_edit(3);
+    world.oracle.edit_won(lost, world.store.revision + 1).unwrap();
+    assert_eq!(world.audit_of(world.oracle.sample(0)), [Flaw::Stale]);
+}

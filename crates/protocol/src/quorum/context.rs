@@ -91,7 +91,7 @@ impl Context {
     }
 
     /// The round trip to a member. One that has not been timed is as far as its site.
-    pub(super) fn distance_to(&self, view: &View, peer: Peer) -> Duration {
+    pub fn distance_to(&self, view: &View, peer: Peer) -> Duration {
         let timed = Some(self.peers.detector.distance(peer.id)).filter(|distance| !distance.is_zero());
         let of_site = || self.peers.detector.distance_of_site(&view.member(peer.id)?.location.site);
         timed.or_else(of_site).unwrap_or_default()

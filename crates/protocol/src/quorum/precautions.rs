@@ -6,6 +6,7 @@ use super::call::{Call, State, Target};
 use super::context::Context;
 use crate::types::trace::Resend;
 use crate::types::{Instant, Peer};
+use crate::wire::Request;
 
 /// Even a healthy member may be this much later than its distance.
 const JITTER: Duration = Duration::from_millis(3);
@@ -73,8 +74,8 @@ impl Call {
     }
 
     /// Sees to it that a majority answers within `budget` even if one member stalls. If the next member is too distant to be asked
-    /// once the others are overdue, it is asked at once.
-    pub fn within(mut self, cx: &mut Context, budget: Duration) -> Self {
+    /// once the others are overdue, it is sent `early` at once. Returns whether that has happened.
+    pub fn keep_within(&mut self, cx: &mut Context, budget: Duration, early: Request) -> bool {
         let distance = |peer: Peer| cx.peers.detector.distance(peer.id);
         let farthest = self.awaited().map(distance).max().unwrap_or_default();
         if !self.has_hedged_early
@@ -82,12 +83,20 @@ impl Call {
             && let Some(leeway) = budget.checked_sub(cx.distance_to(self.view(), self.targets[index].peer))
         {
             if leeway < farthest + JITTER {
+                self.targets[index].request = early;
                 self.try_also(cx, index);
-            } else {
-                self.last_chance = self.began + leeway;
+                return true;
             }
+            self.last_chance = self.began + leeway;
         }
-        self
+        false
+    }
+
+    /// Changes what the members that have yet to be asked will be sent.
+    pub fn set_request_of_reserves(&mut self, request: Request) {
+        for target in self.targets.iter_mut().filter(|target| matches!(target.state, State::InReserve)) {
+            target.request = request.clone();
+        }
     }
 
     fn spare_reserve(&self, cx: &Context) -> Option<usize> {

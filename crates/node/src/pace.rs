@@ -24,6 +24,9 @@ const WORTH_GATHERING: Ramp = Ramp { over: 0.02..0.12, to: Duration::from_millis
 /// client that waits for each answer, and gathering would only slow it down.
 const WORTH_GATHERING_AMONG_MANY: Ramp = Ramp { over: 0.01..0.03, to: WHEN_CROWDED.to };
 const MANY_PEERS: usize = 64;
+/// A node that gets this much of a core is one of few on it, and long turns would save those little. Readers who also have to
+/// reach a distant site cannot spare the time. See journal/reads-during-a-repair.md.
+const SHARE_AMONG_FEW: f64 = 0.12;
 /// A busy bottleneck gathers no longer than this, since every writer waits for it several times, and holds its locks meanwhile.
 const LONGEST_AT_BOTTLENECK: Duration = Duration::from_millis(2);
 const CROWDED_TURNS_PER_SYNC: u32 = 2;
@@ -39,6 +42,7 @@ thread_local! {
 #[derive(Clone, Copy, Default)]
 pub struct Situation {
     pub is_bottleneck: bool,
+    pub has_distant_site: bool,
     pub peers: usize,
 }
 
@@ -59,7 +63,12 @@ fn choose(busy: f64, crowding: impl FnOnce() -> f64, situation: Situation) -> (D
         Situation { is_bottleneck: true, .. } => Duration::ZERO,
         Situation { is_bottleneck: false, .. } => WORTH_GATHERING_AMONG_MANY.at(busy),
     };
-    let crowded = if worthwhile.is_zero() { worthwhile } else { WHEN_CROWDED.at(crowding()).min(worthwhile) };
+    let crowding = if worthwhile.is_zero() { 0.0 } else { crowding() };
+    let mut crowded = WHEN_CROWDED.at(crowding).min(worthwhile);
+    // The time for which it is busy includes its waits for a core.
+    if situation.has_distant_site && busy / (1.0 + crowding) >= SHARE_AMONG_FEW {
+        crowded = crowded.min(WHEN_BUSY.at(busy));
+    }
     if situation.is_bottleneck {
         return (WHEN_BUSY.at(busy).min(LONGEST_AT_BOTTLENECK).max(crowded), Duration::ZERO);
     }
@@ -144,7 +153,8 @@ mod tests {
     use super::*;
 
     fn millis(busy: f64, crowding: f64, is_bottleneck: bool, peers: usize) -> (u128, u128) {
-        let (turn, sync_gap) = choose(busy, || crowding, Situation { is_bottleneck, peers });
+        let (turn, sync_gap) =
+            choose(busy, || crowding, Situation { is_bottleneck, peers, ..Situation::default() });
         (turn.as_millis(), sync_gap.as_millis())
     }
 
@@ -157,5 +167,12 @@ mod tests {
         assert_eq!(millis(1.0 / 32.0, 2.0, false, 4), (1, 2));
         assert_eq!(millis(0.9, 2.0, true, 400), (2, 0));
         assert_eq!(millis(0.9, 2.0, true, 4), (10, 0));
+    }
+
+    #[test]
+    fn far_from_other_sites_only_a_node_with_a_small_share_of_a_core_waits_long() {
+        let situation = Situation { is_bottleneck: false, has_distant_site: true, peers: 400 };
+        assert_eq!(choose(0.5, || 1.0, situation).0.as_millis(), 5);
+        assert_eq!(choose(0.1, || 1.0, situation).0.as_millis(), 15);
     }
 }

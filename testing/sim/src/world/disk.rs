@@ -5,7 +5,7 @@
 //! keeps only what can be read back from it.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -17,12 +17,13 @@ use torc_protocol::store::{Change, Extent, Loaded, LostRows, Miss, Store, Table,
 
 use super::cache::Cache;
 use super::meter::Metered;
+use super::shared_row::SharedRow;
 use super::wal::Wal;
 use crate::dice::Dice;
 
 /// The contents of a disk at one moment.
 #[derive(Clone, Default)]
-pub struct Image([BTreeMap<Vec<u8>, Value>; Table::VARIANTS.len()]);
+pub struct Image([BTreeSet<SharedRow>; Table::VARIANTS.len()]);
 
 /// An image lists the rows that it has lost under this, as a real store does in a file.
 const LOST: &[u8] = b"~lost/";
@@ -30,14 +31,14 @@ const LOST_END: &[u8] = b"~lost0";
 
 impl Image {
     pub fn keys(&self) -> Vec<Vec<u8>> {
-        self.0[Table::Current as usize].keys().cloned().collect()
+        self.0[Table::Current as usize].iter().map(|row| row.key().to_vec()).collect()
     }
 
     /// The rows between two shares of a table. As in a real store, they are known only by their neighbours.
     pub fn stretch(&self, table: Table, shares: std::ops::Range<f64>) -> LostRows {
-        let rows = Vec::from_iter(self.0[table as usize].keys());
+        let rows = Vec::from_iter(self.0[table as usize].iter().map(SharedRow::key));
         let [first, beyond] = [shares.start, shares.end].map(|share| (share * rows.len() as f64) as usize);
-        let start = rows[..first].last().map(|before| [before, &[0][..]].concat()).unwrap_or_default();
+        let start = rows[..first].last().map(|before| [*before, &[0]].concat()).unwrap_or_default();
         LostRows { table, start, end: rows.get(beyond).map(|row| row.to_vec()) }
     }
 
@@ -57,25 +58,31 @@ impl Image {
         table: Table,
         start: &[u8],
         end: Option<&[u8]>,
-    ) -> impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Value)> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = (&'a [u8], &'a Value)> + use<'a> {
         let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
-        self.0[table as usize].range::<[u8], _>((Bound::Included(start), end))
+        self.0[table as usize]
+            .range::<[u8], _>((Bound::Included(start), end))
+            .map(|row| (row.key(), row.value()))
+    }
+
+    fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
+        self.0[table as usize].get(key).map(|row| row.value().clone())
     }
 
     fn apply(&mut self, batch: impl IntoIterator<Item = Change>) {
         for change in batch {
             match change {
                 Change::Put { table, key, value } | Change::Repeat { table, key, value, .. } => {
-                    drop(self.0[table as usize].insert(key, value))
+                    drop(self.0[table as usize].replace(SharedRow::new(&key, value)))
                 }
                 Change::Retire { key, from } => {
-                    let value = self.0[Table::Current as usize].get(&from).cloned();
-                    self.0[Table::History as usize].extend(value.map(|value| (key, value)));
+                    let value = self.get(Table::Current, &from);
+                    self.apply(value.map(|value| Change::Put { table: Table::History, key, value }));
                 }
                 Change::Ingest { ingestion, .. } => self.apply(Change::puts_of(&ingestion)),
-                Change::Delete { table, key } => drop(self.0[table as usize].remove(&key)),
+                Change::Delete { table, key } => _ = self.0[table as usize].remove(&key[..]),
                 Change::DeleteRange { table, start, end } => {
-                    let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.clone());
+                    let doomed = self.rows(table, &start, end.as_deref()).map(|(key, _)| key.to_vec());
                     self.apply(doomed.map(|key| Change::Delete { table, key }).collect::<Vec<_>>());
                 }
             }
@@ -223,7 +230,7 @@ impl Mounted {
         self.disk.platter().scans += 1;
         let mut visited = 0;
         let mut rows = self.visible.rows(table, start, end);
-        let visit = |(key, value): (&Vec<u8>, &Value)| {
+        let visit = |(key, value): (&[u8], &Value)| {
             visited += 1;
             visit(key, value)
         };
@@ -241,7 +248,7 @@ impl Store for Mounted {
     }
 
     fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
-        self.visible.0[table as usize].get(key).cloned()
+        self.visible.get(table, key)
     }
 
     fn scan(&self, table: Table, start: &[u8], end: Option<&[u8]>, direction: Direction, visit: Visitor) {
@@ -309,8 +316,6 @@ impl Store for Mounted {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn keys(store: &dyn Store, start: &[u8], end: Option<&[u8]>, direction: Direction) -> Vec<u8> {

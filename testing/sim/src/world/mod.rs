@@ -27,6 +27,7 @@ mod processor;
 mod ring_time;
 mod runs;
 mod schedule;
+mod shared_row;
 mod tcp;
 mod trace;
 mod translate;

@@ -132,7 +132,7 @@ pub(crate) struct EnclosedRead {
     pub call: CallId,
     pub segment: ViewRef,
     pub slices: Vec<Slice>,
-    /// A majority, each with its clock as the reader last heard it. The first is to send the values.
+    /// A majority or a reserve, each with its clock as the reader last heard it. The first is to send the values.
     pub members: Vec<(Peer, Timestamp)>,
 }
 

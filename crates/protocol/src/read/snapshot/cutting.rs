@@ -3,6 +3,7 @@
 //! The queries go along, and the sequencer forwards them. A reader at another site so needs one round trip and not two. That
 //! costs the sequencer several times the bytes of a bare cut, so a busy one is left only the reads that serve many clients.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -20,8 +21,8 @@ const MAX_FORWARDED_SHARED_VIEWS: usize = 16;
 pub(super) struct Cutting {
     call: SequencerCall,
     queries: Vec<ViewQuery>,
-    /// The call of each query, if they are being forwarded.
-    forwarded: Vec<CallId>,
+    /// The call of each query, if they are being forwarded, and how many members it asks.
+    forwarded: Vec<(CallId, usize)>,
     /// The replies that have overtaken the sequencer's.
     early_replies: Vec<(CallId, Sender, Reply)>,
 }
@@ -33,8 +34,15 @@ impl Cutting {
         } else {
             queries.len() <= MAX_FORWARDED_VIEWS && !cx.io.appointments.is_sequencer_busy
         };
-        let reads = Vec::from_iter(queries.iter().filter(|_| may_forward).map(|query| enclose(cx, query)));
-        let forwarded = reads.iter().map(|read| read.call).collect();
+        let (mut reads, mut forwarded) = (Vec::new(), Vec::new());
+        for query in queries.iter().filter(|_| may_forward) {
+            let (call, majority) = (cx.io.new_call_id(), query.view.majority());
+            reads.push(enclose(cx, call, query, 0..majority));
+            // A reserve that the reader asks later has to ask the sequencer too, and a whole batch of callers would be late.
+            let with_reserve = is_shared && query.members.len() > majority;
+            reads.extend(with_reserve.then(|| enclose(cx, call, query, majority..majority + 1)));
+            forwarded.push((call, majority + usize::from(with_reserve)));
+        }
         // The cut has to be above the clocks that the queries carry, and their own timestamp is.
         let request = CutRequest { sequencer: sequencer.incarnation, above: queries[0].query.at, reads };
         let call = SequencerCall::send(cx, sequencer, queries[0].view.clone(), |call| Message::Cut {
@@ -51,8 +59,8 @@ impl Cutting {
     /// Returns nothing if the sequencer gives no cut.
     pub fn advance(&mut self, cx: &mut Context, routing: Routing) -> Poll<Option<Round>> {
         let Poll::Ready(reply) = self.call.poll(cx) else {
-            self.early_replies
-                .extend(cx.io.running.delivery.take_if(|(call, ..)| self.forwarded.contains(call)));
+            let is_forwarded = |call: CallId| self.forwarded.iter().any(|&(id, _)| id == call);
+            self.early_replies.extend(cx.io.running.delivery.take_if(|(call, ..)| is_forwarded(*call)));
             return Poll::Pending;
         };
         let Some(Reply::Cut { at, is_busy }) = reply else { return Poll::Ready(None) };
@@ -71,15 +79,8 @@ impl Cutting {
         if self.forwarded.is_empty() {
             return Round::send(cx, routing, queries);
         }
-        let with_call = |(query, &id): (ViewQuery, _)| {
-            let call = Call::forwarded(
-                cx,
-                id,
-                &query.view,
-                &query.front(),
-                query.requests(routing),
-                query.view.majority(),
-            );
+        let with_call = |(query, &(id, asked)): (ViewQuery, _)| {
+            let call = Call::forwarded(cx, id, &query.view, &query.front(), query.requests(routing), asked);
             // The replies have come by way of the sequencer, and say nothing of the members' distance.
             (query, call.with_double_timeout(cx))
         };
@@ -92,12 +93,13 @@ impl Cutting {
     }
 }
 
-fn enclose(cx: &mut Context, query: &ViewQuery) -> EnclosedRead {
-    let majority = query.members.iter().take(query.view.majority());
+/// The first of the members at these `ranks` will send the values.
+fn enclose(cx: &mut Context, call: CallId, query: &ViewQuery, ranks: Range<usize>) -> EnclosedRead {
+    let members = query.members[ranks].iter();
     EnclosedRead {
-        call: cx.io.new_call_id(),
+        call,
         segment: query.view.name_at(&query.front()),
         slices: query.query.slices.clone(),
-        members: majority.map(|&(peer, since)| (cx.peers.detector.locate(cx.io.now, peer), since)).collect(),
+        members: members.map(|&(peer, since)| (cx.peers.detector.locate(cx.io.now, peer), since)).collect(),
     }
 }

@@ -12,7 +12,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::destination::Destination;
-use super::pull::Pull;
+use super::pull::{Pull, may_outrun_a_copy};
 use super::txn_state::TxnStateTransfer;
 use crate::io::Io;
 use crate::membership::view_name;
@@ -329,8 +329,9 @@ fn plan(
     }
     let senders = others.iter().map(|&&(sender, _)| sender);
     steps.push(Step::TxnStates(senders.clone().map(TxnStateTransfer::of).collect()));
+    let is_urgent = is_thin || may_outrun_a_copy(io, replica.load());
     for sender in senders {
-        let pull = if is_thin { Pull::urgent(sender) } else { Pull::recent(sender, Timestamp::MAX) };
+        let pull = if is_urgent { Pull::urgent(sender) } else { Pull::recent(sender, Timestamp::MAX) };
         steps.push(Step::Versions(pull));
     }
     steps.reverse();

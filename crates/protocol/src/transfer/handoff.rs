@@ -11,7 +11,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::destination::Destination;
-use super::pull::Pull;
+use super::pull::{Pull, may_outrun_a_copy};
 use crate::io::Io;
 use crate::membership::{ViewChange, ViewChangeEnd, ViewProposal, fits, newcomer};
 use crate::peers::Detector;
@@ -37,6 +37,8 @@ pub(crate) struct Handoff {
     renewed: Instant,
     pull: Pull,
     has_copied: bool,
+    /// Fetches what a very busy segment has got during the copy. Left to the catch-up, that would be compared with each source.
+    second_pass: Option<Pull>,
     /// Begins when the copy is done.
     change: Option<ViewChange>,
 }
@@ -56,6 +58,7 @@ impl Handoff {
             invitation,
             renewed: now,
             has_copied: false,
+            second_pass: None,
             change: None,
         }
     }
@@ -101,6 +104,7 @@ impl Handoff {
             |view: &View| view.member(source.peer.id).map(|seat| (seat.incarnation, seat.replica_id));
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.carry_over(new);
+        self.second_pass = None;
         self.is_copying()
             && replica.is_intact()
             && new.range == old.range
@@ -151,7 +155,16 @@ impl Handoff {
                     Poll::Ready(HandoffEnd::CopyFailed)
                 };
             }
+            let is_newcomer = self.is_copying() && self.invitation.view.arc_of(descriptor.peer.id).is_none();
+            if !self.has_copied && is_newcomer && may_outrun_a_copy(&cx.io, self.invitation.load) {
+                self.second_pass = Some(Pull::urgent(self.pull.source));
+            }
             self.has_copied = true;
+            // Like the copy it is only a head start, so it may fail.
+            if let Some(pass) = &mut self.second_pass {
+                _ = ready!(pass.advance(cx, destination));
+                self.second_pass = None;
+            }
             if is_too_risky(&cx.peers.detector, &self.invitation) {
                 return Poll::Pending;
             }

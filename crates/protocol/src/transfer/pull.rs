@@ -10,7 +10,7 @@ use crate::io::{Io, Prefetch};
 use crate::quorum::Context;
 use crate::replica::{Failed, Ingest};
 use crate::types::{Event, Instant, Sender, Store, Timestamp};
-use crate::wire::{Chunk, MAX_SCALE, Reply, Request, Row, View};
+use crate::wire::{Chunk, Load, MAX_SCALE, Reply, Request, Row, View};
 
 /// However long a pause the source asks for, it gets no longer one than this.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
@@ -18,13 +18,20 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 const SLOW_CHUNK: Duration = Duration::from_secs(1);
 /// No chunk is larger than the ceiling allows in a second divided by this.
 const CHUNKS_A_SECOND: u64 = 8;
+/// In units of light work, which makes a few hundred commits a second.
+const OUTRUNNING_WORK: u64 = 25;
+
+/// Whether a segment may get new rows as fast as a copy that gives way to clients brings them.
+pub(super) fn may_outrun_a_copy(io: &Io, load: Load) -> bool {
+    load.work > io.tuning.light_work.saturating_mul(OUTRUNNING_WORK)
+}
 
 #[derive(Debug)]
 pub(crate) struct Pull {
     pub source: Sender,
     ingest: Ingest,
     prefetch: Prefetch,
-    /// Set for a thin member's catch-up, which is short and must not queue behind bulk copies.
+    /// Set for a catch-up in a thin seat or a very busy segment, which is short and must not queue behind bulk copies.
     is_urgent: bool,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
     busy_until: Instant,
@@ -58,7 +65,7 @@ impl Pull {
         Self::new(source, ingest)
     }
 
-    /// Adds all the versions that a thin member lacks.
+    /// Adds all the versions that this replica lacks, and gives way to nothing.
     pub fn urgent(source: Sender) -> Self {
         Self { is_urgent: true, most_scale: MAX_SCALE, ..Self::recent(source, Timestamp::MAX) }
     }

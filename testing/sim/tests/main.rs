@@ -39,6 +39,7 @@ mod shortcuts;
 mod sick;
 mod stalls;
 mod succession;
+mod tail_members;
 mod thin_voters;
 mod thrift;
 mod tombstones;

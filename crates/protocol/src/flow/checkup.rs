@@ -128,26 +128,35 @@ impl Checkup {
             || disk_wait.is_some_and(|wait| wait.as_millis() > MARGIN.disk_millis.into());
     }
 
+    /// A busy node is never called slow. This tells whether it does much worse than `fellows`, who have the same work.
+    pub fn is_busy_and_behind(&self, now: Instant, fellows: impl Iterator<Item = NodeId>) -> bool {
+        let others = fellows.filter_map(|node| self.lateness.symptoms_of(now, node, COMPARED_FOR));
+        self.cpu_share > BUSY_SHARE
+            && !self.shares_an_overload
+            && self.stands_out(others, |symptoms| symptoms.late_permille)
+    }
+
     fn diagnose(&self, now: Instant) -> Option<Ailment> {
+        let peers = || self.lateness.symptoms_of_peers(now, COMPARED_FOR);
         if self.cpu_share > BUSY_SHARE || self.shares_an_overload {
             None
-        } else if self.stands_out(now, |symptoms| symptoms.late_permille) {
+        } else if self.stands_out(peers(), |symptoms| symptoms.late_permille) {
             Some(Ailment::LatePackets)
-        } else if self.stands_out(now, |symptoms| symptoms.disk_millis) {
+        } else if self.stands_out(peers(), |symptoms| symptoms.disk_millis) {
             Some(Ailment::SlowDisk)
         } else {
             None
         }
     }
 
-    fn stands_out(&self, now: Instant, measure: fn(Symptoms) -> u16) -> bool {
+    fn stands_out(&self, others: impl Iterator<Item = Symptoms>, measure: fn(Symptoms) -> u16) -> bool {
         let mut own = measure(self.symptoms);
         // A node that is slow must get well below the line before it is let off, so that it does not flicker.
         if self.ailment.is_some() {
             own = own.saturating_add(own / 2);
         }
         let Some(beyond_margin) = own.checked_sub(measure(MARGIN)) else { return false };
-        let mut others: Vec<u16> = self.lateness.symptoms_of_peers(now, COMPARED_FOR).map(measure).collect();
+        let mut others: Vec<u16> = others.map(measure).collect();
         others.sort_unstable();
         // Idle peers show a shared trouble late, and they may be the majority.
         others.len() >= MIN_PEERS && beyond_margin / TIMES_THE_USUAL >= others[2 * others.len() / 3]

@@ -163,6 +163,11 @@ impl Lateness {
         late_share(inbound).max(late_share(outbound))
     }
 
+    /// What the peer has said of itself, if it was heard within `span`.
+    pub(super) fn symptoms_of(&self, now: Instant, node: NodeId, span: Duration) -> Option<Symptoms> {
+        self.links.get(&node).filter(|link| now - link.heard_at < span).map(|link| link.symptoms)
+    }
+
     /// What each peer that was heard within `span` has said of itself, in no particular order.
     #[expect(clippy::disallowed_methods, reason = "callers only count these, or take their median")]
     pub(super) fn symptoms_of_peers(&self, now: Instant, span: Duration) -> impl Iterator<Item = Symptoms> {

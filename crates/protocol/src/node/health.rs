@@ -122,9 +122,10 @@ impl Node {
 
     fn follow_sickness(&mut self, ailment: Option<Ailment>) {
         let is_alone = ailment.is_some() && self.are_most_peers_well && !self.has_a_slow_group();
+        let is_outdone = self.is_behind_its_hot_group();
         let io = &mut self.cx.io;
         let Flow { sickness, capacity, link_use, .. } = &mut self.cx.flow;
-        let is_strained = is_alone || *link_use > io.tuning.link_bandwidth;
+        let is_strained = is_alone || is_outdone || *link_use > io.tuning.link_bandwidth;
         capacity.tick(io.tuning.probe_interval, io.tuning.sick_after, is_strained);
         let percent = capacity.percent();
         if percent != self.ring.descriptor.capacity {
@@ -143,6 +144,16 @@ impl Node {
         } else {
             io.log(Transition::NoLongerSick);
         }
+    }
+
+    /// Whether one segment gives this node most of its work, and the other members bear that far better.
+    fn is_behind_its_hot_group(&self) -> bool {
+        let (io, replicas) = (&self.cx.io, &self.server.replicas);
+        let half_of_all = (replicas.load_of_seats(io).work / 2).max(io.tuning.light_work);
+        replicas.seats(io).filter(|(seat, _)| seat.load().work > half_of_all).any(|(seat, _)| {
+            let fellows = seat.view.peers().map(|peer| peer.id).filter(|&node| node != io.me.peer.id);
+            self.cx.flow.checkup.is_busy_and_behind(io.now, fellows)
+        })
     }
 
     /// If most of a group are slow, the cause is its traffic, and would only follow the seats to other nodes.

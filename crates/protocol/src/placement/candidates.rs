@@ -20,6 +20,8 @@ pub(crate) struct Candidates<'a> {
     pub restarted: Vec<NodeId>,
     /// Every known node that is sick, this one included.
     pub sick: Vec<NodeId>,
+    /// Every known node that cannot carry a full share, this one included.
+    pub weak: Vec<NodeId>,
     /// Every live node that is out of room, this one included.
     pub full: Vec<NodeId>,
     pub scale: Scale,

@@ -138,15 +138,20 @@ impl<'a> Group<'a, '_> {
 
     /// A sick member still votes, so nothing is urgent. Its seat moves only while all the others are there, and only to
     /// a node that is well, has room, and spreads the group no worse.
+    ///
+    /// A much-read tail leaves a merely weak member too. Balance would wait for every thin seat, and so for a lost site.
     fn sickness(&self) -> Option<SeatOffer<'a>> {
         let members = &self.replica.view.members;
-        let mut sick = self.arcs().filter(|&arc| self.candidates.sick.contains(&members[arc].peer.id));
+        let Candidates { sick, weak, scale, .. } = self.candidates;
+        let is_hot_tail = scale.has_tail(self.replica) && self.replica.stats.is_hot_anchor(self.cx.io.now);
+        let is_unfit = |peer: Peer| sick.contains(&peer.id) || is_hot_tail && weak.contains(&peer.id);
+        let mut sick = self.arcs().filter(|&arc| is_unfit(members[arc].peer));
         sick.find_map(|arc| {
             let is_there =
                 |other: usize| other == arc || self.reconciler.is_healthy(self.cx, members[other].peer.id);
             let candidate = self.candidate_for(arc)?;
             let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
-            let is_better = !candidate.is_sick
+            let is_better = !is_unfit(candidate.peer)
                 && !candidate.keeps_restarting
                 && (has_begun || self.replica.stats.bytes < candidate.terms.room)
                 && fits(self.replica, arc, candidate);

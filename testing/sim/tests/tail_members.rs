@@ -1,0 +1,117 @@
+//! The end of a busy listing is read on time while one of its members is behind or slow, and such a member does not stay so.
+
+use std::time::Duration;
+
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
+use torc_protocol::{Lane, RequestKind};
+use torc_sim::script::{SECOND, lose, put};
+use torc_sim::{CallId, Layout, MachineId, Scenario, Topology};
+
+const STEP: Duration = Duration::from_millis(4);
+
+/// Each node in turn appends, and reads the newest page. Returns the reads.
+fn traffic(ring: &mut Scenario, span: Duration) -> Vec<CallId> {
+    let newest = Read { limit: Some(5), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    let mut pages = Vec::new();
+    for _ in 0..span.as_micros() / STEP.as_micros() {
+        let (step, nodes) = ((ring.now().as_micros() / STEP.as_micros()) as usize, ring.running());
+        let (via, key) = (nodes[step % nodes.len()], format!("tail/{step:09}"));
+        ring.submit(via, 2 * step, Request::of([put(&key, key.clone())]), 5 * SECOND);
+        pages.push(ring.submit(via, 2 * step + 1, Request::of([Step::Read(newest.clone())]), 5 * SECOND));
+        ring.run_for(STEP);
+    }
+    pages
+}
+
+fn busy_ring(tuning: Tuning) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(15, 5), tuning);
+    ring.settle();
+    ring.ignore_invariants();
+    ring
+}
+
+fn members(ring: &Scenario) -> Vec<MachineId> {
+    Topology::of(ring).group_of("tail/9").machines()
+}
+
+fn voters(ring: &Scenario) -> Vec<MachineId> {
+    let topology = Topology::of(ring);
+    topology.voters(topology.group_of("tail/9")).into_iter().collect()
+}
+
+fn member_at(ring: &Scenario, site: u8) -> MachineId {
+    members(ring).into_iter().find(|&id| ring.site(id) == site).expect("each site has a member")
+}
+
+fn traffic_until(ring: &mut Scenario, time_limit: Duration, is_done: impl Fn(&Scenario) -> bool) {
+    let deadline = ring.now() + time_limit;
+    while !is_done(ring) {
+        assert!(ring.now() < deadline, "{:?} of {:?} vote", voters(ring), members(ring));
+        traffic(ring, STEP);
+    }
+}
+
+#[test]
+fn a_learner_at_the_central_site_costs_a_shared_page_no_second_trip() {
+    let mut ring = busy_ring(Tuning::default());
+    traffic(&mut ring, 8 * SECOND);
+    let learner = member_at(&ring, 0);
+    lose(&mut ring, move |packet| packet.from == learner && packet.carries(RequestKind::Pull));
+    ring.kill(learner);
+    ring.start(learner);
+    traffic(&mut ring, 3 * SECOND);
+    let pages = traffic(&mut ring, SECOND);
+    traffic(&mut ring, SECOND);
+    assert!(members(&ring).contains(&learner) && !voters(&ring).contains(&learner));
+    // The longest trip by way of the sequencer takes up to 90 ms here.
+    let is_slow = |&&call: &&CallId| ring.time_to_answer(call).is_none_or(|took| took > SECOND / 8);
+    let slow = pages.iter().filter(is_slow).count();
+    assert!(slow < pages.len() / 10, "{slow} of {}", pages.len());
+}
+
+/// On a noisy network, the connection for copies may bring rows no faster than they are written.
+#[test]
+fn a_returned_member_gets_its_vote_although_copies_stand_still() {
+    let mut ring = busy_ring(Tuning { light_work: 100, chunk_bytes: 1 << 10, ..Tuning::default() });
+    traffic(&mut ring, 8 * SECOND);
+    let holder = member_at(&ring, 1);
+    ring.pause(holder);
+    traffic_until(&mut ring, 4 * SECOND, |ring| !members(ring).contains(&holder));
+    traffic(&mut ring, SECOND);
+    ring.resume(holder);
+    traffic_until(&mut ring, 15 * SECOND, |ring| members(ring).contains(&holder));
+    assert!(!voters(&ring).contains(&holder));
+    lose(&mut ring, |packet| packet.lane == Lane::Copy);
+    traffic_until(&mut ring, 3 * SECOND, |ring| voters(ring).contains(&holder));
+}
+
+fn starve_until_it_has_left(ring: &mut Scenario, member: MachineId) {
+    ring.overload(member, Duration::from_millis(60), 30 * SECOND);
+    traffic_until(ring, 25 * SECOND, |ring| !members(ring).contains(&member));
+    assert_eq!(ring.events().get(Event::FellSick), 0);
+}
+
+#[test]
+fn a_tail_leaves_a_starved_member_that_is_too_busy_to_be_called_slow() {
+    let mut ring = busy_ring(Tuning { sick_after: 30 * SECOND, ..Tuning::default() });
+    traffic(&mut ring, 3 * SECOND);
+    members(&ring).into_iter().for_each(|member| ring.set_cpu_share(member, 0.7));
+    let starved = member_at(&ring, 1);
+    starve_until_it_has_left(&mut ring, starved);
+}
+
+#[test]
+fn a_tail_leaves_a_starved_member_while_a_site_is_lost() {
+    let mut ring = busy_ring(Tuning { sick_after: 30 * SECOND, ..Tuning::default() });
+    traffic(&mut ring, 3 * SECOND);
+    let starved = member_at(&ring, 1);
+    for id in ring.running() {
+        if ring.site(id) == 2 {
+            ring.crash(id);
+        }
+    }
+    traffic(&mut ring, 3 * SECOND);
+    starve_until_it_has_left(&mut ring, starved);
+}

@@ -44,6 +44,15 @@ impl SequencerCall {
         Self { sequencer, id, witnesses, began, overdue_at }
     }
 
+    /// Pending while this node's calls to `sequencer` are overdue, and it is silent. They keep reporting that until they end.
+    pub fn poll_doubt(cx: &mut Context, sequencer: Sender) -> Poll<()> {
+        let (now, appointments) = (cx.io.now, &cx.io.appointments);
+        let is_doubted = appointments.sequencer() == Some(sequencer)
+            && appointments.doubted_at > appointments.heard_at.max(appointments.changed_at)
+            && now - appointments.doubted_at < 2 * DOUBT_INTERVAL;
+        if is_doubted { cx.io.sleep_until(now + LOOK_INTERVAL) } else { Poll::Ready(()) }
+    }
+
     pub fn began(&self) -> Instant {
         self.began
     }

@@ -21,4 +21,4 @@ pub(crate) use reading::{Audience, Consistency, Findings, Reading};
 pub(crate) use round::timeout;
 pub(crate) use sharing::{SharedPageCall, only_page, popular_page};
 pub(crate) use snapshot::{FEW_SEGMENTS, SharedSnapshots};
-pub(crate) use value_tree::{ValueDownload, on_value_query};
+pub(crate) use value_tree::{ValueDownload, on_value_ahead, on_value_query};

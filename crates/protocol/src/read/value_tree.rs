@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::round::timeout;
 use crate::quorum::{Context, SilenceCheck};
 use crate::types::{Event, Instant, Key, Peer, Table, Value};
-use crate::wire::{CallId, Caller, Message, Reply, ValueDigest, ValueQuery, Version};
+use crate::wire::{CallId, Caller, Message, Reply, ValueDigest, ValueQuery, Version, View};
 
 const MIN_CHILDREN: usize = 2;
 /// A node takes more children as long as it sends them less than this part of `Tuning::hot_value_bytes`.
@@ -18,6 +18,19 @@ const MAX_STEPS: u32 = 40;
 const MAX_FAILURES: u32 = 4;
 /// The slowest line that a download waits for.
 const TIME_PER_BYTE: Duration = Duration::from_micros(4);
+
+/// A replica has named a hot value that it has locked. The nearest one will mostly have it by now.
+pub(crate) fn on_value_ahead(cx: &mut Context, from: Peer, key: &Key, digest: ValueDigest) {
+    let view = cx.peers.views.view_at(key).cloned();
+    let nearest = view.and_then(|view| nearest_replica(cx, &view));
+    cx.io.hot_values.want(digest, key, nearest.into_iter().chain([from]).collect());
+}
+
+pub(super) fn nearest_replica(cx: &mut Context, view: &View) -> Option<Peer> {
+    let rotation = cx.io.rng.usize(..1 << 16);
+    let mut members = cx.nearest_first(view, rotation).into_iter().map(|member| member.peer);
+    members.find(|peer| peer.id != cx.io.me.peer.id)
+}
 
 pub(crate) fn on_value_query(cx: &mut Context, caller: Caller, query: ValueQuery) {
     let ValueQuery { digest, key, site, failed } = query;

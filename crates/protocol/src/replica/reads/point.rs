@@ -28,7 +28,7 @@ impl Participant {
             replica.stats.contention.note_waiting_fetch(io.now);
         }
         let awaited = ids(writers);
-        if with_value && let Some(&writer) = awaited.last() {
+        if let Some(&writer) = awaited.last() {
             self.name_pending_value(io, caller, writer, &key);
         }
         self.answer_when_decided(io, replica, caller, PendingReply::Fetch { key, at, with_value }, awaited);

@@ -7,13 +7,16 @@ use std::time::Duration;
 
 /// In seconds: the queue that all the copies on a link may keep between them.
 const TARGET_DELAY: f64 = 0.003;
-/// The same where no client has to wait in it. That is more than a path's jitter, which would otherwise leave the link half empty.
-const TARGET_DELAY_ALONE: f64 = 0.04;
 /// Each connection may add so many bytes to that. A slow one then bears more delay than a fast one, and so they even out.
 const OWN_QUEUE_BYTES: f64 = 3000.0;
 /// In bytes a second. Dozens of connections may begin together, or be held at the least rate.
 const FIRST_RATE: f64 = 256e3;
 const LEAST_RATE: f64 = 64e3;
+/// The same where no client has to wait. A connection then gives way neither to a path's jitter, nor much to a queue that only
+/// its acknowledgements pass. See `journal/bulk-load.md`.
+const TARGET_DELAY_ALONE: f64 = 0.035;
+const OWN_QUEUE_BYTES_ALONE: f64 = 12e3;
+const LEAST_RATE_ALONE: f64 = 192e3;
 /// The logarithm of the rate rises by this in a second without a queue, and falls by this for each target's worth too much.
 const RISE: f64 = 1.0;
 const FALL: f64 = 1.5;
@@ -71,8 +74,10 @@ impl Scavenger {
         self.delivery += (sample.delivered_bytes as f64 / elapsed - self.delivery) * step / (2.0 * feedback);
         self.delays = [delay, self.delays[0], self.delays[1]];
 
-        let shared = if sample.is_alone { TARGET_DELAY_ALONE } else { TARGET_DELAY };
-        let target = shared + OWN_QUEUE_BYTES / self.rate;
+        let (target, least_rate) = match sample.is_alone {
+            true => (TARGET_DELAY_ALONE + OWN_QUEUE_BYTES_ALONE / self.rate, LEAST_RATE_ALONE),
+            false => (TARGET_DELAY + OWN_QUEUE_BYTES / self.rate, LEAST_RATE),
+        };
         let excess = (self.delays.into_iter().fold(delay, f64::min) / target - 1.0).min(MOST_EXCESS);
         if excess > 0.0 || sample.has_lost {
             let has_overshot = std::mem::take(&mut self.is_starting) || sample.has_lost;
@@ -81,7 +86,7 @@ impl Scavenger {
             let rise = if self.is_starting { RISE.max(0.25 / feedback) } else { RISE * gain };
             self.rate *= (-rise * excess * step).exp();
         }
-        self.rate = self.rate.max(LEAST_RATE);
+        self.rate = self.rate.max(least_rate);
         self.share = (1.0 - (delay - target) / feedback).clamp(0.1, 1.0);
     }
 }

@@ -26,6 +26,8 @@ const PIECES_PER_NODE: usize = 4;
 /// Text of this size mostly fits into one piece.
 const PART_BYTES: u64 = 4 << 20;
 const REPLICAS: u64 = 5;
+/// Less is loaded sooner than it is spread.
+const WORTH_SPREADING: u64 = 64 << 20;
 const MOST_PIECES: usize = 24;
 
 pub fn load(args: &Args, site: &Site) -> Result<()> {
@@ -72,6 +74,9 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
     };
     let segments = Vec::from_iter(lots.iter().map(plan));
     lots.shuffle(&mut rand::rng());
+    if site.first_bytes() < WORTH_SPREADING {
+        return send_lots(args, site, &lots);
+    }
     let (connector, lots) = (args.certificates.connector()?, &lots);
     thread::scope(|scope| {
         block_on(async {

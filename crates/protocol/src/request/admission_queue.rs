@@ -131,7 +131,11 @@ impl AdmissionQueue {
                 arrival.refuse(cx, RefusalReason::StalledSegment, answers);
             } else if let Some(permit) = Permit::for_bulk(&mut cx.io, &arrival.transaction, arrival.deadline)
             {
-                admitted.add_bulk(cx, arrival, permit, answers);
+                admitted.add_bulk(cx, arrival, permit.cost, Some(permit), answers);
+            } else if let Some(bytes) = arrival.transaction.bulk_file().map(|file| file.bytes().len())
+                && !cx.flow.has_clients(now)
+            {
+                admitted.add_bulk(cx, arrival, bytes, None, answers);
             } else {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
@@ -232,10 +236,17 @@ impl Admitted {
         }
     }
 
-    /// A bulk write takes no place in a window. It waits for its permit instead.
-    fn add_bulk(&mut self, cx: &mut Context, arrival: Arrival, permit: Permit, answers: &mut Answers) {
-        if cx.flow.open_requests.reserve_bulk(arrival.request, permit.cost) {
-            self.add_client_request(cx.io.now, arrival, Some(permit));
+    /// A bulk write takes no place in a window. It waits for its permit instead, or for the members to take its file.
+    fn add_bulk(
+        &mut self,
+        cx: &mut Context,
+        arrival: Arrival,
+        bytes: usize,
+        permit: Option<Permit>,
+        answers: &mut Answers,
+    ) {
+        if cx.flow.open_requests.reserve_bulk(arrival.request, bytes) {
+            self.add_client_request(cx.io.now, arrival, permit);
         } else {
             arrival.refuse(cx, RefusalReason::BulkMemory, answers);
         }

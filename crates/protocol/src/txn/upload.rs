@@ -23,6 +23,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const LARGE_VALUE: usize = 64 << 10;
 /// A member that a commit leaves without its bulk file fetches the rows one by one, which costs far more than to wait for it.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(40);
+/// One behind a full link is often doubted for a moment.
+const AWAY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
@@ -182,9 +184,12 @@ impl Upload {
 
     fn has_arrived_in(&self, cx: &Context, view: &View) -> bool {
         let is_ready = |peer: &Peer| self.progress_at(*peer) != Progress::OnItsWay;
+        let detector = &cx.peers.detector;
+        let is_away =
+            |node| detector.is_doubtful(node) && !detector.heard_within(cx.io.now, node, AWAY_AFTER);
         view.peers().filter(is_ready).count() >= view.majority()
             && (cx.io.now >= self.waits_for_all_until
-                || view.peers().all(|peer| is_ready(&peer) || cx.peers.detector.is_doubtful(peer.id)))
+                || view.peers().all(|peer| is_ready(&peer) || is_away(peer.id)))
     }
 
     fn take_replies(&mut self, io: &mut Io) {

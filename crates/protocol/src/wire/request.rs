@@ -157,8 +157,7 @@ impl Request {
                 | Request::Changes(_)
                 | Request::Digest { .. }
                 | Request::SharePage(_)
-                | Request::Prepare(_)
-        )
+        ) || matches!(self, Request::Prepare(prepare) if prepare.part.file().is_none())
     }
 
     /// Roughly the bytes of its keys and values.

@@ -63,6 +63,7 @@ impl Backlog {
     }
 
     fn work_off(&self, tables: &Tables) {
+        tables.or_stop("open", tables.finish_opening());
         tables.protect_files();
         let mut state = self.state.lock();
         while let Some(file) = state.files.pop_front() {

@@ -111,10 +111,10 @@ struct ActiveFile {
 impl Disk {
     /// Also gives the caches, with all that the engine lacks, and the end of the WAL.
     pub fn open(folder: Folder, sizes: Sizes) -> Result<(Self, Vec<Cache>, Lsn), OpenError> {
-        let Recovered { engine, lock, reserve, caches, replayed, wal, empty_ends } =
+        let Recovered { engine, is_opening, lock, reserve, caches, replayed, wal, empty_ends } =
             recovery::open(&folder, sizes)?;
         let (sync_point, written) = (SyncPointFile::open(&folder.store())?, wal.start());
-        let tables = Arc::new(Tables::new((engine, lock), reserve, empty_ends, sizes, folder)?);
+        let tables = Arc::new(Tables::new((engine, lock), is_opening, reserve, empty_ends, sizes, folder)?);
         tables.measure(written)?;
         let is_piling_up = replayed.len() > MOST_UNFINISHED_FILES;
         Backlog::add(
@@ -146,8 +146,8 @@ impl Disk {
         Ok((disk, caches, written))
     }
 
-    pub fn engine(&self) -> &Engine {
-        &self.tables.engine
+    pub fn engine(&self) -> Arc<Engine> {
+        self.tables.engine()
     }
 
     pub fn folder(&self) -> &Folder {
@@ -333,6 +333,7 @@ impl Disk {
     fn reclaim(&self, active: &mut ActiveFile) -> io::Result<()> {
         files::remove_spare(&self.folder().store(), 2 * self.tables.room().longest_wal_file() as u64);
         if self.tables.room().is_stalled
+            || !self.engine().is_writable()
             || !active.reclaimer.is_ready()
             || !self.tables.has_garbage.swap(false, Ordering::Relaxed)
         {
@@ -384,7 +385,7 @@ impl Drop for Disk {
         }
         self.tables.backlog.close();
         if active.reclaimer.is_running() {
-            self.tables.engine.cancel_compactions();
+            self.engine().cancel_compactions();
         }
         active.reclaimer.wait();
         self.protect_files();

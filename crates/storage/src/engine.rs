@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -31,8 +32,8 @@ const LEDGER_KEY: &[u8] = b"values";
 
 pub struct Engine {
     db: DB,
-    pub overlay: Overlay,
-    pub value_files: ValueFiles,
+    pub overlay: Arc<Overlay>,
+    pub value_files: Arc<ValueFiles>,
     /// What a salvage has found to be lost, and the WAL may still refer to.
     pub lost: Vec<LostRows>,
     /// RocksDB takes no writes if it was opened for reading, or once one has failed.
@@ -74,6 +75,12 @@ impl Engine {
         Ok(Self::around(db, block_cache, false))
     }
 
+    /// The same rows, in an engine that can be written. This one has all its tables open, and can still be read.
+    pub fn reopen(&self, sizes: Sizes) -> Result<Self, Error> {
+        let (overlay, value_files) = (self.overlay.clone(), self.value_files.clone());
+        Ok(Self { overlay, value_files, lost: self.lost.clone(), ..Self::open(self.path(), sizes)? })
+    }
+
     pub fn open_damaged(path: &Path, is_read_only: bool) -> Result<Self, Error> {
         let (options, families) = (options::damaged_database()?, options::damaged_column_families());
         let db = match is_read_only {
@@ -85,9 +92,9 @@ impl Engine {
 
     fn around(db: DB, block_cache: Cache, is_writable: bool) -> Self {
         Self {
-            value_files: ValueFiles::new(db.path()),
+            value_files: ValueFiles::new(db.path()).into(),
             db,
-            overlay: Overlay::default(),
+            overlay: Arc::default(),
             lost: Vec::new(),
             is_writable: is_writable.into(),
             block_cache,

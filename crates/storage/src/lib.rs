@@ -29,7 +29,6 @@ mod reserve;
 mod rest;
 mod salvage;
 mod scrub;
-mod side_by_side;
 mod span;
 mod store;
 mod tables;

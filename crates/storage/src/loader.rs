@@ -71,7 +71,7 @@ fn read(
         }
         Miss::Export { start, end } => {
             let mut span = Span::new(start, end.as_deref());
-            rows = export::read(disk.engine(), &mut span)?;
+            rows = export::read(&disk.engine(), &mut span)?;
             *end = span.end.map(|end| end.to_vec());
         }
         Miss::Retired { key, from, checksum } => {
@@ -80,7 +80,7 @@ fn read(
         Miss::Scan { table, start, end, direction, extent } => {
             let span = Span::new(start, end.as_deref());
             let mut bytes = 0;
-            scan(disk.engine(), *table, &span, *direction, *extent, &mut |key, value| {
+            scan(&disk.engine(), *table, &span, *direction, *extent, &mut |key, value| {
                 rows.push((key.to_vec(), Bytes::copy_from_slice(value)));
                 bytes += key.len() + value.len();
                 if rows.len() < most_rows && bytes < LOADED_BYTES {

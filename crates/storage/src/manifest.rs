@@ -10,7 +10,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
@@ -45,10 +45,17 @@ pub fn return_to_pinned(store: &Path) -> io::Result<()> {
     Ok(())
 }
 
+fn current(store: &Path) -> io::Result<PathBuf> {
+    Ok(store.join(String::from_utf8_lossy(&fs::read(store.join("CURRENT"))?).trim_end()))
+}
+
+pub fn sync(store: &Path) -> io::Result<()> {
+    File::open(current(store)?)?.sync_data()
+}
+
 /// Cuts the manifest off at its first flaw, if it has one and `is_harmless` approves of the store that this leaves.
 pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<bool> {
-    let current = fs::read(store.join("CURRENT"))?;
-    let path = store.join(String::from_utf8_lossy(&current).trim_end());
+    let path = current(store)?;
     let Ok(bytes) = fs::read(&path) else { return Ok(false) };
     let sound = sound_length(&bytes);
     if sound == bytes.len() {

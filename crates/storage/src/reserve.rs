@@ -182,10 +182,13 @@ impl Reserve {
         Ok(is_taken)
     }
 
+    pub fn has_free(&self, bytes: u64) -> io::Result<bool> {
+        Ok(self.0.lock().lacking(bytes)? == 0)
+    }
+
     /// Keeps the ballast for when the other program has given up.
     pub fn lend_unless_contested(&self, bytes: u64) -> io::Result<Option<Loan<'_>>> {
-        let needs_ballast = self.0.lock().lacking(bytes)? > 0;
-        if needs_ballast && self.is_contested()? { Ok(None) } else { self.lend(bytes).map(Some) }
+        if !self.has_free(bytes)? && self.is_contested()? { Ok(None) } else { self.lend(bytes).map(Some) }
     }
 
     /// Sees to it that so many bytes are free, as far as the ballast reaches.

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{mem, thread};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use torc_protocol::store::Table;
 use torc_wal::{Action, GROWTH_BYTES, Lsn, files};
 
@@ -24,13 +25,16 @@ use crate::values::Emptying;
 /// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
 const EXIT_DELAY: Duration = Duration::from_millis(250);
 const PROTECTED_AT_ONCE: u64 = 64 << 20;
+const AWAIT_READERS: Duration = Duration::from_millis(1);
 const AWAIT_ROOM: Duration = Duration::from_secs(2);
 /// Deleted ranges are worth a compaction of all the tables if they take so many bytes, and this share of those.
 const MANY_DROPPED_BYTES: u64 = 4 << 20;
 const DROPPED_SHARE: u64 = 4;
 
 pub struct Tables {
-    pub engine: Engine,
+    engine: RwLock<Arc<Engine>>,
+    /// Whether the start has left it to the first checkpoint's thread to open the engine for writing.
+    is_opening: AtomicBool,
     _lock: File,
     pub sizes: Sizes,
     pub reserve: Reserve,
@@ -66,6 +70,7 @@ pub fn frees_room(table: Table, action: Action) -> bool {
 impl Tables {
     pub fn new(
         (engine, lock): (Engine, File),
+        is_opening: bool,
         reserve: Reserve,
         empty_ends: Vec<(Table, Span)>,
         sizes: Sizes,
@@ -73,7 +78,8 @@ impl Tables {
     ) -> Result<Self, OpenError> {
         let checkpointed = engine.checkpointed()?;
         let tables = Self {
-            engine,
+            engine: Arc::new(engine).into(),
+            is_opening: is_opening.into(),
             _lock: lock,
             sizes,
             reserve,
@@ -92,6 +98,26 @@ impl Tables {
         };
         tables.take_stock()?;
         Ok(tables)
+    }
+
+    pub fn engine(&self) -> Arc<Engine> {
+        self.engine.read().clone()
+    }
+
+    /// Returns once nobody reads the former engine, which would miss the checkpoints that follow.
+    pub fn finish_opening(&self) -> Result<(), OpenError> {
+        if self.is_opening.swap(false, Ordering::Relaxed) {
+            let _room = self.reserve.lend_unless_contested(ENGINE_OVERHEAD)?;
+            let writable = match self.mending(|| Ok(self.engine().reopen(self.sizes)?)) {
+                Err(error) if error.is_lack_of_room() => return Ok(()),
+                opened => Arc::new(opened?),
+            };
+            let mut former = mem::replace(&mut *self.engine.write(), writable);
+            while Arc::get_mut(&mut former).is_none() {
+                thread::sleep(AWAIT_READERS);
+            }
+        }
+        Ok(())
     }
 
     pub fn room(&self) -> Measurement {
@@ -129,7 +155,7 @@ impl Tables {
     pub fn protect_files(&self) {
         let _alone = self.protecting.lock();
         let (Ok(mut files), Ok(protected)) =
-            (self.engine.settled_files(), parity::protected_files(&self.folder.store()))
+            (self.engine().settled_files(), parity::protected_files(&self.folder.store()))
         else {
             return;
         };
@@ -145,9 +171,9 @@ impl Tables {
     }
 
     pub fn take_stock(&self) -> Result<(), OpenError> {
-        let values: u64 = self.engine.ledger()?.sizes().map(|(_, size)| size).sum();
-        let history = self.engine.bytes_of(Table::History);
-        let tables = self.engine.table_bytes();
+        let values: u64 = self.engine().ledger()?.sizes().map(|(_, size)| size).sum();
+        let history = self.engine().bytes_of(Table::History);
+        let tables = self.engine().table_bytes();
         self.has_much_to_free.store(tables + values >= MANY_DROPPED_BYTES, Ordering::Relaxed);
         *self.holdings.lock() = Holdings { tables, history, values, pending: 0 };
         Ok(())
@@ -169,9 +195,9 @@ impl Tables {
             Table::Intents,
             Table::Current,
         ] {
-            let needed = self.engine.table_bytes().min(self.room().usable / 4 * 3);
+            let needed = self.engine().table_bytes().min(self.room().usable / 4 * 3);
             if let Some(_loan) = self.reserve.lend_unless_contested(needed)? {
-                self.engine.compact(table);
+                self.engine().compact(table);
             } else {
                 self.has_garbage.store(true, Ordering::Relaxed);
             }
@@ -185,9 +211,9 @@ impl Tables {
     pub fn checkpoint_when_there_is_room(&self, file: &FullFile) -> Result<bool, OpenError> {
         let checkpoint = Checkpoint::of(&file.logged);
         let needed = checkpoint.bytes() + ENGINE_OVERHEAD;
-        let dropped_bytes = checkpoint.dropped_bytes(&self.engine);
+        let dropped_bytes = checkpoint.dropped_bytes(&self.engine());
         // Compression may make it fit in less, which is worth one try.
-        let mut least = if self.engine.is_writable() { 0 } else { needed };
+        let mut least = if self.engine().is_writable() { 0 } else { needed };
         loop {
             let (emptying, moved) = self.emptying(needed);
             let available = self.reserve.available()?;
@@ -195,10 +221,10 @@ impl Tables {
                 && let Some(_loan) = self.reserve.lend_unless_contested(needed + moved)?
             {
                 // RocksDB takes writes again only once it has been opened anew.
-                if !self.engine.is_writable() {
+                if !self.engine().is_writable() {
                     return Err(io::Error::from(io::ErrorKind::StorageFull).into());
                 }
-                match self.mending(|| checkpoint.run(&self.engine, emptying, file.rests)) {
+                match self.mending(|| checkpoint.run(&self.engine(), emptying, file.rests)) {
                     // The next try gets the room back that this one's files have taken.
                     Err(error) if error.is_lack_of_room() => {
                         least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)
@@ -232,13 +258,13 @@ impl Tables {
         let (store, contents) = (self.folder.store(), &logged.contents);
         self.take_stock()?;
         let movable = (self.room().usable / 2).min(self.sizes.wal_file as u64);
-        let wasteful = self.engine.ledger()?.to_empty(Emptying::Eager(movable));
+        let wasteful = self.engine().ledger()?.to_empty(Emptying::Eager(movable));
         self.has_wasteful_files.store(!wasteful.is_empty(), Ordering::Relaxed);
         self.has_garbage.fetch_or(
             contents.entries().any(|entry| frees_room(entry.table, entry.action)),
             Ordering::Relaxed,
         );
-        let empty_ends = self.mending(|| Ok(self.engine.empty_ends()?))?;
+        let empty_ends = self.mending(|| Ok(self.engine().empty_ends()?))?;
         *self.empty_ends.lock() = (contents.end(), empty_ends);
         self.checkpointed.store(contents.end(), Ordering::Release);
         let path = files::path(&store, contents.start());

@@ -35,8 +35,8 @@ pub fn create(folder: &Path, start: Lsn) -> io::Result<Writer<DirectFile>> {
     // Writing over an old file spares each sync the file system's own records.
     let is_recycled = fs::rename(folder.join(SPARE), &path).is_ok();
     let file = File::options().write(true).create(true).truncate(!is_recycled).open(path)?;
-    file.sync_all()?;
-    File::open(folder)?.sync_all()?;
+    let (contents, name) = crate::side_by_side(|| file.sync_all(), || File::open(folder)?.sync_all())?;
+    contents.and(name)?;
     Ok(Writer::new(DirectFile::new(file)?, start))
 }
 

@@ -10,11 +10,13 @@ pub mod files;
 mod frame;
 mod locator;
 mod reader;
+mod side_by_side;
 mod sync_point;
 mod writer;
 
 pub use block_file::{BLOCK_BYTES, BlockFile, DirectFile, GROWTH_BYTES};
 pub use frame::{Action, Entry, EntryBuffer, Lsn};
 pub use reader::Contents;
+pub use side_by_side::side_by_side;
 pub use sync_point::{SyncPoint, SyncPointFile};
 pub use writer::Writer;

@@ -16,14 +16,13 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress};
 use parking_lot::{Mutex, RwLock};
-use torc_wal::Lsn;
+use torc_wal::{Lsn, side_by_side};
 
 use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
 use crate::folder::OpenError;
 use crate::parity;
 use crate::rest::Rests;
-use crate::side_by_side::side_by_side;
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
 /// To read so many bytes in vain costs a disk less than another operation.

@@ -106,10 +106,10 @@ fn syncs_in_a_row_of_a_restart() -> u64 {
     report.split_once("syncs in a row: ").unwrap().1.trim().parse().unwrap()
 }
 
-/// They are RocksDB's own.
+/// They are those of the old WAL, its sync point and the new file.
 #[test]
-fn a_restart_waits_for_five_syncs_in_a_row() {
-    assert_eq!(syncs_in_a_row_of_a_restart(), 5);
+fn a_restart_waits_for_three_syncs_in_a_row() {
+    assert_eq!(syncs_in_a_row_of_a_restart(), 3);
 }
 
 /// With syncs of 500 ms, the protocol has taken up to 7.4 s from when the stores were open.

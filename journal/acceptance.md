@@ -189,7 +189,7 @@ On `dfb96054` no answer was wrong, and no write was lost.
 
 It left out delayed links, and TLS under faults. A dump of a follower's folder is not in key order. While another program took every free byte, reads were refused too, which is a known limit.
 
-**Promise 5 is missed after a power cut with slow syncs.** The audit with seed 17 made twelve cuts of `orphans-in-blackout`, on a crowded machine each time.
+**Promise 5 was missed after a power cut with slow syncs.** The audit with seed 17 made twelve cuts of `orphans-in-blackout`, on a crowded machine each time.
 
 | code | cuts after which the keys took over 10 s |
 |---|---|
@@ -199,7 +199,7 @@ It left out delayed links, and TLS under faults. A dump of a follower's folder i
 | `4bd65618`, with the same protocol, at a load of 30 to 390 | 1, with 10.8 s at syncs of 475 ms |
 
 Seed 8102 had 12.1 s before the change, and 10.2 s after it. The first guess was the load alone. But a narrowed window leaves a node two repeats a tick, and after an outage each of its calls needs three. The wait of 2 s failed
-`reads_that_have_waited_out_an_outage_do_not_starve_at_a_busy_node`, since a new view begins the call again. The remaining misses have not been traced, and no run had a quiet machine.
+`reads_that_have_waited_out_an_outage_do_not_starve_at_a_busy_node`, since a new view begins the call again. No run had a quiet machine. The remaining misses were [traced and mended later](orphans-after-a-blackout.md).
 
 The changes to tests were read a second time. Three checks were made strict again: what excuses a late lease, the first answer of `/health`, and audits without a case. Promise 45 may still have no case in CI.
 

@@ -12,7 +12,7 @@
 
 Six cuts of the same kinds took 7.8 to 8.6 s, except one with tiny segments, which took 10.1 s. That was 7.4 s from when the nodes ran. In all these runs, RocksDB's three calls of `fdatasync` took only 250 ms each.
 
-**The test** is `a_restart_waits_for_five_syncs_in_a_row`, which counted fifteen before this and six after.
+**The test** is now called `a_restart_waits_for_three_syncs_in_a_row`, which counted fifteen before this and six after.
 
 **The cost.** A start reads RocksDB's manifest and the ends of its tables twice.
 
@@ -27,4 +27,4 @@ These were found after that fix, and have entries of their own.
 The sixth, for the file of values, went when [the WAL came to be replayed into the cache](full-disks.md#a-start-that-needs-no-room). A start that finds more than three WAL files waits for some twenty more.
 
 RocksDB has no setting that leaves out its options file, which takes two of its five. To reuse the manifest would mean appending to it, and [a garbled append loses synced records](../docs/design/storage.md).
-What is left to try is to serve from RocksDB opened for reading at every start.
+A node [now serves from RocksDB opened for reading](orphans-after-a-blackout.md) meanwhile.

@@ -233,6 +233,7 @@ const PLAIN: Commit = Commit {
     returning: false,
     forgetting: false,
     retention: false,
+    early_promises: false,
     flaw: None,
 };
 
@@ -240,6 +241,14 @@ const PLAIN: Commit = Commit {
 fn rival_recoveries_agree() {
     use commit::Flaw::*;
     check(&[VoteAfterPromise, GiveUpAfterRelaying], |flaw| exhaust(Commit { recoveries: 2, flaw, ..PLAIN }));
+}
+
+#[test]
+fn a_ballot_that_was_promised_early_serves_in_a_later_view() {
+    const EARLY: Commit = Commit { early_promises: true, ..PLAIN };
+    check(&[commit::Flaw::KeepBallotAfterProposing], |flaw| exhaust(Commit { recoveries: 2, flaw, ..EARLY }));
+    check(&[commit::Flaw::CountAcrossViews], |flaw| exhaust(Commit { handoff: true, flaw, ..EARLY }));
+    check(&[commit::Flaw::ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..EARLY }));
 }
 
 #[test]

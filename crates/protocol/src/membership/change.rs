@@ -40,6 +40,8 @@ pub(crate) struct ViewChange {
     remainder: Option<KeyRange>,
     /// The write that must be durable before any member is asked to accept.
     rests_on: Option<SyncTicket>,
+    /// An earlier proposal that was put to the members while their witnesses still had time to object.
+    unannounced: Option<Vec<Arc<View>>>,
     deadline: Instant,
 }
 
@@ -118,6 +120,7 @@ impl ViewChange {
             phase: Phase::Promising,
             remainder: None,
             rests_on: None,
+            unannounced: None,
             deadline: cx.io.now + TIMEOUT,
         }
     }
@@ -160,6 +163,10 @@ impl ViewChange {
             return Poll::Pending;
         }
         if let Phase::Accepting(chosen, cause) = &self.phase {
+            if self.unannounced.is_some() {
+                self.phase = Phase::AwaitingWitnesses(cx.io.now);
+                return self.advance(cx);
+            }
             announce(&mut cx.io, &view, chosen, *cause);
             return Poll::Ready(ViewChangeEnd::Chosen);
         }
@@ -168,10 +175,28 @@ impl ViewChange {
                 && matches!(self.proposal, ViewProposal::Reseat { .. })
                 && cx.witness_state.has_just_begun()
             {
+                // Its syncs fit into the wait. Nobody adopts it unless the members are vouched for afterwards.
+                if unvouched.is_provisional
+                    && self.unannounced.is_none()
+                    && let Some(earlier) = self.earlier_proposal()
+                {
+                    self.unannounced = Some(earlier.clone());
+                    return self.propose(cx, earlier, ViewCause::EarlierProposal);
+                }
                 self.phase = Phase::AwaitingWitnesses(cx.io.now + ASK_AGAIN_AFTER);
                 return self.advance(cx);
             }
             return Poll::Ready(ViewChangeEnd::Unvouched(unvouched));
+        }
+        if let Some(chosen) = &self.unannounced {
+            // An answer may have come from another run, with another disk.
+            let is_kept = |(_, it): &Promise| it.accepted.as_ref().is_some_and(|(at, _)| *at == self.ballot);
+            if !self.promises().iter().all(is_kept) {
+                return Poll::Ready(ViewChangeEnd::UnexpectedReply);
+            }
+            cx.io.count(Event::RivalClaim);
+            announce(&mut cx.io, &view, chosen, ViewCause::EarlierProposal);
+            return Poll::Ready(ViewChangeEnd::Chosen);
         }
         if self.rests_on.is_some_and(|write| !cx.io.disk.is_synced(write)) {
             cx.io.wake_at(cx.io.now + LOOK_AT_DISK_AFTER);
@@ -181,6 +206,11 @@ impl ViewChange {
             let may_hear_more = answers.len() < view.members.len();
             return if may_hear_more { Poll::Pending } else { Poll::Ready(ViewChangeEnd::NothingToPropose) };
         };
+        self.propose(cx, next, cause)
+    }
+
+    fn propose(&mut self, cx: &mut Context, next: Vec<Arc<View>>, cause: ViewCause) -> Poll<ViewChangeEnd> {
+        let view = self.call.view().clone();
         let request = Request::AcceptView { ballot: self.ballot, next: next.clone() };
         self.call = Call::everyone(cx, &view, &self.key, request);
         let replaces_a_member = next.iter().any(|next| next.replaces_a_member_of(&view));
@@ -189,11 +219,15 @@ impl ViewChange {
         self.advance(cx)
     }
 
+    fn earlier_proposal(&self) -> Option<Vec<Arc<View>>> {
+        let accepted = self.promises().into_iter().filter_map(|(_, promise)| promise.accepted.as_ref());
+        accepted.max_by_key(|(ballot, _)| *ballot).map(|(_, next)| next.clone())
+    }
+
     /// Whatever was accepted in the highest ballot may have been chosen, so it goes before this node's own proposal.
     fn views_to_propose(&self, io: &mut Io) -> Option<(Vec<Arc<View>>, ViewCause)> {
         let promises = self.promises();
-        let accepted = promises.iter().filter_map(|(_, promise)| promise.accepted.as_ref());
-        if let Some((_, next)) = accepted.max_by_key(|(ballot, _)| *ballot) {
+        if let Some(next) = self.earlier_proposal() {
             // A proposer may always stop. Collecting garbage, or tidying up, is not worth the group's majority.
             if matches!(
                 self.proposal,
@@ -203,7 +237,7 @@ impl ViewChange {
                 return None;
             }
             io.count(Event::RivalClaim);
-            return Some((next.clone(), ViewCause::EarlierProposal));
+            return Some((next, ViewCause::EarlierProposal));
         }
         let mut next = next_views(self.call.view(), &promises, &self.proposal)?;
         let cause = cause_of(&self.proposal)?;

@@ -15,12 +15,14 @@ pub(crate) struct Unvouched {
     pub witnesses: Option<WitnessVerdict>,
     /// Whether it cannot do without disks that are from before they held their seats, or that have been copied file by file.
     pub is_outdated: bool,
+    /// Whether nothing is missing but the end of the time for objections.
+    pub is_provisional: bool,
 }
 
 /// The promises must be a quorum.
 pub(super) fn check(view: &View, promises: &[Promise]) -> Result<(), Unvouched> {
     let (mut vouched, mut unconfirmed, mut refuted, mut outdated) = (0, 0, 0, 0);
-    let mut is_any_refuted = false;
+    let (mut is_any_refuted, mut provisional) = (false, 0);
     // A ring may be moved as a whole, so such a group is left to its witnesses.
     let is_moved_whole = promises.iter().all(|(_, promise)| promise.standing == Standing::Copied);
     for (from, promise) in promises {
@@ -33,6 +35,7 @@ pub(super) fn check(view: &View, promises: &[Promise]) -> Result<(), Unvouched> 
             _ if is_outdated => outdated += 1,
             Standing::Vouched | Standing::Copied => vouched += 1,
             Standing::Unconfirmed => unconfirmed += 1,
+            Standing::Provisional => (unconfirmed, provisional) = (unconfirmed + 1, provisional + 1),
             Standing::Refuted => refuted += 1,
         }
     }
@@ -44,9 +47,10 @@ pub(super) fn check(view: &View, promises: &[Promise]) -> Result<(), Unvouched> 
     if vouched >= needed {
         Ok(())
     } else if vouched + unconfirmed >= needed {
-        Err(Unvouched { witnesses: Some(WitnessVerdict::Awaited), is_outdated: false })
+        let is_provisional = vouched + provisional >= needed;
+        Err(Unvouched { witnesses: Some(WitnessVerdict::Awaited), is_outdated: false, is_provisional })
     } else {
         let witnesses = is_any_refuted.then_some(WitnessVerdict::Objection);
-        Err(Unvouched { witnesses, is_outdated: outdated > 0 })
+        Err(Unvouched { witnesses, is_outdated: outdated > 0, is_provisional: false })
     }
 }

@@ -53,6 +53,12 @@ impl Finisher {
         Self { read_locks, ..self }
     }
 
+    pub fn note_restart(&mut self, starts: u32) {
+        if let Stage::Deciding(recovery, _) = &mut self.stage {
+            recovery.skip_rounds(starts);
+        }
+    }
+
     pub(super) fn of_decided(
         io: &Io,
         id: TxnId,

@@ -69,6 +69,8 @@ pub(crate) enum Standing {
     Refuted,
     /// Its witnesses know of nothing later, but its files are copies. No power cut does that.
     Copied,
+    /// Enough witnesses have confirmed it, but they are so few that other nodes still get time to object.
+    Provisional,
 }
 
 /// Which witnesses a node cannot drop, because its seats name earlier runs, and those keep the witnesses that they had.

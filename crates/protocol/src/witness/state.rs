@@ -100,20 +100,23 @@ impl WitnessState {
 
     /// For a seat in `view` that names an earlier `run`, which no boot token links to this one.
     pub fn standing(&self, run: Incarnation, view: &View) -> Standing {
-        let Some(mut lists) = self.lineage.witnesses_since(run) else { return Standing::Refuted };
-        if !lists.all(|witnesses| self.is_confirmed_by(witnesses, view)) {
-            Standing::Unconfirmed
-        } else if self.lineage.is_copied_since(run) {
-            Standing::Copied
-        } else {
-            Standing::Vouched
+        let is_confirmed = |wait| {
+            let mut lists = self.lineage.witnesses_since(run)?;
+            Some(lists.all(|witnesses| self.is_confirmed_by(witnesses, view, wait)))
+        };
+        match (is_confirmed(TICKS_FOR_OBJECTIONS), self.lineage.is_copied_since(run)) {
+            (None, _) => Standing::Refuted,
+            (Some(true), true) => Standing::Copied,
+            (Some(true), false) => Standing::Vouched,
+            (Some(false), false) if is_confirmed(0) == Some(true) => Standing::Provisional,
+            (Some(false), _) => Standing::Unconfirmed,
         }
     }
 
     /// The witnesses for want of whom such a seat is unconfirmed.
     pub fn awaited(&self, run: Incarnation, view: &View) -> Vec<Witness> {
         let lists = self.lineage.witnesses_since(run).into_iter().flatten();
-        let short = lists.filter(|witnesses| !self.is_confirmed_by(witnesses, view));
+        let short = lists.filter(|witnesses| !self.is_confirmed_by(witnesses, view, TICKS_FOR_OBJECTIONS));
         let silent = short.flat_map(|all| outside(all, view)).filter(|it| !self.has_answered(it));
         let by_id: BTreeMap<_, _> = silent.map(|witness| (witness.peer.id, witness.clone())).collect();
         by_id.into_values().collect()
@@ -150,11 +153,11 @@ impl WitnessState {
     }
 
     /// The members do not count, since they may all be old copies together.
-    fn is_confirmed_by(&self, witnesses: &[Witness], view: &View) -> bool {
+    fn is_confirmed_by(&self, witnesses: &[Witness], view: &View, wait: u64) -> bool {
         let needed = || outside(witnesses, view);
         if needed().next().is_some() {
             let is_plenty = needed().count() >= WITNESSES_TO_SKIP_WAIT;
-            let wait = if is_plenty { 0 } else { TICKS_FOR_OBJECTIONS };
+            let wait = if is_plenty { 0 } else { wait };
             let answers = needed().filter_map(|witness| self.answers.get(&witness.peer.id));
             let ripe = answers.filter(|answer| self.ticks >= answer.first_tick + wait);
             return 2 * ripe.count() > needed().count();
@@ -162,7 +165,7 @@ impl WitnessState {
         // Nobody can confirm it. A whole group must start all the same, but a few survivors need their operator again.
         let lost = || view.members.iter().filter(|member| member.is_lost());
         let is_allowed = lost().count() <= view.slack();
-        is_allowed && self.ticks > TICKS_FOR_OBJECTIONS
+        is_allowed && self.ticks > wait
     }
 
     /// Whether the witness has a milestone with at least this count.

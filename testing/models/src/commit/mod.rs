@@ -47,6 +47,9 @@ pub struct Commit {
     /// Whether a commit may be retained, and then forgotten before the other segment has applied it.
     #[arg(long)]
     pub retention: bool,
+    /// Whether a promise may be logged without being given, and its ballot be used again in a later view.
+    #[arg(long)]
+    pub early_promises: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -70,6 +73,7 @@ pub enum Flaw {
     CloseWhenOneRetains,
     ForgottenFromOne,
     KeepOwnProposal,
+    KeepBallotAfterProposing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -141,6 +145,8 @@ pub enum Action {
     GiveUp,
     Ask { recovery: u8, manager: u8 },
     Advance { recovery: u8 },
+    LogPromise { recovery: u8, manager: u8 },
+    KeepBallot { recovery: u8 },
     Seal { manager: u8 },
     Inherit { source: u8 },
     InheritOnReturn { source: u8 },
@@ -189,6 +195,10 @@ impl Model for Commit {
             actions.extend((0..MANAGERS).map(|manager| Action::Bundle { manager }));
         }
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
+        for recovery in recoveries().filter(|_| self.early_promises) {
+            actions.push(Action::KeepBallot { recovery });
+            actions.extend((0..MANAGERS).map(|manager| Action::LogPromise { recovery, manager }));
+        }
         for manager in 0..MANAGERS + u8::from(self.handoff) {
             actions.extend((0..=self.last_epoch()).map(|epoch| Action::Relay { manager, epoch }));
             actions.extend(recoveries().map(|recovery| Action::Ask { recovery, manager }));

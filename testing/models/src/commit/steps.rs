@@ -102,6 +102,18 @@ impl Commit {
                 let recovery = &mut state.recoveries[usize::from(recovery)];
                 *recovery = recovery.advance()?;
             }
+            Action::LogPromise { recovery, manager } => {
+                state.manager_mut(manager).record.promise(recovery + 1)?;
+            }
+            Action::KeepBallot { recovery } => {
+                let recovery = &mut state.recoveries[usize::from(recovery)];
+                demand(match recovery {
+                    Recovery::Promise { .. } => true,
+                    Recovery::Accept { .. } => self.has(Flaw::KeepBallotAfterProposing),
+                    _ => false,
+                })?;
+                *recovery = Recovery::Idle;
+            }
             Action::Seal { manager } => {
                 let epoch = state.manager(manager).epoch;
                 demand(epoch == 0 || epoch < self.last_epoch() && self.has_caught_up(state))?;

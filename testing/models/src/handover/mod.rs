@@ -33,7 +33,7 @@ pub struct Handover {
     /// Whether a catch-up may end in a later view than it began in.
     #[arg(long)]
     pub slow_catch_ups: bool,
-    /// Whether a member that has restarted serves as a source before its adoption of the view is synced.
+    /// Whether a node that has not caught up in its run serves as a source before its adoption of the view is synced.
     #[arg(long)]
     pub unsynced_views: bool,
     #[arg(long)]
@@ -340,7 +340,7 @@ impl Model for Handover {
             }
             Action::Adopt { node, epoch } => {
                 let disk = next.node_mut(node);
-                if self.unsynced_views && !disk.fresh && disk.replica_id.is_some() {
+                if self.unsynced_views && !disk.fresh {
                     disk.on_disk.get_or_insert((disk.epoch, disk.has_kept_everything));
                 }
                 self.adopt(&mut next, node, epoch)

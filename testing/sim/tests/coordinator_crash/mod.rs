@@ -1,6 +1,7 @@
 //! A commit across two segments loses its coordinator after each of its steps in turn. Within ten
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
+mod blackouts;
 mod crowds;
 mod direct;
 mod duels;

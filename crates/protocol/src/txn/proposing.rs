@@ -1,6 +1,6 @@
 //! Proposes a transaction's votes to its managers at ballot 0, which needs no phase 1.
 //!
-//! That ballot belongs to the coordinator, unless the transaction names a sequencer.
+//! That ballot belongs to the coordinator, unless the transaction names a sequencer or a deputy.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -42,6 +42,7 @@ impl Proposing {
                     id: self.id,
                     ballot: Ballot::default(),
                     votes: self.votes.clone(),
+                    is_from_deputy: false,
                 };
                 let timeout = cx.io.tuning.commit_timeout;
                 let reserves = std::mem::take(&mut self.reserves);
@@ -53,7 +54,7 @@ impl Proposing {
                 continue;
             };
             let polled = call.poll_majority(cx);
-            if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes)) {
+            if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes(_))) {
                 return Poll::Ready(Err(Refused));
             }
             if ready!(polled).is_ok() {

@@ -1,6 +1,6 @@
 //! A sequencer's part in a commit: it gives the stamp, proposes it to the managers, and tells the coordinator the outcome.
 //!
-//! Every hot commit of the ring comes here, so the votes do not. The managers get them from the coordinator, and the
+//! Every hot commit of the ring comes here, so the votes do not. The managers get them from whoever has collected them, and the
 //! sequencer names them by their digest, in one list for all the transactions that it has stamped in a moment.
 
 use std::sync::Arc;
@@ -25,12 +25,13 @@ struct Stamped {
     anchor: Key,
     key_metas: Vec<KeyMeta>,
     coordinator: Caller,
+    is_from_deputy: bool,
 }
 
 impl Stamped {
     fn commit(self, io: &mut Io, stamps: &mut Stamps) {
         let Stamp { id, at, .. } = self.stamp;
-        io.reply(self.coordinator, Reply::Committed(at));
+        io.reply(self.coordinator, Reply::Committed(at, self.is_from_deputy.then(|| self.key_metas.clone())));
         stamps.note_commit(io, id, Decision::Commit { at, key_metas: self.key_metas });
     }
 
@@ -54,6 +55,7 @@ impl StampQueue {
         io: &mut Io,
         stamps: &mut Stamps,
         coordinator: Caller,
+        is_from_deputy: bool,
         request: StampRequest,
     ) {
         let StampRequest { sequencer, id, anchor, highest_vote, digest, key_metas } = request;
@@ -64,7 +66,8 @@ impl StampQueue {
             return io.reply(coordinator, Reply::NotServing);
         };
         io.count(Event::StampGiven);
-        self.waiting.push(Stamped { stamp: Stamp { id, at, digest }, anchor, key_metas, coordinator });
+        let stamp = Stamp { id, at, digest };
+        self.waiting.push(Stamped { stamp, anchor, key_metas, coordinator, is_from_deputy });
     }
 
     pub fn next_due(&self) -> Instant {

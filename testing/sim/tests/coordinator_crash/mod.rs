@@ -2,7 +2,7 @@
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
 mod crowds;
-mod direct;
+mod deputy;
 mod duels;
 mod many_segments;
 mod sequencer;
@@ -58,18 +58,19 @@ struct Manner {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Form {
     /// The coordinator has only the views that it happens to remember.
-    Direct,
+    Deputed,
     /// It has just read the keys.
-    DirectAfterReading,
+    DeputedAfterReading,
     Relayed,
     Stamped,
+    StampedForDeputy,
 }
 
 impl Manner {
     fn each() -> impl Iterator<Item = Self> {
         use Form::*;
         let forms =
-            [(THREE_SITES, Direct), (THREE_SITES, Relayed), (THREE_SITES, Stamped), (ONE_SITE, Stamped)];
+            [(THREE_SITES, Deputed), (THREE_SITES, Relayed), (THREE_SITES, Stamped), (ONE_SITE, Stamped)];
         forms
             .into_iter()
             .flat_map(|(sites, form)| [false, true].map(|is_blind| Self { sites, form, is_blind }))
@@ -106,7 +107,7 @@ fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2])
     (ring, groups.map(|group| group.machines()))
 }
 
-/// A node may remember a view from before the ring settled. Its voters then vote against, and the votes are relayed.
+/// A node may remember a view from before the ring settled. Its deputy then gives the transaction back, and the votes are relayed.
 fn has_old_view(ring: &Scenario, coordinator: MachineId, key: &'static str) -> bool {
     let cached = ring.node(coordinator).and_then(|node| node.cached_epoch(&key.into()));
     cached.is_some_and(|epoch| epoch < Topology::of(ring).group_of(key).epoch)
@@ -156,10 +157,17 @@ impl Commit {
     fn begin(coordinator: MachineId, manner: Manner) -> Self {
         let (mut ring, _) = ring_with_keys_apart(manner.sites);
         match manner.form {
-            Form::Direct => {}
-            Form::DirectAfterReading => learn_views(&mut ring, coordinator),
-            Form::Relayed => ring.retune(|tuning| tuning.max_direct_writes = 0),
-            Form::Stamped => heat_up(&mut ring, coordinator),
+            Form::Deputed => {}
+            Form::DeputedAfterReading => learn_views(&mut ring, coordinator),
+            Form::Relayed => ring.retune(|tuning| tuning.max_deputed_writes = 0),
+            Form::Stamped => {
+                heat_up(&mut ring, coordinator);
+                ring.retune(|tuning| tuning.max_deputed_writes = 0);
+            }
+            Form::StampedForDeputy => {
+                learn_views(&mut ring, coordinator);
+                heat_up(&mut ring, coordinator);
+            }
         }
         let mut request = write_both("new");
         request.success.extend((!manner.is_blind).then(|| get("b")));
@@ -225,17 +233,22 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
     let knows_views = !KEYS.iter().any(|key| has_old_view(&undisturbed.ring, coordinator, key));
     let steps = undisturbed.by_ref().count();
     let was = |event| undisturbed.ring.events().get(event) > before.get(event);
-    assert_eq!(was(Event::CommitStamped), manner.form == Form::Stamped, "{manner:?}");
-    if manner.form == Form::Direct && !knows_views {
+    assert_eq!(
+        was(Event::CommitStamped),
+        matches!(manner.form, Form::Stamped | Form::StampedForDeputy),
+        "{manner:?}"
+    );
+    if manner.form == Form::Deputed && !knows_views {
         survive_every_step(
             coordinator,
-            Manner { form: Form::DirectAfterReading, ..manner },
+            Manner { form: Form::DeputedAfterReading, ..manner },
             co_victims,
             tries,
         );
     } else {
-        let is_direct = matches!(manner.form, Form::Direct | Form::DirectAfterReading);
-        assert_eq!(was(Event::CommitDirect), is_direct, "{manner:?}");
+        let has_deputy =
+            matches!(manner.form, Form::Deputed | Form::DeputedAfterReading | Form::StampedForDeputy);
+        assert_eq!(was(Event::CommitDeputed), has_deputy, "{manner:?}");
     }
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 

@@ -18,7 +18,7 @@ use crate::quorum::{Context, SequencerCall};
 use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Instant, NodeId, Sender, Timestamp, trace};
 use crate::wire::{
-    CallId, Decision, KeyMeta, KeyMetas, Mandate, Message, Prepare, Reply, SiteDigest, TxnId, View,
+    CallId, Decision, KeyMeta, KeyMetas, Mandate, Member, Message, Prepare, Reply, SiteDigest, TxnId, View,
 };
 
 pub(crate) enum DeputedEnd {
@@ -63,16 +63,20 @@ impl DeputedCommit {
         let is_unfit = |(tile, Prepare { part, .. }): &(Tile, _)| {
             !part.ranges.is_empty() || part.only_reads() || cx.is_overloaded(&tile.view)
         };
+        let writes: usize = parts.iter().map(|(_, prepare)| prepare.part.writes.len()).sum();
+        if writes > cx.io.tuning.max_deputed_writes || parts.iter().any(is_unfit) {
+            return None;
+        }
+        if cx.io.tuning.deputes_anybody {
+            return Some(run_of(&managers.members[rotation(*id) % managers.members.len()]));
+        }
         if managers.members.iter().all(|member| member.location.site == *here)
             || stamper.is_some() && cx.io.appointments.best?.site == SiteDigest::of(here)
-            || parts.iter().map(|(_, it)| it.part.writes.len()).sum::<usize>()
-                > cx.io.tuning.max_deputed_writes
-            || parts.iter().any(is_unfit)
         {
             return None;
         }
         let nearest = parts.iter().flat_map(|(Tile { view, .. }, _)| {
-            cx.nearest_first(view, (id.nonce >> 48) as usize).into_iter().take(view.majority())
+            cx.nearest_first(view, rotation(*id)).into_iter().take(view.majority())
         });
         let far = Vec::from_iter(nearest.filter(|member| member.location.site != *here));
         let is_busy = |node| managers.member(node).is_some() || stamper.is_some_and(|it| it.peer.id == node);
@@ -80,7 +84,7 @@ impl DeputedCommit {
         let is_fit = far.iter().all(|it| it.location.site == deputy.location.site && !cx.avoids(it.peer.id))
             && !cx.peers.detector.last_heard_another_run(deputy)
             && !(stamper.is_some() && is_busy(deputy.peer.id));
-        is_fit.then_some(Sender { peer: deputy.peer, incarnation: deputy.incarnation })
+        is_fit.then_some(run_of(deputy))
     }
 
     pub fn begin(cx: &mut Context, mut attempt: Attempt, deputy: Sender, key_metas: KeyMetas) -> Self {
@@ -94,7 +98,7 @@ impl DeputedCommit {
             scopes: attempt.parts.iter().map(|(_, prepare)| prepare.part.scope.clone()).collect(),
             majority: view.majority(),
             anchor: view.name_at(anchor),
-            managers: cx.nearest_first(view, (id.nonce >> 48) as usize).iter().map(|it| it.peer).collect(),
+            managers: cx.nearest_first(view, rotation(*id)).iter().map(|it| it.peer).collect(),
             stamper: *stamper,
             key_metas,
         });
@@ -275,4 +279,12 @@ impl DeputedCommit {
             _ => self.locking.abort(cx),
         }
     }
+}
+
+fn rotation(id: TxnId) -> usize {
+    (id.nonce >> 48) as usize
+}
+
+fn run_of(member: &Member) -> Sender {
+    Sender { peer: member.peer, incarnation: member.incarnation }
 }

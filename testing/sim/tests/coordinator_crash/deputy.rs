@@ -12,8 +12,8 @@ use torc_sim::script::{PROMISE, SECOND, get, heal, lose, put, read, write};
 use torc_sim::{Envelope, Fate, MachineId, Scenario};
 
 use super::{
-    AFTERMATH, Delivery, Form, Manner, THREE_SITES, has_old_view, heat_up, learn_views, outsider, resolves,
-    ring_with_keys_apart, survive_every_step, write_both,
+    AFTERMATH, Delivery, Form, MANY_NODES, Manner, THREE_SITES, has_old_view, heat_up, learn_views, outsider,
+    resolves, ring_of, ring_with_keys_apart, survive_every_step, write_both,
 };
 
 /// Time enough for the prepares to arrive, but not for a recovery.
@@ -222,7 +222,7 @@ fn a_straggling_vote_changes_neither_the_outcome_nor_the_timestamp() {
 
 /// A ring in which a node at `site` takes stamps from site 0.
 fn ring_with_a_distant_writer(site: u8) -> (Scenario, MachineId) {
-    let (mut ring, _) = ring_with_keys_apart(THREE_SITES);
+    let (mut ring, _) = ring_of(MANY_NODES, THREE_SITES);
     let coordinator = ring.running().into_iter().find(|&node| ring.site(node) == site).expect("it has nodes");
     learn_views(&mut ring, coordinator);
     heat_up(&mut ring, coordinator);

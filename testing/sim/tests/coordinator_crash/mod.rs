@@ -20,6 +20,8 @@ use torc_sim::{CallId, Layout, MachineId, Scenario, Topology, Turn};
 const PROMISE: Duration = Duration::from_secs(10);
 /// One more than two groups can occupy, so that some node belongs to neither.
 const NODES: usize = 11;
+/// No manager is the deputy of a stamped commit, so its two groups must differ.
+const MANY_NODES: usize = 18;
 const KEYS: [&str; 2] = ["a", "z"];
 /// A coordinator still has the decision to spread after it has answered.
 const AFTERMATH: Duration = Duration::from_millis(500);
@@ -92,9 +94,13 @@ fn write_both(tag: &str) -> Request {
 
 /// Returns the ring, and the replicas of each key. Timings are the defaults; only sizes are small.
 fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]) {
+    ring_of(NODES, sites)
+}
+
+fn ring_of(nodes: usize, sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]) {
     let tuning =
         Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(NODES, 5) }, tuning);
+    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(nodes, 5) }, tuning);
     let deadline = ring.now() + PROMISE;
     let filler =
         |attempt| Request::of((0..48).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))));
@@ -155,7 +161,8 @@ struct Commit {
 
 impl Commit {
     fn begin(coordinator: MachineId, manner: Manner) -> Self {
-        let (mut ring, _) = ring_with_keys_apart(manner.sites);
+        let nodes = if manner.form == Form::StampedForDeputy { MANY_NODES } else { NODES };
+        let (mut ring, _) = ring_of(nodes, manner.sites);
         match manner.form {
             Form::Deputed => {}
             Form::DeputedAfterReading => learn_views(&mut ring, coordinator),

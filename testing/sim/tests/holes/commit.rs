@@ -1,7 +1,7 @@
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_protocol::{ReplyKind, RequestKind};
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
@@ -210,15 +210,20 @@ fn a_deputy_frees_a_healthy_key_although_the_anchor_has_just_been_lost() {
         let (mut ring, [healthy, lost], coordinator) = ring_with_groups_apart(true);
         read(&mut ring, coordinator, Span::new("a", "zz"));
         lost.iter().for_each(|&member| ring.pause(member));
-        let before = ring.events().get(Event::DeputyGaveBack);
         // The coordinator draws the anchor.
         for client in 1..9 {
             let halves =
                 ["a", "z"].map(|half| put(&format!("{half}{client}"), format!("{half} of {client}")));
             ring.submit(coordinator, client, Request::of(halves), timeout);
         }
+        let deadline = ring.now() + timeout;
+        loop {
+            let turn = ring.step(deadline).expect("the script has missed the deputy");
+            if ring.sent_in(&turn).any(|packet| packet.carries(MessageKind::Mandate)) {
+                break;
+            }
+        }
         ring.run_for(PROMISE);
-        assert!(ring.events().get(Event::DeputyGaveBack) > before, "the script has missed the deputy");
         assert!(read(&mut ring, healthy[0], Span::new("a", "b")).is_empty());
     }
 }

@@ -80,11 +80,15 @@ impl DeputedCommit {
         });
         let far = Vec::from_iter(nearest.filter(|member| member.location.site != *here));
         let is_busy = |node| managers.member(node).is_some() || stamper.is_some_and(|it| it.peer.id == node);
-        let deputy = far.iter().min_by_key(|member| is_busy(member.peer.id))?;
-        let is_fit = far.iter().all(|it| it.location.site == deputy.location.site && !cx.avoids(it.peer.id))
-            && !cx.peers.detector.last_heard_another_run(deputy)
-            && !(stamper.is_some() && is_busy(deputy.peer.id));
-        is_fit.then_some(run_of(deputy))
+        let site = &far.first()?.location.site;
+        let is_fit = |it: &&Member| {
+            it.location.site == *site
+                && !cx.avoids(it.peer.id)
+                && !cx.peers.detector.last_heard_another_run(it)
+        };
+        let members = far.iter().copied().chain(parts.iter().flat_map(|(tile, _)| &tile.view.members));
+        let deputy = members.filter(is_fit).min_by_key(|member| is_busy(member.peer.id))?;
+        (far.iter().all(is_fit) && !(stamper.is_some() && is_busy(deputy.peer.id))).then(|| run_of(deputy))
     }
 
     pub fn begin(cx: &mut Context, mut attempt: Attempt, deputy: Sender, key_metas: KeyMetas) -> Self {

@@ -33,8 +33,6 @@ fn a_majority_that_is_restored_from_files_waits_for_its_operator() {
     in_every_seed(|seed| {
         let Past { mut ring, members, copies } = Past::of(seed, Layout::even(5, 5), Tuning::default());
         members[3..].iter().for_each(|&member| ring.crash(member));
-        // The versions for the other two would still be on their way when those start again.
-        lose(&mut ring, |packet| packet.carries(torc_protocol::RequestKind::ApplyVersions));
         write_key(&mut ring, members[0], "second");
         for (&member, copy) in members[..3].iter().zip(copies) {
             ring.roll_back(member, copy);

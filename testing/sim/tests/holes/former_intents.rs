@@ -43,11 +43,7 @@ fn is_released_amid_changes_of_view(planted_bug: Option<Bug>) -> bool {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning { planted_bug, ..small_and_forgetful() });
     ring.settle();
     let [holder, coordinator, restarter] = [0, 1, 2].map(MachineId);
-    // Only a majority locks, and the holder has to be in it.
-    lose(&mut ring, move |it| {
-        it.to == holder && it.carries(RequestKind::Decide)
-            || it.to > restarter && it.carries(RequestKind::Prepare)
-    });
+    lose(&mut ring, move |it| it.to == holder && it.carries(RequestKind::Decide));
     ring.submit(coordinator, 0, Request::of([put("k", "k")]), PROMISE);
     let intents = move |ring: &Scenario| ring.report(holder).map_or(0, |report| report.intents);
     assert!(ring.step_until(PROMISE, |ring| intents(ring) > 0));

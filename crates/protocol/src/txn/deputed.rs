@@ -145,7 +145,13 @@ impl DeputedCommit {
                 Stage::Locking => {
                     self.locked = Some(ready!(self.locking.advance(cx, &Uploads::default())));
                     let timeout = cx.peers.detector.timeout(cx.io.now, self.deputy.peer.id);
-                    Stage::Waiting(cx.io.now + timeout + 2 * cx.io.disk.last_wait)
+                    // To ask for the stamp needlessly costs far less than a recovery.
+                    let patience = if stamper.is_some() && matches!(self.locked, Some(Ok(_))) {
+                        timeout / 3
+                    } else {
+                        timeout
+                    };
+                    Stage::Waiting(cx.io.now + patience + 2 * cx.io.disk.last_wait)
                 }
                 _ if self.is_given_back && !self.has_asked_for_stamp => {
                     return Poll::Ready(self.take_back(cx));

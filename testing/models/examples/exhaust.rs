@@ -16,7 +16,6 @@ use torc_models::era::plan::Plan;
 use torc_models::era::repeat::Repeat;
 use torc_models::era::seals::Seals;
 use torc_models::expiry::Expiry;
-use torc_models::grants::Grants;
 use torc_models::handover::Handover;
 use torc_models::mending::Mending;
 use torc_models::read_locks::ReadLocks;
@@ -40,8 +39,6 @@ enum Command {
     Descent(Descent),
     Waking(Waking),
     Handover(Handover),
-    /// A deputy may collect its votes from another majority than the coordinator hears.
-    Grants(Grants),
     Commit(Commit),
     RollCall(RollCall),
     EraSeals(Seals),
@@ -89,7 +86,6 @@ fn main() -> ExitCode {
         Command::Descent(model) => exhaust(model),
         Command::Waking(model) => exhaust(model),
         Command::Handover(model) => exhaust(model),
-        Command::Grants(model) => exhaust(model),
         Command::Commit(model) => exhaust(model),
         Command::RollCall(model) => exhaust(model),
         Command::EraRepeat(model) => exhaust(model),

@@ -6,8 +6,7 @@
 //! - [`waking`]: nor does a majority that is restored with its memory, and writes in a view that has ended;
 //! - [`handover`]: given one line, an acknowledged write is seen in every later view, and kills leave no group stuck;
 //! - [`commit`]: a transaction has one outcome, through recovery, a manager's handoff and forgetting;
-//! - [`grants`]: a deputy may collect its votes from another majority than the coordinator hears;
-//! - [`roll_call`]: a transaction keeps its outcome when old disks and former managers take part in catch-ups;
+//! - [`roll_call`]: it keeps that outcome when old disks and former managers take part in catch-ups;
 //! - [`vacancy`]: so it does, and no deleted key comes back, when garbage is collected without a member that stays away;
 //! - [`mending`]: a replica that has lost a key to damage must fetch it, and its intents, from a majority of sound ones;
 //! - [`read_locks`]: a transaction may release its read locks before its outcome is known, but not before it has all its locks;
@@ -45,7 +44,6 @@ pub mod descent;
 pub mod drops;
 pub mod era;
 pub mod expiry;
-pub mod grants;
 pub mod handover;
 pub mod mending;
 pub mod read_locks;

@@ -31,8 +31,8 @@ pub enum Flaw {
     MarkNotInherited,
     /// The coordinator releases the lock although a sequencer chooses the timestamp.
     ReleaseOfStamped,
-    /// It does so although a deputy collects the votes, perhaps from another majority than it has heard.
-    ReleaseBesideDeputy,
+    /// It does so although the managers collect the votes, perhaps from another majority than it has heard.
+    ReleaseOfDirect,
     /// The segment releases the lock by itself, and marks a timestamp above which the transaction may not commit.
     ReleaseByUpperBound,
 }
@@ -121,7 +121,7 @@ impl ReadLocks {
                 let at = state.timestamp()?;
                 state.proposed = match self.flaw {
                     Some(Flaw::ReleaseOfStamped) => Some(at + 1),
-                    Some(Flaw::ReleaseBesideDeputy) => state.votes.into_iter().chain([Some(at)]).max()?,
+                    Some(Flaw::ReleaseOfDirect) => state.votes.into_iter().chain([Some(at)]).max()?,
                     _ => Some(at),
                 };
             }

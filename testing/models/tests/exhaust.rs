@@ -14,7 +14,6 @@ use torc_models::era::plan::{self, Plan};
 use torc_models::era::repeat::{self, Repeat};
 use torc_models::era::seals::{self, Seals};
 use torc_models::expiry::{self, Expiry};
-use torc_models::grants::{self, Grants};
 use torc_models::handover::{self, Handover};
 use torc_models::mending::{self, Mending};
 use torc_models::read_locks::{self, ReadLocks};
@@ -229,7 +228,7 @@ fn a_write_survives_a_seat_that_passes_from_successor_to_successor() {
 const PLAIN: Commit = Commit {
     recoveries: 1,
     stamped: false,
-    deputy: false,
+    direct: false,
     handoff: false,
     returning: false,
     forgetting: false,
@@ -308,47 +307,14 @@ fn stamped_votes_have_one_timestamp_whoever_proposes_them() {
 }
 
 #[test]
-fn a_deputys_votes_have_one_outcome_whoever_learns_it() {
+fn direct_votes_have_one_outcome_whoever_learns_it() {
     use commit::Flaw::*;
-    const DEPUTY: Commit = Commit { deputy: true, ..PLAIN };
-    let flaws = [
-        PassOnTwice,
-        PassOnAfterGivingBack,
-        GiveBackAfterPassingOn,
-        DeputyOutlivesItsRun,
-        DeputyWithoutFloor,
-        RelayBesideDeputy,
-        GiveUpBesideDeputy,
-    ];
-    check(&flaws, |flaw| exhaust(Commit { recoveries: 2, flaw, ..DEPUTY }));
-    check(&[InheritFromOne, CountAcrossViews], |flaw| exhaust(Commit { handoff: true, flaw, ..DEPUTY }));
-    check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..DEPUTY }));
-}
-
-#[test]
-fn a_deputy_and_its_coordinator_may_both_ask_for_the_stamp() {
-    use commit::Flaw::*;
-    const BOTH: Commit = Commit { deputy: true, stamped: true, ..PLAIN };
-    let flaws = [
-        ProposeTwice,
-        PassOnAfterGivingBack,
-        GiveBackAfterPassingOn,
-        DeputyOutlivesItsRun,
-        DeputyWithoutFloor,
-        GiveUpBesideDeputy,
-        GiveUpAfterAskingForStamp,
-    ];
-    check(&flaws, |flaw| exhaust(Commit { flaw, ..BOTH }));
-    check(&[CountAcrossViews], |flaw| exhaust(Commit { handoff: true, flaw, ..BOTH }));
-    check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..BOTH }));
-}
-
-#[test]
-fn a_deputy_may_count_any_majority_of_one_view() {
-    use grants::Flaw::*;
-    let flaws = [GrantsAcrossViews, GrantCountsTwice, GrantBeforeSync, RootIsNoPart, OwnVotesWithAnyStamp];
-    check(&flaws, |flaw| exhaust(Grants { conditional: false, flaw }));
-    check(&[AbortOnFalseCondition], |flaw| exhaust(Grants { conditional: true, flaw }));
+    const DIRECT: Commit = Commit { direct: true, ..PLAIN };
+    let flaws =
+        [VoteTwice, VoteAfterRefusing, BundleOfSomeVotes, RelayWithoutVoteAgainst, GiveUpWithoutVoteAgainst];
+    check(&flaws, |flaw| exhaust(Commit { recoveries: 2, flaw, ..DIRECT }));
+    check(&[InheritFromOne], |flaw| exhaust(Commit { handoff: true, flaw, ..DIRECT }));
+    check(&[ForgetWithoutFloor], |flaw| exhaust(Commit { forgetting: true, flaw, ..DIRECT }));
 }
 
 #[test]
@@ -527,7 +493,7 @@ fn read_locks_can_go_once_every_lock_is_held_and_the_timestamp_is_fixed() {
         MarkNotLogged,
         MarkNotInherited,
         ReleaseOfStamped,
-        ReleaseBesideDeputy,
+        ReleaseOfDirect,
         ReleaseByUpperBound,
     ];
     check(&flaws, |flaw| exhaust(ReadLocks { flaw }));

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use torc_checker::{Read, Request, Revision, Span, Step};
+use torc_protocol::Kind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::LossKind;
 use torc_protocol::events::Event;
-use torc_protocol::{Kind, MessageKind, RequestKind};
 
 use crate::scenario::Scenario;
 pub use crate::world::Operator;
@@ -53,7 +53,7 @@ pub fn small_and_forgetful() -> Tuning {
 
 /// Every commit's votes pass through its coordinator, even those of a plain put.
 pub fn always_relaying() -> Tuning {
-    Tuning { max_deputed_writes: 0, ..Tuning::default() }
+    Tuning { max_direct_writes: 0, ..Tuning::default() }
 }
 
 /// More than one segment may hold, between the keys `a` and `z`.
@@ -81,11 +81,6 @@ pub fn run_until(ring: &mut Scenario, event: Event) {
 
 pub fn carries_any(envelope: &Envelope, kinds: &[impl Into<Kind> + Copy]) -> bool {
     kinds.iter().any(|&kind| envelope.carries(kind))
-}
-
-/// Whether it has a prepare, or the mandate that goes to a deputy together with the prepares.
-pub fn begins_a_commit(envelope: &Envelope) -> bool {
-    envelope.carries(RequestKind::Prepare) || envelope.carries(MessageKind::Mandate)
 }
 
 pub fn lose(ring: &mut World, is_lost: impl Fn(&Envelope) -> bool + 'static) {

@@ -29,7 +29,8 @@ fn a_ring_with_nothing_in_memory_serves_reads_and_writes() {
 #[test]
 fn a_decision_does_not_overtake_its_waiting_prepare() {
     let mut ring = ring_of_five();
-    ring.retune(|tuning| tuning.max_deputed_writes = 0);
+    // A direct commit would not be decided without the laggard.
+    ring.retune(|tuning| tuning.max_direct_writes = 0);
     let laggard = MachineId(4);
     ring.empty_cache(laggard);
     ring.hang_disk(laggard, SECOND / 5);

@@ -473,7 +473,7 @@ fn stays_listed(bug: Option<Bug>) -> bool {
 #[test]
 fn a_plain_put_takes_its_key_from_a_lease_although_it_has_not_read_it() {
     assert!(!stays_listed(None));
-    assert!(stays_listed(Some(Bug::DeputyKeepsAttachment)));
+    assert!(stays_listed(Some(Bug::DirectPutKeepsAttachment)));
 }
 
 #[test]

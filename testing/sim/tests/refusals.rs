@@ -17,7 +17,7 @@ fn ring(tuning: Tuning) -> Scenario {
 #[test]
 fn a_node_that_is_cut_off_counts_each_request_once() {
     use RefusalReason::*;
-    // A put with a deputy can commit without its coordinator, once its prepares have left.
+    // A direct put can commit without its coordinator, once its prepares have left.
     let forms = [
         (always_relaying(), vec![(MaxRequests, 2), (Deadline, 3)]),
         (Tuning::default(), vec![(MaxRequests, 2), (Deadline, 2), (OutcomeUnknown, 1)]),

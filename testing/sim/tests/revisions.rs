@@ -53,7 +53,7 @@ fn crowd_under_faults(seed: u64, bug: Option<Bug>) -> Result<Events, String> {
 #[test]
 fn writers_of_one_segment_never_tie_whatever_fails() {
     let events: Vec<_> = (0..4).into_par_iter().map(|seed| crowd_under_faults(seed, None).unwrap()).collect();
-    for event in [Event::ResidueTaken, Event::CommitDeputed] {
+    for event in [Event::ResidueTaken, Event::CommitDirect] {
         assert!(events.iter().any(|events| events.get(event) > 0), "no run has reached {event:?}");
     }
 }

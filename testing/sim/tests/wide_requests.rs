@@ -177,7 +177,8 @@ fn thousands_of_different_wide_watches_begin_within_a_second() {
 fn a_watch_that_begins_in_a_crowd_does_not_depend_on_the_segments_of_others() {
     let (mut ring, _) = ring_of_many_segments();
     // A writer that stays undecided keeps every watch of its key from beginning.
-    let deciding = [RequestKind::PromiseVotes, RequestKind::AcceptVotes, RequestKind::Decide];
+    let deciding =
+        [RequestKind::DirectVote, RequestKind::PromiseVotes, RequestKind::AcceptVotes, RequestKind::Decide];
     ring.intercept(move |envelope| {
         if deciding.iter().any(|&kind| envelope.carries(kind)) { Fate::Drop } else { Fate::Deliver }
     });

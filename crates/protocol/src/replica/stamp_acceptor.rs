@@ -12,11 +12,11 @@ use super::state::Replica;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::types::Key;
-use crate::wire::{Acceptance, Ballot, Caller, Listener, Reply, Stamp, TxnId, ViewRef, Votes};
+use crate::wire::{Acceptance, Ballot, Caller, Reply, Stamp, TxnId, ViewRef, Votes};
 
 impl Server {
-    pub fn on_votes(&mut self, io: &mut Io, id: TxnId, anchor: Key, votes: Arc<Votes>, listener: Listener) {
-        for list in self.stamped_votes.add_votes(id, (anchor, votes, listener)) {
+    pub fn on_votes(&mut self, io: &mut Io, id: TxnId, anchor: Key, votes: Arc<Votes>) {
+        for list in self.stamped_votes.add_votes(id, anchor, votes) {
             self.accept_list(io, list);
         }
     }
@@ -34,14 +34,9 @@ impl Server {
         };
         for (stamp, acceptance) in &mut list.stamps {
             if *acceptance == Acceptance::VotesMissing
-                && let Some((anchor, votes, listener)) = stamped_votes.take_value(manager, *stamp)
+                && let Some((anchor, votes)) = stamped_votes.take_value(manager, *stamp)
             {
-                *acceptance = accept(io, replica, participant, manager, stamp.id, &anchor, votes.clone());
-                if let (Acceptance::Accepted, Some((coordinator, view))) = (*acceptance, listener)
-                    && view == replica.view.id()
-                {
-                    io.reply_synced(coordinator, Reply::AcceptedVotes(Some(votes.decision())));
-                }
+                *acceptance = accept(io, replica, participant, manager, stamp.id, &anchor, votes);
             }
         }
         stamped_votes.answer_or_keep(io, list);
@@ -63,7 +58,7 @@ fn accept(
     }
     participant.mark(io, votes.passed(id));
     let reply = manager.on_ballot(io, replica, id, anchor, Ballot::default(), Some(votes.clone()));
-    if !matches!(reply, Reply::AcceptedVotes(_)) {
+    if !matches!(reply, Reply::AcceptedVotes) {
         return Acceptance::Refused;
     }
     participant.note_acceptance(&replica.view, id, votes.decision());

@@ -9,20 +9,17 @@ use std::time::Duration;
 use super::txn_manager::TxnManager;
 use crate::io::Io;
 use crate::types::{Event, Instant, Key, Timestamp, encoded_size};
-use crate::wire::{Acceptance, Caller, Listener, Reply, Stamp, TxnId, ViewRef, Votes, VotesDigest};
+use crate::wire::{Acceptance, Caller, Reply, Stamp, TxnId, ViewRef, Votes, VotesDigest};
 
 /// Votes and stamps take about equally long to come. The answer to a list waits this long for the last votes.
 const WAIT_FOR_VOTES: Duration = Duration::from_millis(4);
 const MAX_WAITING_LISTS: usize = 1024;
 const MAX_VOTE_BYTES: usize = 32 << 20;
 
-/// Votes, with their anchor.
-type Held = (Key, Arc<Votes>, Listener);
-
 #[derive(Debug, Default)]
 pub(crate) struct StampedVotes {
-    /// The votes that wait for their stamps.
-    unstamped: BTreeMap<(TxnId, VotesDigest), Held>,
+    /// The votes that wait for their stamps, with their anchors.
+    unstamped: BTreeMap<(TxnId, VotesDigest), (Key, Arc<Votes>)>,
     bytes: usize,
     /// The lists that wait for some votes.
     lists: Vec<List>,
@@ -57,11 +54,12 @@ impl List {
 
 impl StampedVotes {
     /// Returns the lists that have been waiting for the transaction.
-    pub(super) fn add_votes(&mut self, id: TxnId, held: Held) -> Vec<List> {
+    pub(super) fn add_votes(&mut self, id: TxnId, anchor: Key, votes: Arc<Votes>) -> Vec<List> {
         if self.bytes >= MAX_VOTE_BYTES {
             return Vec::new();
         }
-        self.unstamped.entry((id, held.1.digest(&held.0))).or_insert_with(|| {
+        self.unstamped.entry((id, votes.digest(&anchor))).or_insert_with(|| {
+            let held = (anchor, votes);
             self.bytes += encoded_size(&held);
             held
         });
@@ -101,15 +99,15 @@ impl StampedVotes {
     }
 
     /// The anchor, and the value that the stamp proposes.
-    pub(super) fn take_value(&mut self, manager: &TxnManager, stamp: Stamp) -> Option<Held> {
+    pub(super) fn take_value(&mut self, manager: &TxnManager, stamp: Stamp) -> Option<(Key, Arc<Votes>)> {
         if let Some(held) = self.unstamped.remove(&(stamp.id, stamp.digest)) {
             self.bytes -= encoded_size(&held);
-            return Some((held.0, Arc::new(Arc::unwrap_or_clone(held.1).stamped(stamp.at)), held.2));
+            return Some((held.0, Arc::new(Arc::unwrap_or_clone(held.1).stamped(stamp.at))));
         }
         // A list comes again if its answer was lost, or the view has changed.
         let (anchor, votes) = manager.accepted_votes(stamp.id)?;
         let is_the_same = votes.timestamp() == Some(stamp.at)
             && Votes::clone(votes).stamped(Timestamp::ZERO).digest(anchor) == stamp.digest;
-        is_the_same.then(|| (anchor.clone(), votes.clone(), None))
+        is_the_same.then(|| (anchor.clone(), votes.clone()))
     }
 }

@@ -204,7 +204,7 @@ mod tests {
             roots: Vec::new(),
             is_blind: true,
             stamper: None,
-            deputy: None,
+            voting: None,
         });
         let part = Unconfirmed::prepared_in(&prepare, &view_of(1), Bystanders::from_iter([peer.id]));
         let decision = Decision::Commit { at: Timestamp(1), key_metas: Vec::new() };

@@ -9,18 +9,15 @@ use std::task::{Poll, ready};
 
 use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
-use super::locking::Locked;
+use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
 use super::read_locks::ReadLocks;
 use super::recovery::TxnRecovery;
-use crate::io::Io;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
-use crate::types::{Bug, Event, Key, Peer, Sender, Timestamp};
-use crate::wire::{
-    Decision, KeyMeta, Listener, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Votes,
-};
+use crate::types::{Bug, Event, Key, Sender, Timestamp};
+use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -50,13 +47,20 @@ pub(crate) struct Commit {
 impl Commit {
     /// `key_metas` are in key order.
     pub fn begin(cx: &mut Context, locked: Locked, key_metas: &[KeyMeta]) -> Self {
-        let Prepare { id, anchor, stamper, .. } = &*locked.parts[0].prepare;
+        let parts = &locked.parts;
+        let Prepare { id, anchor, stamper, .. } = &*parts[0].prepare;
         let id = *id;
         let anchor = anchor.clone();
-        let votes = locked.votes(key_metas);
+        let vote = |part: &LockedPart| {
+            let scope = part.prepare.part.scope.clone();
+            let key_metas =
+                key_metas.iter().filter(|key_meta| scope.contains(&key_meta.key)).cloned().collect();
+            Vote { scope, at: part.proposal(), key_metas }
+        };
+        let votes = Votes(parts.iter().map(vote).collect());
         let votes = Arc::new(if stamper.is_some() { votes } else { votes.raised_to(id.residue()) });
         let stage = match *stamper {
-            Some(sequencer) => Stage::Stamping(ask_for_stamp(cx, sequencer, &locked, &votes)),
+            Some(sequencer) => stamping(cx, sequencer, id, &anchor, &locked, &votes),
             None => proposing(id, &anchor, &locked, &votes),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
@@ -68,12 +72,28 @@ impl Commit {
         if let Some(read_locks) = &mut self.read_locks {
             read_locks.advance(cx);
         }
-        let decision = ready!(self.decide(cx));
-        let concluded = conclude(&cx.io, self.id, &self.anchor, decision, self.locked.unconfirmed());
-        if let (Err(Failure::Aborted), _) = concluded {
-            self.locked.abort(&mut cx.io);
-        }
-        Poll::Ready(concluded)
+        let decision = match ready!(self.decide(cx)) {
+            Some(decision) => decision,
+            None if cx.io.planted(Bug::ForgottenMeansAborted) => Decision::Abort,
+            None => return Poll::Ready((Err(Failure::Forgotten), None)),
+        };
+        let outcome = match decision {
+            Decision::Commit { at, .. } => Ok(at),
+            Decision::Abort => {
+                self.locked.abort(&mut cx.io);
+                Err(Failure::Aborted)
+            }
+        };
+        let parts = if outcome.is_ok() {
+            let unconfirmed = |part: &LockedPart| {
+                Unconfirmed::prepared_in(&part.prepare, &part.view, part.bystanders.clone())
+            };
+            self.locked.parts.iter().map(unconfirmed).collect()
+        } else {
+            Vec::new()
+        };
+        let finisher = Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts);
+        Poll::Ready((outcome, Some(finisher)))
     }
 
     /// Gives up because the client has stopped waiting. The transaction may still commit.
@@ -100,7 +120,7 @@ impl Commit {
         loop {
             match &mut self.stage {
                 Stage::Stamping(call) => {
-                    if let Some(Reply::Committed(at, _)) = ready!(call.poll(cx)) {
+                    if let Some(Reply::Committed(at)) = ready!(call.poll(cx)) {
                         cx.io.count(Event::CommitStamped);
                         return Poll::Ready(Some(self.votes.commit_at(at)));
                     }
@@ -126,59 +146,29 @@ impl Commit {
     }
 }
 
-/// There is no decision if the managers have forgotten it. After an abort, the caller has to unlock.
-pub(super) fn conclude(
-    io: &Io,
-    id: TxnId,
-    anchor: &Key,
-    decision: Option<Decision>,
-    parts: Vec<Unconfirmed>,
-) -> (Result<Timestamp, Failure>, Option<Finisher>) {
-    let decision = decision.or(io.planted(Bug::ForgottenMeansAborted).then_some(Decision::Abort));
-    let (outcome, parts) = match decision {
-        Some(Decision::Commit { at, .. }) => (Ok(at), parts),
-        Some(Decision::Abort) => (Err(Failure::Aborted), Vec::new()),
-        None => (Err(Failure::Forgotten), Vec::new()),
-    };
-    (outcome, decision.map(|decision| Finisher::of_decided(io, id, anchor.clone(), decision, parts)))
-}
-
-pub(super) fn ask_for_stamp(
+fn stamping(
     cx: &mut Context,
     sequencer: Sender,
+    id: TxnId,
+    anchor: &Key,
     locked: &Locked,
     votes: &Votes,
-) -> SequencerCall {
-    let Prepare { id, anchor, .. } = &*locked.parts[0].prepare;
+) -> Stage {
     let managers = cx.peers.views.view_at(anchor).unwrap_or(&locked.part_with(anchor).view).clone();
-    let request =
-        leave_with_managers(cx, managers.peers().map(|it| (it, None)), sequencer, *id, anchor, votes);
-    SequencerCall::send(cx, sequencer, managers, |call| Message::Stamp { call, coordinator: None, request })
-}
-
-/// Sends them the votes, and returns what to ask of the sequencer.
-pub(crate) fn leave_with_managers(
-    cx: &mut Context,
-    managers: impl Iterator<Item = (Peer, Listener)>,
-    sequencer: Sender,
-    id: TxnId,
-    anchor: &Key,
-    votes: &Votes,
-) -> StampRequest {
     let unstamped = Arc::new(votes.clone().stamped(Timestamp::ZERO));
-    for (manager, listener) in managers {
-        let message =
-            Message::UnstampedVotes { id, anchor: anchor.clone(), votes: unstamped.clone(), listener };
-        cx.io.send(cx.peers.detector.locate(cx.io.now, manager), message);
+    for manager in managers.peers() {
+        let manager = cx.peers.detector.locate(cx.io.now, manager);
+        cx.io.send(manager, Message::UnstampedVotes { id, anchor: anchor.clone(), votes: unstamped.clone() });
     }
-    StampRequest {
+    let request = StampRequest {
         sequencer: sequencer.incarnation,
         id,
         anchor: anchor.clone(),
         highest_vote: votes.timestamp().unwrap_or_default(),
         digest: unstamped.digest(anchor),
         key_metas: votes.key_metas(),
-    }
+    };
+    Stage::Stamping(SequencerCall::send(cx, sequencer, managers, |call| Message::Stamp { call, request }))
 }
 
 fn proposing(id: TxnId, anchor: &Key, locked: &Locked, votes: &Arc<Votes>) -> Stage {

@@ -8,7 +8,6 @@ use std::task::{Poll, ready};
 use super::announcement::{Announcement, Unconfirmed};
 use super::read_locks::ReadLocks;
 use super::recovery::{Recovered, TxnRecovery};
-use super::withdrawal::Withdrawal;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
@@ -37,7 +36,6 @@ pub(crate) struct Finisher {
     anchor: Key,
     /// Only the coordinator knows of these.
     read_locks: Option<Box<ReadLocks>>,
-    withdrawal: Option<Box<Withdrawal>>,
     stage: Stage,
 }
 
@@ -47,17 +45,12 @@ impl Finisher {
             id,
             anchor: anchor.clone(),
             read_locks: None,
-            withdrawal: None,
             stage: Stage::Deciding(Box::new(TxnRecovery::new(id, anchor)), cause),
         }
     }
 
     pub(super) fn releasing(self, read_locks: Option<Box<ReadLocks>>) -> Self {
         Self { read_locks, ..self }
-    }
-
-    pub(super) fn withdrawing(self, withdrawal: Option<Box<Withdrawal>>) -> Self {
-        Self { withdrawal, ..self }
     }
 
     pub(super) fn of_decided(
@@ -67,8 +60,7 @@ impl Finisher {
         decision: Decision,
         parts: Vec<Unconfirmed>,
     ) -> Self {
-        let stage = Stage::announcing(io, id, decision, parts);
-        Self { id, anchor, read_locks: None, withdrawal: None, stage }
+        Self { id, anchor, read_locks: None, stage: Stage::announcing(io, id, decision, parts) }
     }
 
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server) -> Poll<()> {
@@ -81,20 +73,14 @@ impl Finisher {
                     if let Some(read_locks) = &mut self.read_locks {
                         read_locks.advance(cx);
                     }
-                    let recovered = match self.withdrawal.as_mut().map(|it| it.advance(&mut cx.io, id)) {
-                        Some(Poll::Ready(())) => Recovered::Decided(Default::default()),
-                        _ => ready!(recovery.advance(cx)),
-                    };
+                    let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, id, &self.anchor, &recovered, *cause);
                     if matches!(recovered, Recovered::Forgotten) && recovery.is_orphan {
                         log_orphan(&mut cx.io, server, id, &self.anchor);
                     }
-                    let Some((decision, mut parts)) = apply(&mut cx.io, server, id, recovered) else {
+                    let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
                         return Poll::Ready(());
                     };
-                    if let (Decision::Abort, Some(withdrawal)) = (&decision, &self.withdrawal) {
-                        parts = withdrawal.mandate.scopes.iter().map(Unconfirmed::without_writes).collect();
-                    }
                     Stage::announcing(&cx.io, id, decision, parts)
                 }
                 Stage::Announcing(announcement, retention) => {

@@ -1,6 +1,6 @@
 //! Proposes a transaction's votes to its managers at ballot 0, which needs no phase 1.
 //!
-//! That ballot belongs to the coordinator, unless the transaction names a sequencer or a deputy.
+//! That ballot belongs to the coordinator, unless the transaction names a sequencer.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -42,7 +42,6 @@ impl Proposing {
                     id: self.id,
                     ballot: Ballot::default(),
                     votes: self.votes.clone(),
-                    is_from_deputy: false,
                 };
                 let timeout = cx.io.tuning.commit_timeout;
                 let reserves = std::mem::take(&mut self.reserves);
@@ -54,7 +53,7 @@ impl Proposing {
                 continue;
             };
             let polled = call.poll_majority(cx);
-            if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes(_))) {
+            if call.replies().any(|reply| !matches!(reply, Reply::AcceptedVotes)) {
                 return Poll::Ready(Err(Refused));
             }
             if ready!(polled).is_ok() {

@@ -1,6 +1,6 @@
 //! A sequencer's part in a commit: it gives the stamp, proposes it to the managers, and tells the coordinator the outcome.
 //!
-//! Every hot commit of the ring comes here, so the votes do not. The managers get them from whoever has collected them, and the
+//! Every hot commit of the ring comes here, so the votes do not. The managers get them from the coordinator, and the
 //! sequencer names them by their digest, in one list for all the transactions that it has stamped in a moment.
 
 use std::sync::Arc;
@@ -25,13 +25,12 @@ struct Stamped {
     anchor: Key,
     key_metas: Vec<KeyMeta>,
     coordinator: Caller,
-    is_from_deputy: bool,
 }
 
 impl Stamped {
     fn commit(self, io: &mut Io, stamps: &mut Stamps) {
         let Stamp { id, at, .. } = self.stamp;
-        io.reply(self.coordinator, Reply::Committed(at, self.is_from_deputy.then(|| self.key_metas.clone())));
+        io.reply(self.coordinator, Reply::Committed(at));
         stamps.note_commit(io, id, Decision::Commit { at, key_metas: self.key_metas });
     }
 
@@ -55,7 +54,6 @@ impl StampQueue {
         io: &mut Io,
         stamps: &mut Stamps,
         coordinator: Caller,
-        is_from_deputy: bool,
         request: StampRequest,
     ) {
         let StampRequest { sequencer, id, anchor, highest_vote, digest, key_metas } = request;
@@ -66,8 +64,7 @@ impl StampQueue {
             return io.reply(coordinator, Reply::NotServing);
         };
         io.count(Event::StampGiven);
-        let stamp = Stamp { id, at, digest };
-        self.waiting.push(Stamped { stamp, anchor, key_metas, coordinator, is_from_deputy });
+        self.waiting.push(Stamped { stamp: Stamp { id, at, digest }, anchor, key_metas, coordinator });
     }
 
     pub fn next_due(&self) -> Instant {

@@ -13,7 +13,7 @@ use super::cover::RangeActivity;
 use super::read::{FenceToken, Newest, Readout};
 use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
-use super::txn::{Decision, Heat, KeyMeta, Prepared, Votes};
+use super::txn::{Decision, Heat, Prepared, Votes};
 use super::view::View;
 use crate::types::changes::ChangeBatch;
 use crate::types::digests::{Digest, NoDigest};
@@ -138,20 +138,21 @@ pub(crate) enum Reply {
     },
     /// Answers an `Upload` or an `UploadQuery`, unless `NoRoom` or `WritesMissing` does.
     Uploaded,
-    /// Answers a `Stamp`: the managers have chosen the votes, with this timestamp. A deputy's come with their metadata.
-    Committed(Timestamp, Option<Vec<KeyMeta>>),
+    /// Answers a `Stamp`: the managers have chosen the votes, with this timestamp.
+    Committed(Timestamp),
     /// The commit's writes are on this replica's disk.
     Applied,
     /// The replica held no intent, so it needs the commit's writes.
     WritesMissing,
     /// Answers `PromiseVotes` with the last proposal that was accepted.
     PromisedVotes(Option<(Ballot, Arc<Votes>)>),
-    /// A deputy's votes come with what they decide, since the coordinator has not seen them.
-    AcceptedVotes(Option<Decision>),
+    AcceptedVotes,
     /// Answers `AcceptStamps`, in the order of its list.
     AcceptedStamps(Vec<Acceptance>),
-    /// Answers a `Mandate`: the deputy has not passed the votes on, and never will.
-    GivenBack,
+    /// A manager has every vote of a direct commit, and has accepted them at ballot 0. This is what they decide.
+    AcceptedBundle(Decision),
+    /// A listed replica will never vote for the direct commit. It may still grant the locks.
+    VotedAgainst,
     /// The transaction was finished with this outcome.
     TxnClosed(Decision),
     /// The transaction is below the transaction GC timestamp. That never means that it aborted.

@@ -9,6 +9,7 @@ use strum::EnumDiscriminants;
 use super::call::{Ballot, CallId};
 use super::changes::ChangeQuery;
 use super::count::CountQuery;
+use super::direct::DirectVote;
 use super::load::Expected;
 use super::read::{FenceId, Query};
 use super::row::Row;
@@ -83,10 +84,12 @@ pub(crate) enum Request {
     Permit { id: TxnId, cost: usize, stay: Duration },
     /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
     ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
+    /// Brings a manager one vote of a direct commit. It replies only to the last.
+    DirectVote(Box<DirectVote>),
     /// Paxos phase 1 of the choice of a transaction's outcome.
     PromiseVotes { id: TxnId, ballot: Ballot },
     /// Paxos phase 2 of the choice of a transaction's outcome.
-    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes>, is_from_deputy: bool },
+    AcceptVotes { id: TxnId, ballot: Ballot, votes: Arc<Votes> },
     /// The same at ballot 0, from a sequencer, for all that it has just stamped with an anchor in this segment.
     AcceptStamps(Arc<[Stamp]>),
     /// Announces the outcome of a transaction for its keys in `scope`.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::call::{CallId, Caller};
-use super::epoch::ViewId;
+use super::call::CallId;
 use super::read::Slice;
 use super::txn::{Decision, KeyMeta, TxnId, Votes};
 use super::view::ViewRef;
@@ -70,7 +69,7 @@ impl Remoteness {
     }
 }
 
-/// Whoever has collected every grant hands ballot 0 to the sequencer. The votes go to the managers.
+/// A coordinator that holds every lock hands ballot 0 to the sequencer. The votes go to the managers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StampRequest {
     /// The run that the transaction's intents name. No other stamps it.
@@ -82,9 +81,6 @@ pub(crate) struct StampRequest {
     /// With the stamp they make the decision, for replicas that are no managers and whose readers are waiting.
     pub key_metas: Vec<KeyMeta>,
 }
-
-/// The coordinator that a manager is to tell if it accepts a deputy's votes in this view.
-pub(crate) type Listener = Option<(Caller, ViewId)>;
 
 /// Tells apart the votes that different majorities have given one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

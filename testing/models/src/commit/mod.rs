@@ -2,16 +2,15 @@
 //!
 //! The anchor segment has three replicas, which are the managers. One intent stands for the other segment's
 //! majority. The coordinator relays the votes in either view, or gives up before it has begun to.
-//! A deputy may own ballot 0 in its place, until that gives the transaction back. It may restart, or forget.
+//! Direct votes come from two listed replicas, and each manager bundles them by itself.
 //! Stamped votes are proposed by the sequencer instead, and their timestamp is new each time that it is asked.
 
-mod deputy;
+mod direct;
 mod retention;
 mod returning;
 mod steps;
 mod txn_record;
 
-use deputy::Deputy;
 use stateright::{Model, Property};
 use txn_record::{Accepted, TxnRecord};
 
@@ -33,9 +32,9 @@ pub struct Commit {
     /// Whether the votes take a stamp.
     #[arg(long)]
     pub stamped: bool,
-    /// Whether the prepares name a deputy.
+    /// Whether two listed replicas vote straight to the managers.
     #[arg(long)]
-    pub deputy: bool,
+    pub direct: bool,
     /// Whether a manager may be replaced.
     #[arg(long)]
     pub handoff: bool,
@@ -63,14 +62,11 @@ pub enum Flaw {
     ForgetWithoutFloor,
     ForgottenMeansAborted,
     ProposeTwice,
-    PassOnTwice,
-    PassOnAfterGivingBack,
-    GiveBackAfterPassingOn,
-    DeputyOutlivesItsRun,
-    DeputyWithoutFloor,
-    RelayBesideDeputy,
-    GiveUpBesideDeputy,
-    GiveUpAfterAskingForStamp,
+    VoteTwice,
+    VoteAfterRefusing,
+    BundleOfSomeVotes,
+    RelayWithoutVoteAgainst,
+    GiveUpWithoutVoteAgainst,
     CloseWhenOneRetains,
     ForgottenFromOne,
     KeepOwnProposal,
@@ -96,6 +92,13 @@ struct Manager {
     retains: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Voter {
+    /// Each vote in favour has another timestamp.
+    votes_for: u8,
+    is_against: bool,
+}
+
 /// Recovery `r` has ballot `r + 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Recovery {
@@ -113,9 +116,9 @@ pub struct State {
     relayed: [Set; VIEWS],
     /// How often the sequencer has stamped the votes.
     proposals: u8,
-    deputy: Deputy,
-    /// Whether the coordinator has done so beside a deputy.
-    has_asked_for_stamp: bool,
+    voters: [Voter; 2],
+    /// The managers that have accepted the bundle of the present votes.
+    bundled: Set,
     has_given_up: bool,
     /// What the other segment has done with its intent. To let it expire is to abort it.
     remote: Option<Decision>,
@@ -132,12 +135,9 @@ pub struct State {
 pub enum Action {
     Relay { manager: u8, epoch: u8 },
     Propose,
-    AskForStamp,
-    PassOn,
-    GiveBack,
-    RestartDeputy,
-    DeputyForgets,
-    AcceptFromDeputy { manager: u8 },
+    VoteFor { voter: u8 },
+    VoteAgainst { voter: u8 },
+    Bundle { manager: u8 },
     GiveUp,
     Ask { recovery: u8, manager: u8 },
     Advance { recovery: u8 },
@@ -166,8 +166,8 @@ impl Model for Commit {
             recoveries: vec![Recovery::Idle; self.recoveries.into()],
             relayed: Default::default(),
             proposals: 0,
-            deputy: Deputy::default(),
-            has_asked_for_stamp: false,
+            voters: Default::default(),
+            bundled: Set::default(),
             has_given_up: false,
             remote: None,
             inherited_from: Set::default(),
@@ -183,10 +183,10 @@ impl Model for Commit {
         if self.stamped {
             actions.push(Action::Propose);
         }
-        if self.deputy {
-            actions.extend([Action::PassOn, Action::GiveBack, Action::RestartDeputy, Action::DeputyForgets]);
-            actions.extend(self.stamped.then_some(Action::AskForStamp));
-            actions.extend((0..=NEWCOMER).map(|manager| Action::AcceptFromDeputy { manager }));
+        if self.direct {
+            actions
+                .extend((0..2).flat_map(|voter| [Action::VoteFor { voter }, Action::VoteAgainst { voter }]));
+            actions.extend((0..MANAGERS).map(|manager| Action::Bundle { manager }));
         }
         actions.extend(recoveries().map(|recovery| Action::Advance { recovery }));
         for manager in 0..MANAGERS + u8::from(self.handoff) {
@@ -213,7 +213,7 @@ impl Model for Commit {
                 ]);
             }
         }
-        if self.forgetting || self.stamped || self.deputy {
+        if self.forgetting || self.stamped || self.direct {
             actions.extend(self.verdicts(state).map(Action::TellRemote));
             actions.push(Action::Expire);
         }

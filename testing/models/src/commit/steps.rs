@@ -60,7 +60,7 @@ impl Commit {
             .iter()
             .filter_map(Recovery::verdict)
             .chain(own.or(learned))
-            .chain(state.deputy.chosen())
+            .chain(state.chosen_bundle())
     }
 
     /// The decisions that someone has seen through: a commit, once every segment has applied it or it is retained.
@@ -76,23 +76,23 @@ impl Commit {
         match action {
             Action::Relay { manager, epoch } => self.relay(state, manager, epoch)?,
             Action::Propose => {
-                demand(self.is_stamp_wanted(state))?;
+                demand(!state.has_given_up || self.has(Flaw::GiveUpAfterRelaying))?;
                 demand(state.proposals <= u8::from(self.has(Flaw::ProposeTwice)))?;
                 state.proposals += 1;
                 state.relayed = Default::default();
             }
-            Action::AskForStamp => state.has_asked_for_stamp |= !state.has_given_up,
-            Action::PassOn => self.pass_on(&mut state.deputy)?,
-            Action::GiveBack => self.give_back(&mut state.deputy)?,
-            Action::RestartDeputy => self.lose_memory(&mut state.deputy, Flaw::DeputyOutlivesItsRun),
-            Action::DeputyForgets => self.lose_memory(&mut state.deputy, Flaw::DeputyWithoutFloor),
-            Action::AcceptFromDeputy { manager } => self.accept_from_deputy(state, manager)?,
+            Action::VoteFor { voter } => self.vote_for(state, voter)?,
+            Action::VoteAgainst { voter } => state.vote_against(voter)?,
+            Action::Bundle { manager } => {
+                let votes = self.bundle(state)?;
+                demand(self.serves(state, manager, 0))?;
+                state.bundled.add(manager);
+                self.accept_first_ballot(state, manager, votes)?;
+            }
             Action::GiveUp => {
-                demand(self.coordinator_decides(state) || self.has(Flaw::GiveUpBesideDeputy))?;
-                demand(!state.has_asked_for_stamp || self.has(Flaw::GiveUpAfterAskingForStamp))?;
+                demand(self.coordinator_decides(state) || self.has(Flaw::GiveUpWithoutVoteAgainst))?;
                 let has_relayed = state.relayed != [Set::default(); VIEWS] || state.proposals > 0;
-                // It knows nothing of a stamp that a deputy has asked for.
-                demand(!has_relayed || self.has(Flaw::GiveUpAfterRelaying) || self.deputy && self.stamped)?;
+                demand(!has_relayed || self.has(Flaw::GiveUpAfterRelaying))?;
                 state.has_given_up = true;
             }
             Action::Ask { recovery, manager } => {
@@ -151,12 +151,12 @@ impl Commit {
         let ignores_seal = self.has(Flaw::VoteAfterSeal) && epoch == 0 && manager != NEWCOMER;
         demand(!state.has_given_up && (self.serves(state, manager, epoch) || ignores_seal))?;
         demand(!self.stamped || state.proposals > 0)?;
-        demand(self.coordinator_decides(state) || self.has(Flaw::RelayBesideDeputy) || self.stamped)?;
+        demand(self.coordinator_decides(state) || self.has(Flaw::RelayWithoutVoteAgainst))?;
         state.relayed[usize::from(epoch)].add(manager);
         self.accept_first_ballot(state, manager, Decision::Commit { at: state.proposals })
     }
 
-    pub(super) fn accept_first_ballot(&self, state: &mut State, manager: u8, votes: Decision) -> Option<()> {
+    fn accept_first_ballot(&self, state: &mut State, manager: u8, votes: Decision) -> Option<()> {
         let manager = state.manager_mut(manager);
         let (promised, accepted) = manager.record.open()?;
         demand(!manager.has_raised_floor && (*promised == 0 || self.has(Flaw::VoteAfterPromise)))?;

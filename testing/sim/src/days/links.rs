@@ -1,7 +1,6 @@
 //! Says which nodes need the most of their links, and for what. The traffic of clients is not counted.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torc_protocol::Kind;
@@ -32,14 +31,6 @@ pub fn describe(world: &mut World, span: Duration) -> Vec<String> {
         let name = format!("{id:?} at {} {role}", char::from(b'a' + world.site(*id)));
         lines.push(format!("{name:<20}out {}", describe_way(&link.sent, span)));
         lines.push(format!("{:<20} in {}", "", describe_way(&link.received, span)));
-    }
-    for site in BTreeSet::from_iter(links.iter().map(|(id, _)| world.site(*id))) {
-        let mut all = OneWay::default();
-        for (_, link) in links.iter().filter(|(id, _)| world.site(*id) == site) {
-            all.packets += link.sent.packets + link.received.packets;
-            all.bytes += link.sent.bytes + link.received.bytes;
-        }
-        lines.push(format!("all at {}, both ways {}", char::from(b'a' + site), describe_way(&all, span)));
     }
     lines
 }

@@ -16,7 +16,7 @@ pub struct Revisions {
 }
 
 impl Revisions {
-    /// An attempt that its deputy gives back may have its locks from later views than it first asked.
+    /// A direct attempt that goes on as a relayed one may have its locks from later views than it first asked.
     pub fn note_locks(&mut self, transaction: OpaqueTxnId, segment: KeyRange, keys: Vec<Key>) {
         let parts = self.parts.entry(transaction).or_default();
         parts.retain(|(earlier, _)| !earlier.overlaps(&segment));

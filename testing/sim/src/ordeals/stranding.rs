@@ -34,7 +34,7 @@ fn run_until_votes_are_sent(world: &mut World, clients: &mut Clients) {
     while world.now() < deadline {
         if let Some(turn) = world.step(clients.next_at().min(deadline))
             && world.sent_in(&turn).any(|envelope| {
-                [RequestKind::AcceptVotes, RequestKind::AcceptStamps]
+                [RequestKind::AcceptVotes, RequestKind::AcceptStamps, RequestKind::DirectVote]
                     .into_iter()
                     .any(|kind| envelope.carries(kind))
             })

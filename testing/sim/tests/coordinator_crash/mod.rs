@@ -2,7 +2,7 @@
 //! seconds its keys must be readable and writable through other nodes, and show all of it or none.
 
 mod crowds;
-mod deputy;
+mod direct;
 mod duels;
 mod many_segments;
 mod sequencer;
@@ -20,8 +20,6 @@ use torc_sim::{CallId, Layout, MachineId, Scenario, Topology, Turn};
 const PROMISE: Duration = Duration::from_secs(10);
 /// One more than two groups can occupy, so that some node belongs to neither.
 const NODES: usize = 11;
-/// No manager is the deputy of a stamped commit, so its two groups must differ.
-const MANY_NODES: usize = 18;
 const KEYS: [&str; 2] = ["a", "z"];
 /// A coordinator still has the decision to spread after it has answered.
 const AFTERMATH: Duration = Duration::from_millis(500);
@@ -60,19 +58,18 @@ struct Manner {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Form {
     /// The coordinator has only the views that it happens to remember.
-    Deputed,
+    Direct,
     /// It has just read the keys.
-    DeputedAfterReading,
+    DirectAfterReading,
     Relayed,
     Stamped,
-    StampedForDeputy,
 }
 
 impl Manner {
     fn each() -> impl Iterator<Item = Self> {
         use Form::*;
         let forms =
-            [(THREE_SITES, Deputed), (THREE_SITES, Relayed), (THREE_SITES, Stamped), (ONE_SITE, Stamped)];
+            [(THREE_SITES, Direct), (THREE_SITES, Relayed), (THREE_SITES, Stamped), (ONE_SITE, Stamped)];
         forms
             .into_iter()
             .flat_map(|(sites, form)| [false, true].map(|is_blind| Self { sites, form, is_blind }))
@@ -94,13 +91,9 @@ fn write_both(tag: &str) -> Request {
 
 /// Returns the ring, and the replicas of each key. Timings are the defaults; only sizes are small.
 fn ring_with_keys_apart(sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]) {
-    ring_of(NODES, sites)
-}
-
-fn ring_of(nodes: usize, sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]) {
     let tuning =
         Tuning { sample_bytes: 16, min_segment_bytes: 256, max_segment_bytes: 2048, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(nodes, 5) }, tuning);
+    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(NODES, 5) }, tuning);
     let deadline = ring.now() + PROMISE;
     let filler =
         |attempt| Request::of((0..48).map(|n| put(&format!("m{n:02}"), format!("{attempt} {n:050}"))));
@@ -113,7 +106,7 @@ fn ring_of(nodes: usize, sites: &'static [u8]) -> (Scenario, [Vec<MachineId>; 2]
     (ring, groups.map(|group| group.machines()))
 }
 
-/// A node may remember a view from before the ring settled. Its deputy then gives the transaction back, and the votes are relayed.
+/// A node may remember a view from before the ring settled. Its voters then vote against, and the votes are relayed.
 fn has_old_view(ring: &Scenario, coordinator: MachineId, key: &'static str) -> bool {
     let cached = ring.node(coordinator).and_then(|node| node.cached_epoch(&key.into()));
     cached.is_some_and(|epoch| epoch < Topology::of(ring).group_of(key).epoch)
@@ -161,20 +154,12 @@ struct Commit {
 
 impl Commit {
     fn begin(coordinator: MachineId, manner: Manner) -> Self {
-        let nodes = if manner.form == Form::StampedForDeputy { MANY_NODES } else { NODES };
-        let (mut ring, _) = ring_of(nodes, manner.sites);
+        let (mut ring, _) = ring_with_keys_apart(manner.sites);
         match manner.form {
-            Form::Deputed => {}
-            Form::DeputedAfterReading => learn_views(&mut ring, coordinator),
-            Form::Relayed => ring.retune(|tuning| tuning.max_deputed_writes = 0),
-            Form::Stamped => {
-                heat_up(&mut ring, coordinator);
-                ring.retune(|tuning| tuning.max_deputed_writes = 0);
-            }
-            Form::StampedForDeputy => {
-                learn_views(&mut ring, coordinator);
-                heat_up(&mut ring, coordinator);
-            }
+            Form::Direct => {}
+            Form::DirectAfterReading => learn_views(&mut ring, coordinator),
+            Form::Relayed => ring.retune(|tuning| tuning.max_direct_writes = 0),
+            Form::Stamped => heat_up(&mut ring, coordinator),
         }
         let mut request = write_both("new");
         request.success.extend((!manner.is_blind).then(|| get("b")));
@@ -240,22 +225,17 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
     let knows_views = !KEYS.iter().any(|key| has_old_view(&undisturbed.ring, coordinator, key));
     let steps = undisturbed.by_ref().count();
     let was = |event| undisturbed.ring.events().get(event) > before.get(event);
-    assert_eq!(
-        was(Event::CommitStamped),
-        matches!(manner.form, Form::Stamped | Form::StampedForDeputy),
-        "{manner:?}"
-    );
-    if manner.form == Form::Deputed && !knows_views {
+    assert_eq!(was(Event::CommitStamped), manner.form == Form::Stamped, "{manner:?}");
+    if manner.form == Form::Direct && !knows_views {
         survive_every_step(
             coordinator,
-            Manner { form: Form::DeputedAfterReading, ..manner },
+            Manner { form: Form::DirectAfterReading, ..manner },
             co_victims,
             tries,
         );
     } else {
-        let has_deputy =
-            matches!(manner.form, Form::Deputed | Form::DeputedAfterReading | Form::StampedForDeputy);
-        assert_eq!(was(Event::CommitDeputed), has_deputy, "{manner:?}");
+        let is_direct = matches!(manner.form, Form::Direct | Form::DirectAfterReading);
+        assert_eq!(was(Event::CommitDirect), is_direct, "{manner:?}");
     }
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");
 

@@ -46,7 +46,6 @@ fn ring_with_stamps() -> (Scenario, MachineId, MachineId, Vec<MachineId>) {
     let sequencer = ring.running().into_iter().find(is_central).expect("the site has several nodes");
     ring.usurp_sequencer(sequencer);
     heat_up(&mut ring, coordinator);
-    ring.retune(|tuning| tuning.max_deputed_writes = 0);
     assert_eq!(Topology::of(&ring).sequencer(), Some(sequencer));
     let [_, anchor] = groups;
     (ring, coordinator, sequencer, anchor)

@@ -1,15 +1,15 @@
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_protocol::{MessageKind, ReplyKind, RequestKind};
+use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
-fn ring_with_groups_apart(has_deputy: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
+fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     let mut tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
-    if !has_deputy {
-        tuning.max_deputed_writes = 0;
+    if !is_direct {
+        tuning.max_direct_writes = 0;
     }
     let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
@@ -31,16 +31,16 @@ fn ring_with_groups_apart(has_deputy: bool) -> (Scenario, [Vec<MachineId>; 2], M
 
 /// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot
 /// ask for itself, so the transaction records must not be closed before it has been told.
-fn recover_a_commit_from_one_witness(has_deputy: bool) {
+fn recover_a_commit_from_one_witness(is_direct: bool) {
     // The coordinator draws the anchor, so the script is played for both.
     let commits = [0, 1].map(|anchor| {
-        let (mut ring, groups, coordinator) = ring_with_groups_apart(has_deputy);
+        let (mut ring, groups, coordinator) = ring_with_groups_apart(is_direct);
         let [recoverer, witness, _] = groups[anchor][..] else { unreachable!("three replicas") };
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.intercept(move |envelope| {
             let is_recovery = envelope.carries(RequestKind::PromiseVotes);
-            let has_votes = envelope.carries(RequestKind::AcceptVotes);
-            let is_acceptance = envelope.carries(ReplyKind::AcceptedVotes);
+            let has_votes = carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::DirectVote]);
+            let is_acceptance = carries_any(envelope, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle]);
             match (envelope.from, envelope.to) {
                 (_, to) if envelope.carries(RequestKind::Prepare) && to == recoverer => Fate::Hold,
                 (_, to) if has_votes && to != witness => Fate::Drop,
@@ -76,19 +76,19 @@ fn a_recovery_that_finds_a_commit_tells_every_segment() {
 }
 
 #[test]
-fn a_recovery_that_finds_a_deputys_votes_tells_every_segment() {
+fn a_recovery_that_finds_a_bundle_of_direct_votes_tells_every_segment() {
     recover_a_commit_from_one_witness(true);
 }
 
 #[test]
 fn an_empty_range_in_a_transaction_leaves_no_intent_behind() {
-    for has_deputy in [false, true] {
-        let (mut ring, _, via) = ring_with_groups_apart(has_deputy);
+    for is_direct in [false, true] {
+        let (mut ring, _, via) = ring_with_groups_apart(is_direct);
         let backwards = Step::Read(Read::of(Span::new("z", "y")));
         write(&mut ring, via, |attempt| Request::of([backwards.clone(), put("a", attempt.to_string())]));
         ring.run_for(2 * PROMISE);
         let reports = ring.running().into_iter().filter_map(|node| ring.report(node));
-        assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0, "deputy: {has_deputy}");
+        assert_eq!(reports.map(|report| report.intents).sum::<usize>(), 0, "direct: {is_direct}");
     }
 }
 
@@ -113,7 +113,7 @@ fn a_lost_outcome_does_not_keep_readers_waiting_for_long() {
                 move |it| if is_outcome(it) { Fate::Drop } else { Fate::Deliver },
             );
         run_until(&mut ring, Event::Committed);
-        assert_eq!(ring.events().get(Event::CommitDeputed), direct_commits);
+        assert_eq!(ring.events().get(Event::CommitDirect), direct_commits);
         let committed = ring.now();
         assert_eq!(read(&mut ring, MachineId(1), Span::key("a")), ["a"]);
         assert!(ring.now() - committed < SECOND * 3 / 2);
@@ -132,10 +132,10 @@ fn a_coordinator_that_is_only_slow_keeps_its_commit() {
     assert_eq!([Event::Aborted, Event::CommitRecovered].map(|event| ring.events().get(event)), [0, 0]);
 }
 
-fn write_where_a_commit_in_doubt_has_read(has_deputy: bool, does_coordinator_restart: bool) {
-    let (mut ring, [_, anchor], coordinator) = ring_with_groups_apart(has_deputy);
+fn write_where_a_commit_in_doubt_has_read(is_direct: bool, does_coordinator_restart: bool) {
+    let (mut ring, [_, anchor], coordinator) = ring_with_groups_apart(is_direct);
     read(&mut ring, coordinator, Span::new("a", "zz"));
-    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+    lose(&mut ring, |envelope| carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::DirectVote]));
     ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "in doubt")]), PROMISE);
     ring.run_for(SECOND / 3);
     anchor[..2].iter().for_each(|&member| ring.kill(member));
@@ -165,13 +165,13 @@ fn a_healthy_segment_is_written_while_a_commit_that_has_read_there_is_in_doubt()
 }
 
 #[test]
-fn a_commit_that_only_reads_a_segment_does_not_lock_it_for_a_deputy() {
+fn a_commit_that_only_reads_a_segment_does_not_lock_it_for_direct_votes() {
     write_where_a_commit_in_doubt_has_read(true, false);
 }
 
 /// The transactions begin well after the loss, so none is under way at it.
-fn write_beside_transactions_that_need_a_lost_range(has_deputy: bool) {
-    let (mut ring, [healthy, lost], coordinator) = ring_with_groups_apart(has_deputy);
+fn write_beside_transactions_that_need_a_lost_range(is_direct: bool) {
+    let (mut ring, [healthy, lost], coordinator) = ring_with_groups_apart(is_direct);
     read(&mut ring, coordinator, Span::new("a", "zz"));
     lost[..2].iter().for_each(|&member| ring.kill(member));
     ring.run_for(10 * SECOND);
@@ -199,33 +199,8 @@ fn transactions_that_need_a_lost_range_do_not_keep_a_healthy_key_locked() {
 }
 
 #[test]
-fn deputed_commits_that_need_a_lost_range_do_not_keep_a_healthy_key_locked() {
+fn direct_votes_that_need_a_lost_range_do_not_keep_a_healthy_key_locked() {
     write_beside_transactions_that_need_a_lost_range(true);
-}
-
-/// No recovery can end while the anchor is down, so the deputy has to give the transaction back, even after the client has left.
-#[test]
-fn a_deputy_frees_a_healthy_key_although_the_anchor_has_just_been_lost() {
-    for timeout in [SECOND / 20, SECOND / 2, 3 * SECOND] {
-        let (mut ring, [healthy, lost], coordinator) = ring_with_groups_apart(true);
-        read(&mut ring, coordinator, Span::new("a", "zz"));
-        lost.iter().for_each(|&member| ring.pause(member));
-        // The coordinator draws the anchor.
-        for client in 1..9 {
-            let halves =
-                ["a", "z"].map(|half| put(&format!("{half}{client}"), format!("{half} of {client}")));
-            ring.submit(coordinator, client, Request::of(halves), timeout);
-        }
-        let deadline = ring.now() + timeout;
-        loop {
-            let turn = ring.step(deadline).expect("the script has missed the deputy");
-            if ring.sent_in(&turn).any(|packet| packet.carries(MessageKind::Mandate)) {
-                break;
-            }
-        }
-        ring.run_for(PROMISE);
-        assert!(read(&mut ring, healthy[0], Span::new("a", "b")).is_empty());
-    }
 }
 
 /// A plain put of a key that has a lease removes the row that attaches it, which it has no reason to read.

@@ -140,7 +140,7 @@ impl Dispute {
 fn aborted_by_the_lost(seed: u64, are_lost: bool, bug: Option<Bug>) -> Option<Dispute> {
     let mut dispute = Dispute::cast(seed, bug)?;
     let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
-    ring.retune(|tuning| tuning.max_deputed_writes = 0);
+    ring.retune(|tuning| tuning.max_direct_writes = 0);
     let acceptor = survivors[0];
     lose(ring, move |it| {
         is_always_lost(it)
@@ -203,8 +203,9 @@ fn heard_by_one(
         let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, unlocked, is_cut) = (healthy[3], healthy[..unlocked].to_vec(), crosses(survivors));
+        // A direct commit would wait for the members that it has listed and that get no prepare.
         if !unlocked.is_empty() {
-            ring.retune(|tuning| tuning.max_deputed_writes = 0);
+            ring.retune(|tuning| tuning.max_direct_writes = 0);
         }
         if let Some(value) = earlier {
             write(ring, *coordinator, |_| Request::of([put("z", value)]));
@@ -342,7 +343,7 @@ fn a_healthy_segment_does_not_serve_a_revision_without_a_write_that_was_read_bef
         let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, healthy, coordinator, .. } = &mut dispute;
         let told = healthy[3];
-        ring.retune(|tuning| tuning.max_deputed_writes = 0);
+        ring.retune(|tuning| tuning.max_direct_writes = 0);
         lose(ring, move |it| is_always_lost(it) || tells_outcome(it) && it.to != told);
         write_both(ring, *coordinator);
         let is_fit = ring.step_until(SECOND, |ring| version_of_z(ring, told).is_some());
@@ -486,7 +487,7 @@ fn a_rebooted_member_holds_out_for_every_part_of_a_commit_that_it_has_accepted()
 fn confirmed_by_the_lost(seed: u64, bug: Option<Bug>) -> Option<Dispute> {
     let mut dispute = Dispute::cast(seed, bug)?;
     let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
-    ring.retune(|tuning| tuning.max_deputed_writes = 0);
+    ring.retune(|tuning| tuning.max_direct_writes = 0);
     let (holder, bystander, unaware) = (healthy[0], healthy[1], lost[0]);
     let asks = |packet: &Envelope| packet.carries(RequestKind::PromiseVotes);
     lose(ring, move |it| {

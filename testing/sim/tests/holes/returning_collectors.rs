@@ -44,7 +44,7 @@ fn stage(seed: u64) -> Option<Stage> {
     read(&mut ring, coordinator, Span::new("a", "zz"));
     ring.run_for(PROMISE);
 
-    let is_straggler = move |it: &Envelope| it.from == coordinator && begins_a_commit(it);
+    let is_straggler = move |it: &Envelope| it.from == coordinator && it.carries(RequestKind::Prepare);
     ring.intercept(move |it| if is_straggler(it) { Fate::Hold } else { Fate::Deliver });
     ring.submit(coordinator, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
     ring.run_for(SECOND / 100);
@@ -53,9 +53,9 @@ fn stage(seed: u64) -> Option<Stage> {
     Some(Stage { ring, managers, others })
 }
 
-/// A node that has lately been a deputy is none for an old transaction, so this write is relayed.
+/// A replica that has lately given a direct vote gives none to an old transaction, so this write is relayed.
 fn raise_floors(ring: &mut Scenario, via: MachineId) {
-    ring.retune(|tuning| tuning.max_deputed_writes = 0);
+    ring.retune(|tuning| tuning.max_direct_writes = 0);
     write(ring, via, |attempt| Request::of([put("b", attempt.to_string())]));
     ring.run_for(2 * SECOND);
 }
@@ -110,12 +110,12 @@ fn go_back_and_forth(seed: u64) -> Option<[bool; 2]> {
     let is_unwanted = |it: &Envelope| is_recovery(it) || it.carries(MessageKind::SeatInvitation);
     let all_vote = |ring: &Scenario| managers.iter().all(|&node| votes_at_a(ring, node));
 
-    // The acceptor misses the write that raises the floors, so it alone accepts the votes.
+    // The acceptor misses the write that raises the floors, so it alone accepts the bundle.
     let is_cut_off = move |it: &Envelope| it.from == acceptor || it.to == acceptor;
     lose(&mut ring, move |it| is_cut_off(it) || is_unwanted(it));
     raise_floors(&mut ring, managers[0]);
     let before_accepting = copy(&ring, acceptor);
-    lose(&mut ring, move |it| is_cut_off(it) && !it.carries(RequestKind::AcceptVotes) || is_unwanted(it));
+    lose(&mut ring, move |it| is_cut_off(it) && !it.carries(RequestKind::DirectVote) || is_unwanted(it));
     ring.release(|_| true);
     ring.run_for(SECOND / 6);
     if open_records(&ring, acceptor) == 0 {

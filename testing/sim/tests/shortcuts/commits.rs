@@ -30,13 +30,15 @@ pub fn a_write_slips_in_below_the_newest(casting: Casting) -> Stage {
 }
 
 pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
-    // Half of the tellings have relayed votes, and the others a deputy.
+    // Half of the tellings have relayed votes, and the others direct ones.
     let (mut stage, _, [coordinator, reader, _]) =
-        casting.trio(|tuning| tuning.max_deputed_writes = casting.seed as usize % 2);
+        casting.trio(|tuning| tuning.max_direct_writes = casting.seed as usize % 2);
 
     // The managers commit a write without its coordinator, and in time forget all about it.
-    let report =
-        stage.lose(move |packet| packet.carries(ReplyKind::AcceptedVotes) && packet.to == coordinator);
+    let report = stage.lose(move |packet| {
+        carries_any(packet, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle])
+            && packet.to == coordinator
+    });
     let write = stage.write("k");
     let writing = stage.begin(coordinator, [write]);
     stage.await_catch(&report);
@@ -52,7 +54,7 @@ pub fn the_coordinator_asks_too_late(casting: Casting) -> Stage {
 
 pub fn only_the_coordinator_applies_the_write(casting: Casting) -> Stage {
     let (mut stage, [coordinator, _, _], [reader, _, _]) = casting.trio(|tuning| {
-        tuning.max_deputed_writes = 0;
+        tuning.max_direct_writes = 0;
         tuning.max_lateness = 2 * SECOND;
         // The other locker waits for longer than the managers keep a closed record.
         tuning.commit_timeout = 3 * SECOND;

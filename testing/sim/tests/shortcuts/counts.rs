@@ -10,7 +10,7 @@ use crate::shortcuts::stage::{Casting, Stage};
 fn with_two_keys(casting: Casting) -> (Stage, [MachineId; 3], MachineId) {
     let (mut stage, members, [spare, ..]) = casting.trio(|tuning| {
         (tuning.count_rows, tuning.chunk_bytes) = (256, 512);
-        tuning.max_deputed_writes = 0;
+        tuning.max_direct_writes = 0;
         tuning.commit_timeout = 3 * SECOND;
     });
     ["k1", "k2"].into_iter().for_each(|key| stage.put(spare, key));

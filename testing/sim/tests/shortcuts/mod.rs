@@ -5,7 +5,7 @@ mod commits;
 mod counts;
 mod covers;
 mod damage;
-mod deputy;
+mod direct;
 mod disks;
 mod drops;
 mod learning;
@@ -57,9 +57,9 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::ShowAcceptedOverTombstone => learning::a_put_comes_again_after_its_key_was_deleted,
         Bug::PassBelowRecentStamps => passing::the_stamp_is_no_longer_recent,
         Bug::MixCuts => stamps::a_doubled_request_gets_a_later_cut,
-        Bug::DeputyActsTwice => deputy::a_duplicate_gets_a_second_timestamp,
-        Bug::DeputyForgetsGivingBack => deputy::a_refused_prepare_comes_again,
-        Bug::AbortBesideDeputy => deputy::the_managers_commit_behind_the_coordinators_back,
+        Bug::VoteAgainOnDuplicate => direct::a_duplicate_gets_a_second_timestamp,
+        Bug::ForgetVoteAgainst => direct::a_refused_prepare_comes_again,
+        Bug::AbortAfterDirectPrepares => direct::the_managers_commit_behind_the_coordinators_back,
         Bug::MovedSnapshotTakesFreshClocks => snapshots::a_view_changes_in_the_middle_of_a_round,
         Bug::SkipFenceConfirmation => snapshots::the_fence_lapses_unnoticed,
         Bug::PageWithoutTombstones => pages::one_replica_missed_a_delete,
@@ -101,7 +101,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::TrustOldDisk => disks::a_backup_forgets_its_vote,
         Bug::KeepCollectedKeys => disks::backups_outlive_a_tombstone,
         Bug::VoteAfterAnotherRun
-        | Bug::DeputyKeepsAttachment
+        | Bug::DirectPutKeepsAttachment
         | Bug::IgnoreOtherRuns
         | Bug::SpeakForAnotherRun
         | Bug::DoubtKilledPredecessor

@@ -140,7 +140,7 @@ fn a_write_that_a_stalled_group_has_not_resolved_goes_on_in_it() {
 fn a_member_keeps_a_commit_that_it_applies_while_it_compares() {
     for seed in SEEDS {
         let mut ring = ring_with_filler(seed, 9);
-        ring.retune(|tuning| tuning.max_deputed_writes = 0);
+        ring.retune(|tuning| tuning.max_direct_writes = 0);
         let group = ring.settle().group_of("k").machines();
         begin_a_change_of_view(&mut ring, &group);
         let Divided { mut ring, inside, .. } = sleep_and_wake(ring, group[..3].to_vec(), replace_twins);

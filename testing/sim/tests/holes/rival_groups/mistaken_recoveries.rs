@@ -348,7 +348,7 @@ fn a_minority_of_the_old_era_keeps_its_copies_and_stops_nothing() {
 fn a_commit_does_not_reach_a_common_member_of_the_other_line() {
     for seed in SEEDS {
         let mut divided =
-            Divided::recovered(seed, 6, [2, 1], Tuning { max_deputed_writes: 0, ..Tuning::default() });
+            Divided::recovered(seed, 6, [2, 1], Tuning { max_direct_writes: 0, ..Tuning::default() });
         let inside = divided.inside.clone();
         lose(&mut divided.ring, move |it| {
             let is_decision = inside.contains(&it.to) && it.carries(RequestKind::Decide);

@@ -1,11 +1,10 @@
-//! Shortcuts in a commit whose votes a deputy collects.
+//! Shortcuts in a commit whose votes go straight to the managers.
 
-use torc_protocol::{MessageKind, ReplyKind, RequestKind};
-use torc_sim::script::begins_a_commit;
+use torc_protocol::{ReplyKind, RequestKind};
 
 use crate::shortcuts::stage::{Casting, SECOND, Stage};
 
-/// One manager keeps the first votes, and the other two get the second. The client is told the second timestamp, and a
+/// One manager bundles the first votes, and the other two the second. The client is told the second timestamp, and a
 /// recovery may find the first.
 pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
     let (mut stage, members, [coordinator, reader, _]) = casting.trio(|_| {});
@@ -15,17 +14,15 @@ pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
         let concludes = packet.carries(RequestKind::Decide) || packet.carries(RequestKind::PromiseVotes);
         concludes && packet.from == coordinator
     });
-    let early_votes =
-        stage.lose(move |packet| packet.carries(RequestKind::AcceptVotes) && packet.to != first);
-    let early_acceptances = stage.lose(|packet| packet.carries(ReplyKind::AcceptedVotes));
+    let early_votes = stage.lose(move |packet| packet.carries(RequestKind::DirectVote) && packet.to != first);
+    let early_acceptances = stage.lose(|packet| packet.carries(ReplyKind::AcceptedBundle));
     let prepares = stage.echo(|packet| packet.carries(RequestKind::Prepare));
-    stage.lose(|packet| packet.carries(MessageKind::Mandate) && !packet.carries(RequestKind::Prepare));
     let writing = stage.begin_puts(coordinator, ["k"]);
     stage.run_for(SECOND / 5);
 
     stage.lift(early_votes);
     stage.lift(early_acceptances);
-    let late_votes = stage.lose(move |packet| packet.carries(RequestKind::AcceptVotes) && packet.to == first);
+    let late_votes = stage.lose(move |packet| packet.carries(RequestKind::DirectVote) && packet.to == first);
     stage.lift(prepares);
     stage.step_until(SECOND / 5, |stage| stage.outcome(writing).is_some());
     stage.lift(late_votes);
@@ -34,12 +31,13 @@ pub fn a_duplicate_gets_a_second_timestamp(casting: Casting) -> Stage {
     stage
 }
 
-/// The coordinator has been given the transaction back, has aborted it, and has written the value in a second attempt.
+/// The coordinator has taken the vote against as its right to abort, and has written the value in a second attempt.
 pub fn a_refused_prepare_comes_again(casting: Casting) -> Stage {
     let (mut stage, _, [coordinator, reader, rival]) = casting.trio(|_| {});
     let unlocking = stage.hold(|packet| packet.carries(RequestKind::Decide));
     stage.put(rival, "k");
-    let prepares = stage.echo(move |packet| begins_a_commit(packet) && packet.from == coordinator);
+    let prepares =
+        stage.echo(move |packet| packet.carries(RequestKind::Prepare) && packet.from == coordinator);
     let writing = stage.begin_puts(coordinator, ["k"]);
     stage.run_for(SECOND / 20);
     stage.lift(unlocking);
@@ -56,7 +54,7 @@ pub fn a_refused_prepare_comes_again(casting: Casting) -> Stage {
 /// The write commits and is read. To try it again would write it twice.
 pub fn the_managers_commit_behind_the_coordinators_back(casting: Casting) -> Stage {
     let (mut stage, _, [coordinator, reader, _]) = casting.trio(|_| {});
-    let acceptances = stage.lose(|packet| packet.carries(ReplyKind::AcceptedVotes));
+    let acceptances = stage.lose(|packet| packet.carries(ReplyKind::AcceptedBundle));
     let writing = stage.begin_puts(coordinator, ["k"]);
     stage.await_catch(&acceptances);
     let silence = stage.lose(move |packet| packet.from == coordinator);

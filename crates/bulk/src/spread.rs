@@ -17,10 +17,12 @@ const WAITS_AT_MOST: Duration = Duration::from_secs(180);
 /// A plan that is not withdrawn lapses by itself.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// One call, to the node with this client address.
+/// One call, to the node with this client address. The answer also tells `connector` whether it has anybody to yield to.
 pub async fn presplit(connector: &Connector, node: &str, plan: &Presplit) -> Result<Readiness> {
     let answer = connector.post(node, "/presplit", "application/json", serde_json::to_vec(plan)?);
-    Ok(serde_json::from_slice(&timeout(CALL_TIMEOUT, answer).await??)?)
+    let readiness: Readiness = serde_json::from_slice(&timeout(CALL_TIMEOUT, answer).await??)?;
+    connector.note_clients(readiness.has_clients);
+    Ok(readiness)
 }
 
 /// Runs `load` once the ring is ready for `segments`. Machines that share a job may each name their own, or all the same.
@@ -38,9 +40,10 @@ pub async fn spread_and_load<T>(
     let announce = async |phase| -> Result<Readiness> {
         let mut all = Readiness::default();
         for some in segments.chunks(per_call) {
-            let Readiness { unready, fullest_percent } =
+            let Readiness { unready, fullest_percent, has_clients } =
                 send(&Presplit { segments: some.to_vec(), phase }).await?;
             all.unready += unready;
+            all.has_clients |= has_clients;
             all.fullest_percent = all.fullest_percent.max(fullest_percent);
         }
         Ok(all)

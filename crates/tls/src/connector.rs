@@ -4,6 +4,8 @@ use std::fmt::{self, Display};
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -71,17 +73,24 @@ pub struct Connector {
     http1: Option<Dialler>,
     http2: Option<Dialler>,
     yields: bool,
+    /// All clones share it.
+    is_alone: Arc<AtomicBool>,
 }
 
 impl Connector {
     pub fn with(credentials: &Credentials) -> Result<Self> {
         let dialler = |protocol| credentials.dialler(protocol, None).map(Some);
-        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)?, yields: false })
+        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)?, ..Self::default() })
     }
 
     /// For a bulk job. Its HTTP/2 connections send only at the rate that other traffic leaves, as copies between nodes do.
     pub fn yielding(self) -> Self {
         Self { yields: true, ..self }
+    }
+
+    /// Says whether the nodes have other clients. If not, a bulk job puts up with longer queues.
+    pub fn note_clients(&self, has_any: bool) {
+        self.is_alone.store(!has_any, Relaxed);
     }
 
     /// `http` or `https`.
@@ -102,7 +111,7 @@ impl Connector {
     /// A bare connection to `node`, which is `HOST:PORT`, for a caller that speaks HTTP/2 by itself.
     pub async fn http2_stream(&self, node: impl Display) -> io::Result<Stream> {
         let stream = open(self.http2.as_ref(), &node.to_string()).await?;
-        if self.yields { stream.yielding() } else { Ok(stream) }
+        if self.yields { stream.yielding(self.is_alone.clone()) } else { Ok(stream) }
     }
 
     /// The same for HTTP/1, for a caller that has to reach the socket before it begins a [`Visit`].

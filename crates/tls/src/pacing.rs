@@ -6,6 +6,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, setsockopt};
@@ -62,11 +63,13 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn start(socket: OwnedFd) -> Self {
+    pub fn start(socket: OwnedFd, is_alone: Arc<AtomicBool>) -> Self {
         let written = Arc::new(Notify::new());
         Self {
             written: written.clone(),
-            _task: JoinSet::from_iter([async move { keep_pacing(&socket, &written, || false).await }]),
+            _task: JoinSet::from_iter([async move {
+                keep_pacing(&socket, &written, || is_alone.load(Relaxed)).await
+            }]),
         }
     }
 }

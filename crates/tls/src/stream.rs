@@ -5,6 +5,8 @@ use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -53,13 +55,13 @@ impl Stream {
     }
 
     /// From now on it sends only at the rate that other traffic leaves of its path.
-    pub(crate) fn yielding(self) -> io::Result<Self> {
+    pub(crate) fn yielding(self, is_alone: Arc<AtomicBool>) -> io::Result<Self> {
         // Within one machine there is no link to share, and a busy receiver would pass for a queue.
         let peer = self.socket().peer_addr()?.ip();
         if peer.is_loopback() || peer == self.socket().local_addr()?.ip() {
             return Ok(self);
         }
-        let pacer = Pacer::start(self.socket().as_fd().try_clone_to_owned()?);
+        let pacer = Pacer::start(self.socket().as_fd().try_clone_to_owned()?, is_alone);
         Ok(Self(self.0, Some(pacer)))
     }
 

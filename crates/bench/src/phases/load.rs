@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use torc_bulk::{Cutter, KeyRange, Piece, PlannedSegment, presplit, segment_bytes, spread_and_load};
 use torc_etcd_api::pb::request_op::Request;
 use torc_etcd_api::pb::{RangeRequest, RequestOp, TxnRequest};
+use torc_tls::Connector;
 use torc_workload::{Lot, Site};
 
 use super::{block_on, connect, connect_by, in_bulk, on_threads, scan};
@@ -74,19 +75,19 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
     };
     let segments = Vec::from_iter(lots.iter().map(plan));
     lots.shuffle(&mut rand::rng());
+    let (connector, lots) = (&args.certificates.connector()?, &lots);
     if site.first_bytes() < WORTH_SPREADING {
-        return send_lots(args, site, &lots);
+        return send_lots(args, connector, site, lots);
     }
-    let (connector, lots) = (args.certificates.connector()?, &lots);
     thread::scope(|scope| {
         block_on(async {
             let pool = connect(args, 0, 1).await?;
             let announce = async |plan: &_| {
-                pool.persist(async |node| presplit(&connector, &node.address.to_string(), plan).await).await
+                pool.persist(async |node| presplit(connector, &node.address.to_string(), plan).await).await
             };
             let load = async |_| {
                 let (done, outcome) = oneshot::channel();
-                scope.spawn(move || done.send(send_lots(args, site, lots)));
+                scope.spawn(move || done.send(send_lots(args, connector, site, lots)));
                 outcome.await?
             };
             spread_and_load(&segments, announce, drop, load).await
@@ -95,7 +96,7 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
 }
 
 /// Each lot is one segment. They take turns, so that all their groups are busy from the start to the end.
-fn send_lots(args: &Args, site: &Site, lots: &[Lot]) -> Result<()> {
+fn send_lots(args: &Args, connector: &Connector, site: &Site, lots: &[Lot]) -> Result<()> {
     let mut parts = Vec::from_iter(lots.iter().flat_map(|lot| site.parts_of(lot, PART_BYTES).enumerate()));
     parts.sort_by_key(|(turn, _)| *turn);
     let nodes = args.endpoints().list()?.len().div_ceil(args.sharing.share.count() as usize);
@@ -110,7 +111,7 @@ fn send_lots(args: &Args, site: &Site, lots: &[Lot]) -> Result<()> {
     };
     let next = || queue.lock().next();
     on_threads(threads, async |thread| {
-        let pool = connect_by(args.certificates.connector()?.yielding(), args, thread, threads).await?;
+        let pool = connect_by(connector.clone().yielding(), args, thread, threads).await?;
         while let Some((_, part)) = next() {
             for piece in pieces_of(site, part) {
                 send(&pool, piece.clone()).await.inspect_err(|_| *queue.lock() = [].iter())?;

@@ -28,7 +28,8 @@ impl<'a> Yielding<'a> {
 
     fn begin_pacing(&mut self) -> io::Result<()> {
         SockRef::from(self.stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        self.pacing = Some(Pacer::start(self.stream.socket().as_fd().try_clone_to_owned()?));
+        self.pacing =
+            Some(Pacer::start(self.stream.socket().as_fd().try_clone_to_owned()?, Default::default()));
         Ok(())
     }
 }

@@ -16,8 +16,14 @@ const QUEUED_SECONDS: u64 = 16;
 
 impl Maintenance {
     /// A tool has told this member of a bulk load.
-    pub fn on_expect(&mut self, io: &Io, me: &NodeDescriptor, seat: &Replica, news: &[Expected]) -> Reply {
-        self.balancer.on_expect(io, me, seat, news)
+    pub fn on_expect(
+        &mut self,
+        cx: &Context,
+        me: &NodeDescriptor,
+        seat: &Replica,
+        news: &[Expected],
+    ) -> Reply {
+        self.balancer.on_expect(cx, me, seat, news)
     }
 
     /// Starts or renews a handoff, or declines. The invitation's view must have been adopted already.

@@ -31,6 +31,7 @@ pub(crate) struct Presplitting {
     /// By their places in the plan.
     unready: BTreeSet<usize>,
     fullest_percent: u32,
+    has_clients: bool,
 }
 
 /// Goes through the segments of `range`, one at a time.
@@ -46,7 +47,16 @@ impl Presplitting {
         let ends = plan.segments.first().zip(plan.segments.last());
         let waiting = Vec::from_iter(ends.map(|(first, last)| first.range.hull(&last.range)));
         let (visits, unready) = Default::default();
-        Self { request, plan, deadline: now + TIMEOUT, waiting, visits, unready, fullest_percent: 0 }
+        Self {
+            request,
+            plan,
+            deadline: now + TIMEOUT,
+            waiting,
+            visits,
+            unready,
+            fullest_percent: 0,
+            has_clients: false,
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Option<Output>> {
@@ -68,7 +78,11 @@ impl Presplitting {
         if !self.visits.is_empty() {
             return Poll::Pending;
         }
-        let readiness = Readiness { unready: self.unready.len(), fullest_percent: self.fullest_percent };
+        let readiness = Readiness {
+            unready: self.unready.len(),
+            fullest_percent: self.fullest_percent,
+            has_clients: self.has_clients || cx.flow.has_clients(cx.io.now),
+        };
         Poll::Ready(self.request.map(|request| Output::Readiness(request, readiness)))
     }
 
@@ -92,7 +106,8 @@ impl Presplitting {
         };
         let mut is_ready = call.answers().count() >= call.view().majority();
         for reply in call.replies() {
-            if let Reply::Expecting { is_settled, fullness_percent } = *reply {
+            if let Reply::Expecting { is_settled, fullness_percent, has_clients } = *reply {
+                self.has_clients |= has_clients;
                 is_ready &= is_settled;
                 self.fullest_percent = self.fullest_percent.max(fullness_percent);
             }

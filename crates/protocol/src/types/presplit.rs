@@ -47,6 +47,8 @@ pub struct Readiness {
     pub unready: usize,
     /// What the fullest of their nodes will hold, as a percentage of its room, if nothing compresses.
     pub fullest_percent: u32,
+    /// Whether any of those nodes, or the one that was asked, has clients to which the load must yield.
+    pub has_clients: bool,
 }
 
 impl Presplit {

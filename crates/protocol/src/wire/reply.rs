@@ -185,6 +185,7 @@ pub(crate) enum Reply {
         /// The segment has its planned borders, and this member means to keep its seat.
         is_settled: bool,
         fullness_percent: u32,
+        has_clients: bool,
     },
 }
 

@@ -74,7 +74,7 @@ impl Spreading {
             let ready = count.saturating_sub(unready);
             progress.show(ready as u64, format!("{ready} of {count} segments"));
         };
-        spread_and_load(&segments, send, show, async |Readiness { unready, fullest_percent }| {
+        spread_and_load(&segments, send, show, async |Readiness { unready, fullest_percent, .. }| {
             if unready > 0 {
                 eprintln!(
                     "warning: {unready} segments are not in place, so the load may be slow; see `torc status`"

@@ -250,8 +250,14 @@ impl Balancer {
     }
 
     /// Takes in a tool's plan for the segment, and says how far this member has got with it.
-    pub fn on_expect(&mut self, io: &Io, me: &NodeDescriptor, seat: &Replica, news: &[Expected]) -> Reply {
-        let before = self.expectations.bytes_to_come(seat);
+    pub fn on_expect(
+        &mut self,
+        cx: &Context,
+        me: &NodeDescriptor,
+        seat: &Replica,
+        news: &[Expected],
+    ) -> Reply {
+        let (io, before) = (&cx.io, self.expectations.bytes_to_come(seat));
         self.expectations.note(news);
         if self.expectations.bytes_to_come(seat) > before {
             self.note_spreading(io);
@@ -263,6 +269,7 @@ impl Balancer {
         Reply::Expecting {
             is_settled: !may_move && self.expectations.border(io, seat).is_none(),
             fullness_percent: (100.0 * fullness) as u32,
+            has_clients: cx.flow.has_clients(io.now),
         }
     }
 

@@ -194,7 +194,9 @@ impl Disk {
         fill(&mut unwritten);
         let size = unwritten.entries.size() - before;
         unwritten.weight += size + weight;
-        if unwritten.weight > MAX_UNWRITTEN_WEIGHT {
+        // A node takes no more bulk files while a sync is late, and those that it had taken must not block it.
+        let factor = if unwritten.layers.is_empty() { 1 } else { HEAVIEST_FILE_FACTOR - 1 };
+        if unwritten.weight > factor * MAX_UNWRITTEN_WEIGHT {
             drop(unwritten);
             self.sync(Caller::Writer);
         }

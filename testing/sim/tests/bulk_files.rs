@@ -65,6 +65,22 @@ fn a_member_that_never_gets_the_file_fetches_its_rows() {
 }
 
 #[test]
+fn a_file_waits_for_a_member_whose_disk_is_behind() {
+    let (mut ring, members, spares) = ring_with_spares(1);
+    ring.hang_disk(members[0], 3 * SECOND);
+    let earlier = Request::load(vec![("a".into(), "earlier".into())]).unwrap();
+    let earlier = ring.submit(spares[0], 2, earlier, PROMISE);
+    ring.run_for(SECOND * 3 / 5);
+    assert!(ring.outcome(earlier).is_some());
+    let later = ring.submit(spares[0], 1, load("later"), PROMISE);
+    ring.run_for(SECOND * 3 / 5);
+    assert!(ring.outcome(later).is_none(), "{:?}", ring.outcome(later));
+    ring.step_until(PROMISE, |ring| ring.outcome(later).is_some());
+    assert_eq!(read(&mut ring, spares[0], Span::new("b", "z")), KEYS);
+    ring.judge().unwrap();
+}
+
+#[test]
 fn newcomers_inherit_the_file_with_its_intent() {
     let (mut ring, members, spares) = ring_with_spares(4);
     let outcomes = [RequestKind::Decide, RequestKind::PromiseVotes];

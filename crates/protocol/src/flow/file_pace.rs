@@ -1,4 +1,4 @@
-//! Spaces out the bulk files that a node takes while its clients suffer.
+//! Spaces out the bulk files that a node takes while its clients suffer, or its disk falls behind.
 //!
 //! A file costs tens of milliseconds at once, so a rate of bytes that suits copies gives way too late.
 
@@ -20,7 +20,7 @@ pub(crate) struct FilePace {
 }
 
 impl FilePace {
-    /// Takes a file, unless it is too soon. `suffered_at` is when clients' requests last queued for too long.
+    /// Takes a file, unless it is too soon. `suffered_at` is when clients' requests or a sync last queued for too long.
     pub fn take(&mut self, now: Instant, bytes: usize, suffered_at: Option<Instant>) -> bool {
         if now < self.next_at {
             return false;

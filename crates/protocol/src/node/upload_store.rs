@@ -13,6 +13,8 @@ use crate::types::{Instant, encoded_size};
 use crate::wire::{Decision, Payload, Prepare, Reply, Request, UploadId, Write};
 
 const MAX_BYTES: usize = 64 << 20;
+/// For bulk files, apart from that. One may be waiting for each seat of a full node.
+const MAX_FILE_BYTES: usize = 192 << 20;
 /// Each upload and each waiting prepare counts for this much more.
 const OVERHEAD_BYTES: usize = 16 << 10;
 /// A coordinator keeps querying the uploads that it still needs.
@@ -58,7 +60,12 @@ impl UploadStore {
             released.push(complete(waiting.prepare, &payload));
             released.extend(waiting.decision);
         }
-        let bytes = Write::weigh(&payload.writes) + payload.file_bytes() + OVERHEAD_BYTES;
+        // A refused file would come with its prepare, out of turn. One that is missing is uploaded again.
+        let file_bytes: usize = self.stored.values().map(|it| it.payload.file_bytes()).sum();
+        if file_bytes + payload.file_bytes() > MAX_FILE_BYTES {
+            return (None, released);
+        }
+        let bytes = Write::weigh(&payload.writes) + OVERHEAD_BYTES;
         if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
             return (Some(Reply::NoRoom), released);
         }

@@ -1,11 +1,11 @@
-//! The end of a busy listing is read on time while one of its members is behind or slow, and such a member does not stay so.
+//! The end of a busy listing is read on time while a member is behind or slow or the sequencer dies, and none of that lasts.
 
 use std::time::Duration;
 
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_protocol::{Lane, RequestKind};
+use torc_protocol::{Lane, ReplyKind, RequestKind};
 use torc_sim::script::{SECOND, lose, put};
 use torc_sim::{CallId, Layout, MachineId, Scenario, Topology};
 
@@ -114,4 +114,46 @@ fn a_tail_leaves_a_starved_member_while_a_site_is_lost() {
     }
     traffic(&mut ring, 3 * SECOND);
     starve_until_it_has_left(&mut ring, starved);
+}
+
+fn sequencer(ring: &Scenario) -> MachineId {
+    Topology::of(ring).sequencer().expect("a settled ring has one")
+}
+
+#[test]
+fn a_writer_that_is_still_locking_under_a_dead_sequencer_holds_no_page_up() {
+    let mut ring = busy_ring(Tuning::default());
+    traffic(&mut ring, 8 * SECOND);
+    let (dead, members) = (sequencer(&ring), members(&ring));
+    let writer = ring.running().into_iter().rfind(|id| *id != dead && !members.contains(id)).unwrap();
+    lose(&mut ring, move |packet| packet.to == writer && packet.carries(ReplyKind::Prepared));
+    traffic(&mut ring, SECOND / 10);
+    ring.crash(dead);
+    traffic(&mut ring, SECOND * 3 / 4);
+    let pages = traffic(&mut ring, SECOND / 4);
+    traffic(&mut ring, SECOND / 4);
+    let waiting = pages.iter().filter(|&&call| ring.time_to_answer(call).is_none()).count();
+    assert!(waiting < pages.len() / 10, "{waiting} of {}", pages.len());
+}
+
+#[test]
+fn a_node_asks_a_silent_sequencer_for_no_more_stamps_once_one_is_overdue() {
+    let mut ring = busy_ring(Tuning::default());
+    traffic(&mut ring, 8 * SECOND);
+    ring.run_for(SECOND / 4);
+    let dead = sequencer(&ring);
+    let writer =
+        ring.running().into_iter().rfind(|&id| id != dead && ring.site(id) == ring.site(dead)).unwrap();
+    let before = ring.events().get(Event::SequencerMissed);
+    ring.crash(dead);
+    let write = |number| {
+        ring.run_for(STEP);
+        ring.submit(writer, number, Request::of([put(&format!("tail/z{number}"), "last")]), 5 * SECOND)
+    };
+    let writes = Vec::from_iter((0..100).map(write));
+    ring.run_for(SECOND);
+    assert!(writes.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
+    // Those of about 190 ms would need a recovery otherwise.
+    let recovered = ring.events().get(Event::SequencerMissed) - before;
+    assert!((1..25).contains(&recovered), "{recovered}");
 }

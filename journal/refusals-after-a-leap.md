@@ -13,7 +13,7 @@ They were found by comparing the documents with their earlier state.
 A countdown goes by the time that has passed between two scans, so an early scan does not shorten it. The tests are `the_remaining_time_is_told_just_after_a_leap`, `the_remaining_time_of_a_long_lease_is_told_just_after_a_leap`
 and `a_scan_that_a_leap_brings_forward_leaves_the_lease_its_time`.
 
-**The cost.** Such a call takes up to about two seconds, and reads the row four times in that span. Each scanner of long leases wakes every two seconds, and sends nothing then.
+**The cost.** Such a call takes up to about two seconds, and reads the row four times in that span. Each scanner of long leases wakes every two seconds.
 
 **What stays open.** A lease in its last four scans gets no checkpoint, so the call is refused until the lease is renewed or has ended. A checkpoint so late could make another node's attempt to end the lease fail, and the lease would then be late.
 The answering node has no other source: the row's own figure would promise time that has passed. The test is `the_remaining_time_of_a_lease_near_its_end_is_told_just_after_a_leap`, which is expected to fail.

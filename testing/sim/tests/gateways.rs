@@ -152,6 +152,27 @@ fn a_narrowed_window_costs_a_gateway_far_less_of_its_usual_load_than_it_would_a_
     assert!(at_node > 1000 && at_gateway < at_node / 4, "{at_gateway} were refused, and {at_node} at a node");
 }
 
+/// Other programs are using the disks, so to refuse would help nobody.
+#[test]
+fn a_gateway_refuses_nothing_while_the_syncs_of_an_idle_ring_are_slow() {
+    for (rate, disk_operations) in [(20, 20.0), (20, 5.0), (100, 10.0)] {
+        let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());
+        for client in 0..6 * rate {
+            if client == 3 * rate {
+                ring.machines().into_iter().for_each(|id| ring.cap_disk(id, disk_operations));
+            }
+            ring.submit(
+                gateway,
+                client,
+                Request::of([put(&format!("k{client}"), client.to_string())]),
+                PROMISE,
+            );
+            ring.run_for(SECOND / rate as u32);
+        }
+        assert_eq!(ring.events().refused_for(RefusalReason::WindowFull), 0, "at {rate} puts a second");
+    }
+}
+
 /// `torc status` at a gateway may reach both sides, and then has only this to go by.
 #[test]
 fn members_report_a_partition_that_keeps_them_waiting_after_a_power_cut() {

@@ -22,8 +22,11 @@ const NEGLIGIBLE: f32 = 0.1;
 pub(crate) struct UsualLoad(BTreeMap<Key, f32>);
 
 impl UsualLoad {
-    pub fn coordinators_in(&self, segment: &Key) -> f32 {
-        1.0 + self.0.get(segment).map_or(0.0, |usual| usual / IN_PROGRESS_AT_A_NODE)
+    /// A hitch multiplies the requests in progress faster than that is learned, so what could be learned is granted at once.
+    pub fn widen(&self, segment: &Key, window: f32) -> f32 {
+        let least = if window >= NARROW { MOST_LEARNED_UNDER_PRESSURE } else { 0.0 };
+        let usual = self.0.get(segment).map_or(least, |usual| usual.max(least));
+        (window * (1.0 + usual / IN_PROGRESS_AT_A_NODE)).min(Pressure::OPEN_WINDOW)
     }
 
     pub fn tick<'a>(
@@ -53,7 +56,7 @@ mod tests {
     /// How many of the `offered` requests are in progress after a hundred ticks with this window.
     fn admitted(load: &mut UsualLoad, offered: usize, window: f32) -> usize {
         let segment = Key::from("k");
-        let admitted = |load: &UsualLoad| offered.min((window * load.coordinators_in(&segment)) as usize);
+        let admitted = |load: &UsualLoad| offered.min(load.widen(&segment, window) as usize);
         for _ in 0..100 {
             load.tick([(&segment, admitted(load))].into_iter(), |_| window);
         }

@@ -177,6 +177,8 @@ impl WindowControl {
 
         let is_open = self.halvings == 0.0;
         let is_narrow = self.pressure().window() < NARROW;
+        let most_halvings =
+            if is_busy { Pressure::MAX_HALVINGS } else { (Pressure::OPEN_WINDOW / NARROW).log2() };
         if self.delay <= aim {
             self.incurable = Duration::ZERO;
         }
@@ -187,8 +189,7 @@ impl WindowControl {
             self.tolerable_at = now;
         } else {
             self.aims_lower_until = now + AIMS_LOWER_FOR;
-            let has_done_all = self.halvings == Pressure::MAX_HALVINGS || is_narrow && !is_busy;
-            if has_done_all && now - self.tolerable_at >= INCURABLE_AFTER {
+            if self.halvings >= most_halvings && now - self.tolerable_at >= INCURABLE_AFTER {
                 self.incurable = self.delay;
             }
         }
@@ -210,7 +211,7 @@ impl WindowControl {
             self.halvings = (Pressure::OPEN_WINDOW / first_window).log2();
         } else if !is_open && !is_draining {
             self.halvings =
-                (self.halvings + if is_narrow { step / caution } else { step }).min(Pressure::MAX_HALVINGS);
+                (self.halvings + if is_narrow { step / caution } else { step }).min(most_halvings);
         }
     }
 

@@ -156,8 +156,8 @@ impl Context {
     /// How many requests this node may have in progress in the segment, which is only as overloaded as its least loaded
     /// majority.
     pub fn window_of(&self, view: &View, is_write: bool) -> f32 {
-        let coordinators = self.flow.usual_load.coordinators_in(&view.range.start);
-        (self.window_of_a_node(view, is_write) * coordinators).min(Pressure::OPEN_WINDOW)
+        let window = self.window_of_a_node(view, is_write);
+        if self.io.is_gateway { self.flow.usual_load.widen(&view.range.start, window) } else { window }
     }
 
     fn window_of_a_node(&self, view: &View, is_write: bool) -> f32 {

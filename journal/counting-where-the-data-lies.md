@@ -34,6 +34,9 @@ A delete is counted beside its reading once that holds 256 KiB, and is refused w
 With six nodes at three sites 20 to 60 ms apart, one run gave 110 to 145 ms at rest, 266 and 287 ms under edits, 359 and 372 ms after the import, and 81 and 106 ms for the delete. The first count after all
 nodes had restarted, with empty caches, took 1.2 s.
 
+**The second is not always kept.** With nine nodes at those sites, in two runs on a crowded machine, the first count after an import took 3.3 and 2.6 s, and the next 0.5 and 0.4 s. At rest, the first counts at the three sites took 0.25, 0.6 and 1.2 to 1.3 s.
+All were exact. The likely cause is that each load of cold rows costs a round, and that an import's files now arrive uncached. That was not profiled.
+
 **Checked by** the model `count` with five flaws, which leaves out the digests, four planted bugs with a story each, and the random runs, where a reply counts two to eight rows.
 
 # Stale reads

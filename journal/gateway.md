@@ -75,6 +75,31 @@ began. Whether the pause or the machine caused them is not known.
 A watch had every change once, and a lease and a lock with a TTL of 10 s lasted throughout. In the audit, the keys of a gateway
 that was killed, paused or cut off in mid-commit were free after 0.53, 0.56 and 0.65 s.
 
+## A hitch on an idle ring
+
+That trial was repeated five times, for 130 s each, with everything on two cores of a machine whose load average was 60 to 280. Go's client was at the site that is 20 and 60 ms from the others, and Python's at the farthest.
+
+| client | calls | failed | late |
+|---|--:|--:|--:|
+| Go | 13,000 | 4, 0, 0, 0, 0 | 19, 5, 6, 3, 5 |
+| Python | 7,800 | 1, 0, 0, 0, 0 | 12, 12, 12, 10, 9 |
+
+So Python's client missed 99.9% each time. In the last three runs its gateway logged only 2, 3 and 5 of those calls as late.
+
+The failed calls were edits that both gateways refused in the same second, at 20 and 12 edits a second. That run kept no slow log. A stall of the shared disk fits it, and slow syncs do the same in the simulator.
+A window that was not busy narrowed below 4, widened to 4 and narrowed again, and a gateway learns nothing below 4. These are the puts refused in three seconds of 10 disk operations a second:
+
+| change | at 20 a second | at 100 |
+|---|--:|--:|
+| none | 43 | 221 |
+| a gateway's requests wait for 1 s in place of 0.2 | 37 | 221 |
+| a window that is not busy stops at 4 | 34 | 220 |
+| from 4 on, a gateway has at once the load that it could learn | 38 | 143 |
+| **the last two together**, which was taken | 0 | 0 |
+
+The longer wait was the first guess, and only put the refusals off. The last three real runs above have the change. Simulated rushes on 12 nodes moved by less than one point at each of the four bottlenecks (one seed).
+The aim of 20,000 a second could not be judged on that machine: three runs had under 2% on time, with the generator itself up to 1.3 s behind.
+
 ## Wrong guesses
 
 - A gateway gossiped like any node. In the audit it reached both sides of a partition, so `torc status` found all nodes running,

@@ -90,7 +90,13 @@ impl Nemesis {
             Mishap::PowerCut => self.crash(world, world.running().into_iter().collect()),
             Mishap::SignerLost => _ = self.destroy_beyond_budget(world, &[victim]),
             Mishap::SignerRolledBack => {
-                if let Some((node, copy)) = world.node_on(victim).zip(world.disk_before_seal(victim)) {
+                // If every disk of an era went back, no recovery could know that it loses that era's writes.
+                let is_fellow = |id| id != victim && world.era_of(id) >= world.era_of(victim);
+                let is_last_trace =
+                    !self.budget.has_no_old_disk(world) && !world.machines().into_iter().any(is_fellow);
+                if !is_last_trace
+                    && let Some((node, copy)) = world.node_on(victim).zip(world.disk_before_seal(victim))
+                {
                     world.exceed_budget();
                     self.budget.note_old_disk(world, node);
                     world.roll_back(victim, copy);

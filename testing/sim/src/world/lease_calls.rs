@@ -29,6 +29,12 @@ impl World {
             ring_time.note_compaction(*revision);
         }
         let (sender, reply) = oneshot::channel();
+        let has_lost_writes = self.has_lossy_era();
+        let failure = move |error| match error {
+            // A loss can leave a counter behind its numbered keys.
+            Error::Refused(Refusal::NumberTaken) if has_lost_writes => Reply::Refused,
+            error => failure(error),
+        };
         let job = move |host| {
             async move { _ = sender.send(serve(&host, request, timeout).await.unwrap_or_else(failure)) }
                 .boxed()

@@ -203,6 +203,16 @@ Seed 8102 had 12.1 s before the change, and 10.2 s after it. The first guess was
 
 The changes to tests were read a second time. Three checks were made strict again: what excuses a late lease, the first answer of `/health`, and audits without a case. Promise 45 may still have no case in CI.
 
+## Recoveries that meet batches, drops, bulk files and gateways
+
+Nine nodes and two gateways took combined `next` and `add` operations, restores by bulk files and drops. Nine recoveries followed a power cut of all nodes or of one group, or the loss of a majority, four of them through a gateway.
+All eleven endpoints then listed the same keys, no refused write had an effect, none counted twice, and the six recoveries without loss kept everything.
+
+Of 800 seeds with atomic operations and many recoveries, two failed. One rolled all three disks of a ring back to before an era, which nothing can notice. In the other a loss left a counter behind its numbered keys, which is now a stated limit.
+A third seed showed that a recovery counts as lossy if two disks are gone and a rebooted learner has taken a third seat. The plan cannot tell that learner from [one that has voted](holes-in-eras.md).
+
+`scripts/recovery-pause` on 100 processes with 2,325 segments, on six crowded cores, gave 1.5 s for the seal, 16.5 s for the restart and 6.6 s for the merge. All was read after 34.4 s.
+
 ## Seeds
 
 On `7c6dcb7`, [seed 25699 fails](revived-views.md), and the others from 0 to 100,031 pass. A few hundred of those ran to their end only with a slightly changed budget of

@@ -55,6 +55,8 @@ Only unit tests show that.
 
 ## Not mended
 
+[A later entry](members-of-the-tail.md) found other causes for both.
+
 - **The newest pages after site a's return.** By the run's samples, a's node was back at the tail's load only after a minute, while the office had returned at once and a member at b was starved. Snapshots also kept meeting changed views.
   That suggests distance and not a storm, but was not reproduced.
 - **The slow replica** called itself slow in about three of five samples. Its thread was near the 60% of a core above which no node does. Time spent well takes as much from the count as time spent slow adds, so two minutes become eight or more.

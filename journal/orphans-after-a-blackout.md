@@ -39,7 +39,7 @@ quarter of the processor, and clients that have waited most of the rest. Earlier
 Seeds 8102, 17 and 5 then ran one after another, beside other tests on those cores and at a load of up to 244. Their 36 cuts took 3.2 to 8.0 s. The three were not run at once again.
 
 **At first these rules held for all nodes.** `no_batch_starves_when_nine_clients_each_load_a_new_prefix`, which restarts none, then failed. With the ring's seeds 1 to 8 it failed six times, but also five times without them.
-So that starvation is older, and is still there. The rules were confined to restarted nodes, since nothing showed a gain elsewhere.
+So that starvation is older, and is still there. The rules were confined to restarted nodes, since nothing showed a gain elsewhere. The same 36 cuts then took 3.3 to 6.3 s, and one 8.7 s, with two cores for each audit.
 
 **Wrong guesses.** The audit's clock was thought to start when the nodes run. It starts when their ports are bound, before the stores open. To bind later would have passed the audit and helped no client, so that has stayed.
 The story's dead coordinator was meant to leave dead ballots, and the repairs that it set off were a surprise.

@@ -15,6 +15,7 @@ A node now knows whether it has had clients in the last four seconds, as a coord
 | A piece then needs no window, its prepare is never shed, a briefly doubted member is waited for, and the least rate is higher | On those machines pieces were refused, and 8% of one node's bytes came twice | On one machine, 3% became 0.1%, with 24 and 18 nodes |
 | The answer to a presplit tells the tool whether there are clients | Its connections held to 1 or 2 Mbit/s | A restore of 733 MB took 51 s for 65, at load averages of 62 and 129 |
 | No file is taken while a sync is 400 ms late | See below | With a starved checkpoint thread, a node's longest silence fell from 1.5 s to 0.1 |
+| Late packets during copies without clients do not count towards sickness | A healthy node gave away 19 GB | Seen only in the simulator |
 
 The parts of a row were not measured apart. Plain TCP for such loads was not built, since a queue of 400 ms is as long as a commit's timeout. Nor was a flag, since the default has to work.
 
@@ -22,7 +23,7 @@ The parts of a row were not measured apart. Plain TCP for such loads was not bui
 
 - **That a few pieces in flight are brake enough.** A starved machine without a cap on its link got 30 MB/s. Its thread waited 5 to 7 s for a checkpoint, and it lost all its seats.
   The new brake has a price where nodes share a disk: 18 of them took 48 s for 27, though beside a build and with six pieces in flight for four.
-- **That longer queues harm nobody.** A packet counts as late after 25 ms, which is probably why a healthy node fell sick during copies, and gave away 19 GB. That is not mended.
+- **That longer queues harm nobody.** A packet counts as late after 25 ms, which probably caused the false sickness.
 - **That the start of each connection at 256 KB/s was the limit.** Eight pieces in flight were no faster than four.
 - **That 400 processes could rehearse the presplit on a shared machine.** They starved, and evicted each other. On 45 nodes, 400 shares that began within 15 s had their 1,200 segments after 22 s.
   Each node then had 131 to 137 seats, and none had used over 2.6 s of a core.

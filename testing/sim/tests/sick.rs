@@ -116,6 +116,23 @@ fn a_sick_machine_alone_is_found_out_gives_up_its_seats_and_comes_back() {
     }
 }
 
+#[test]
+fn late_packets_during_a_bulk_load_make_no_node_sick_until_that_has_ended() {
+    let mut ring = Ring::new(Layout::even(12, 5));
+    let (victim, rng) = (ring.fullest(), &mut fastrand::Rng::with_seed(1));
+    for piece in 0..12 {
+        let value = String::from_iter((0..30_000).map(|_| rng.alphanumeric()));
+        let load = Request::load(vec![(format!("z{piece:02}"), value)]).unwrap();
+        ring.calls += 1;
+        ring.world.submit(victim, ring.calls, load, PROMISE);
+        ring.run(5, &[victim], Trouble::PacketLoss);
+    }
+    assert_eq!((ring.report(victim).slow, ring.report(victim).sick), (Some(Ailment::LatePackets), None));
+
+    ring.run(60, &[victim], Trouble::PacketLoss);
+    assert_eq!(ring.report(victim).sick, Some(Ailment::LatePackets));
+}
+
 /// A node with hundreds of seats works for tens of milliseconds at each tick.
 #[test]
 fn its_own_work_makes_no_node_sick_and_hides_no_bad_link() {

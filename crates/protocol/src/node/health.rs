@@ -121,7 +121,12 @@ impl Node {
     }
 
     fn follow_sickness(&mut self, ailment: Option<Ailment>) {
-        let is_alone = ailment.is_some() && self.are_most_peers_well && !self.has_a_slow_group();
+        // Without clients, copies and bulk files are meant to fill the link, and that makes packets late.
+        let (io, is_late) = (&self.cx.io, ailment == Some(Ailment::LatePackets));
+        let is_excused =
+            is_late && !self.has_clients() && io.now < io.uplink.busy_until.max(io.downlink.busy_until);
+        let is_alone =
+            ailment.is_some() && !is_excused && self.are_most_peers_well && !self.has_a_slow_group();
         let is_outdone = self.is_behind_its_hot_group();
         let io = &mut self.cx.io;
         let Flow { sickness, capacity, link_use, .. } = &mut self.cx.flow;

@@ -88,6 +88,33 @@ fn one_request_for_large_values_in_many_segments_does_not_hold_every_members_rep
     ring.judge().unwrap();
 }
 
+/// A crowd of writers makes commits wait for their timestamps. One that does can no longer be refused.
+#[test]
+fn a_node_goes_on_if_memory_runs_out_while_a_commit_awaits_its_timestamp() {
+    let tuning = Tuning { read_memory_bytes: BUDGET, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    fill(&mut ring, 7);
+    let mut calls = Vec::new();
+    let mut submit = |ring: &mut Scenario, writers, reads| {
+        for _ in 0..writers {
+            let own = format!("w{}", calls.len());
+            let steps = (0..reads).map(|number| get(&key(number))).chain([put(&own, &own)]);
+            calls.push(ring.submit(VIA, calls.len(), Request::of(steps), PROMISE));
+        }
+    };
+    for millis in 1..=20 {
+        submit(&mut ring, 3, 7);
+        submit(&mut ring, 300, 0);
+        ring.run_for(Duration::from_millis(millis));
+        submit(&mut ring, 10, 2);
+        ring.run_for(SECOND);
+    }
+    peak_until(&mut ring, |ring| calls.iter().all(|&call| ring.outcome(call).is_some()));
+    let evicted = ring.events().refusals().find(|&(reason, _)| <&str>::from(reason) == "read_memory");
+    assert!(evicted.is_some_and(|(_, count)| count > 0), "memory has never run out");
+    ring.judge().unwrap();
+}
+
 fn revision_of_a_write(ring: &mut Scenario, key: &str, value: String) -> Timestamp {
     let Outcome::Answered(response) = ring.call(VIA, Request::of([put(key, value)]), PROMISE) else {
         panic!("the write has failed");

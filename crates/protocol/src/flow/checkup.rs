@@ -27,6 +27,8 @@ const TELLING_STALL: f32 = 0.04;
 /// After a pause, it takes about this long to read what has piled up, and to connect again.
 const DAZED_FOR: Duration = Duration::from_secs(2);
 const MIN_PEERS: usize = 2;
+/// Of so many peers, one may be slow itself.
+const PEERS_FOR_EACH_SLOW: usize = 24;
 /// Older symptoms of a peer may be from before a trouble that it shares.
 const COMPARED_FOR: Duration = Duration::from_secs(3);
 /// A node that uses this much of a core is late through its own work, which its window deals with.
@@ -140,13 +142,23 @@ impl Checkup {
         let peers = || self.lateness.symptoms_of_peers(now, COMPARED_FOR);
         if self.cpu_share > BUSY_SHARE || self.shares_an_overload {
             None
-        } else if self.stands_out(peers(), |symptoms| symptoms.late_permille) {
+        } else if self.stands_out(peers(), |symptoms| symptoms.late_permille) && !self.shares_lateness(now) {
             Some(Ailment::LatePackets)
         } else if self.stands_out(peers(), |symptoms| symptoms.disk_millis) {
             Some(Ailment::SlowDisk)
         } else {
             None
         }
+    }
+
+    /// Whether most peers have late packets too, and the worst of them nearly as many. When all machines are starved, the
+    /// few nodes with the most work keep several times as many waiting as the others.
+    fn shares_lateness(&self, now: Instant) -> bool {
+        let peers = self.lateness.symptoms_of_peers(now, COMPARED_FOR);
+        let mut others = Vec::from_iter(peers.map(|symptoms| symptoms.late_permille));
+        others.sort_unstable_by(|one, other| other.cmp(one));
+        others.get(others.len() / 2).is_some_and(|&median| median > MARGIN.late_permille)
+            && self.symptoms.late_permille / TIMES_THE_USUAL < others[others.len() / PEERS_FOR_EACH_SLOW]
     }
 
     fn stands_out(&self, others: impl Iterator<Item = Symptoms>, measure: fn(Symptoms) -> u16) -> bool {

@@ -165,6 +165,10 @@ impl Disk {
         measurement.room_after(written.saturating_sub(as_of))
     }
 
+    pub fn is_purging(&self) -> bool {
+        self.tables.is_purging.load(Ordering::Relaxed)
+    }
+
     pub fn has_much_to_free(&self) -> bool {
         self.tables.has_much_to_free.load(Ordering::Relaxed)
     }

@@ -407,6 +407,10 @@ impl Store for DiskStore {
         self.cold_spans.push_back((self.written, Span::new(first, Some(&successor(last)))));
     }
 
+    fn is_purging(&self) -> bool {
+        self.disk.is_purging()
+    }
+
     fn learn(&mut self, mut loads: Vec<Loaded>) {
         loads.retain(|loaded| !self.has_missed_a_bulk_file(loaded));
         loads.retain_mut(|Loaded { miss, rows, as_of, .. }| {

@@ -47,6 +47,8 @@ pub struct Tables {
     pub has_garbage: AtomicBool,
     /// What those of them took that went with whole ranges.
     dropped_bytes: AtomicU64,
+    /// Whether the checkpoint in hand has to read more deleted rows, for their pointers, than a file of the WAL holds.
+    pub is_purging: AtomicBool,
     /// Whether the files are large enough for a deleted range to be worth a checkpoint.
     pub has_much_to_free: AtomicBool,
     /// Whether a checkpoint would give room back by emptying files of values.
@@ -90,6 +92,7 @@ impl Tables {
             mended: 0.into(),
             has_garbage: true.into(),
             dropped_bytes: 0.into(),
+            is_purging: false.into(),
             has_much_to_free: false.into(),
             has_wasteful_files: true.into(),
             checkpointed: checkpointed.into(),
@@ -224,7 +227,10 @@ impl Tables {
                 if !self.engine().is_writable() {
                     return Err(io::Error::from(io::ErrorKind::StorageFull).into());
                 }
-                match self.mending(|| checkpoint.run(&self.engine(), emptying, file.rests)) {
+                self.is_purging.store(dropped_bytes > self.sizes.wal_file as u64, Ordering::Relaxed);
+                let outcome = self.mending(|| checkpoint.run(&self.engine(), emptying, file.rests));
+                self.is_purging.store(false, Ordering::Relaxed);
+                match outcome {
                     // The next try gets the room back that this one's files have taken.
                     Err(error) if error.is_lack_of_room() => {
                         least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)

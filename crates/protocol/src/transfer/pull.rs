@@ -18,6 +18,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 const SLOW_CHUNK: Duration = Duration::from_secs(1);
 /// No chunk is larger than the ceiling allows in a second divided by this.
 const CHUNKS_A_SECOND: u64 = 8;
+const AWAIT_PURGE: Duration = Duration::from_millis(100);
 /// In units of light work, which makes a few hundred commits a second.
 const OUTRUNNING_WORK: u64 = 25;
 
@@ -100,6 +101,11 @@ impl Pull {
             // The task runs again when the wipe has ended, or the rows have been loaded.
             if replica.is_being_wiped() {
                 *has_advanced = true;
+                return Poll::Pending;
+            }
+            if self.arrived.is_some() && self.ingest.is_full_copy() && cx.io.disk.store().is_purging() {
+                (*has_advanced, self.busy_until) = (true, cx.io.now);
+                cx.io.wake_at(cx.io.now + AWAIT_PURGE);
                 return Poll::Pending;
             }
             if let Some(chunk) = self.arrived.take() {

@@ -152,6 +152,11 @@ pub trait Store {
     /// Says that these rows of `Current` have been written by a copy, and need not stay in memory. It changes no row.
     fn mark_cold(&mut self, _first: &[u8], _last: &[u8]) {}
 
+    /// Whether it is busy removing a large deleted range. Meanwhile it has room only for a few writes, and then holds them up.
+    fn is_purging(&self) -> bool {
+        false
+    }
+
     /// Keeps loaded rows in memory, unless they may be out of date by now. It changes no row.
     fn learn(&mut self, _: Vec<Loaded>) {}
 

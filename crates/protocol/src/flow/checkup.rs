@@ -27,6 +27,8 @@ const TELLING_STALL: f32 = 0.04;
 /// After a pause, it takes about this long to read what has piled up, and to connect again.
 const DAZED_FOR: Duration = Duration::from_secs(2);
 const MIN_PEERS: usize = 2;
+/// A node that keeps so many packets waiting does the same to its disk's answers.
+const STARVED_PERMILLE: u16 = 100;
 /// Of so many peers, one may be slow itself.
 const PEERS_FOR_EACH_SLOW: usize = 24;
 /// Older symptoms of a peer may be from before a trouble that it shares.
@@ -144,7 +146,9 @@ impl Checkup {
             None
         } else if self.stands_out(peers(), |symptoms| symptoms.late_permille) && !self.shares_lateness(now) {
             Some(Ailment::LatePackets)
-        } else if self.stands_out(peers(), |symptoms| symptoms.disk_millis) {
+        } else if self.stands_out(peers(), |symptoms| symptoms.disk_millis)
+            && !(self.symptoms.late_permille >= STARVED_PERMILLE && self.shares_lateness(now))
+        {
             Some(Ailment::SlowDisk)
         } else {
             None

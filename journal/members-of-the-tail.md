@@ -54,6 +54,20 @@ By itself it took `--nodes 60 --links 100 --seconds 6 --warm-up 1 --churn 0 --mi
 **On 396 nodes this day collapses, and that is not mended.** Four replicas sent 85 to 223 Mbit/s of whole values. By the code those answer `Request::Refetch`, which never names a hot value. So each reader whose download fails, or whose nearest replica lags, fills the link further.
 That was not traced, the 60 nodes do not show it, and the earlier code was not run at that size. The thing to try is to name the value there too, except to one reader of a node whose download has failed.
 
+A story in `testing/sim/tests/hot_values.rs` now shows such copies in half a second, and is expected to fail. In it 36 nodes read four versions of 70 KB, 400 times in all. It is the second row below, and allows 8 copies. The others were variants of it.
+
+| replicas that miss the writes | the replicas' links | whole copies outside the tree, seeds 1 to 4 | reads unanswered a second after the last |
+|--:|---|---|---|
+| 0 | unlimited | 2, 0, 0, 0 | 0 |
+| 2 | unlimited | 67, 58, 42, 36 | 0 |
+| 0 | 10 Mbit/s | 5, 3, 5, 0 | 0 |
+| 2 | 10 Mbit/s | 105, 115, 104, 44 | 112, 61, 133, 4 |
+| 0 | 3 Mbit/s | 99, 69, 49, 53 | 262, 307, 271, 215 |
+
+In every run there were as many `Refetch` requests as whole copies, or up to two more. In the last row `ValueRefetched` counted only 3 to 7, which points to the caller that does not count it: the failed download. Links so narrow may be too little even for the tree.
+So a lagging replica and a full link each seem enough to start it, and naming the value only to the readers of a lagging replica would leave the second way open.
+No fix was tried, for lack of time. Cold rows were not tried either, and which way starts the collapse on 396 nodes is still not traced.
+
 ## The days
 
 Each is one run of `torc-sim days DAY --seconds 6` with these flags, and none had a wrong answer. Those on 396 nodes lack the last change above. They took 20 to 30 minutes and 5 GB each, so they are short: a site is away for 12 s, and only 3 s after its return are seen.

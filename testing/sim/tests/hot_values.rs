@@ -7,7 +7,8 @@ use rayon::prelude::*;
 use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, get, heal, put};
+use torc_protocol::{Kind, ReplyKind, RequestKind};
+use torc_sim::script::{PROMISE, SECOND, carries_any, get, heal, put};
 use torc_sim::{CallId, Fate, Layout, Scenario};
 
 const NODES: usize = 36;
@@ -39,11 +40,7 @@ fn no_node_sends_many_copies_of_a_version() {
     let copies = Rc::new(RefCell::new([0; NODES]));
     let counted = copies.clone();
     ring.intercept(move |envelope| {
-        let replies = envelope
-            .packet
-            .sizes()
-            .into_iter()
-            .filter(|(kind, _)| matches!(kind, torc_protocol::Kind::Reply(_)));
+        let replies = envelope.packet.sizes().into_iter().filter(|(kind, _)| matches!(kind, Kind::Reply(_)));
         counted.borrow_mut()[envelope.from.0] += replies.map(|(_, bytes)| bytes / VALUE_BYTES).sum::<usize>();
         Fate::Deliver
     });
@@ -52,6 +49,34 @@ fn no_node_sends_many_copies_of_a_version() {
     assert!(calls.iter().all(|&call| ring.time_to_answer(call).is_some()));
     assert!(copies.borrow().iter().all(|&sent| sent <= 4 * 5), "copies of four versions: {copies:?}");
     ring.judge().unwrap();
+}
+
+/// A reader whose nearest replica lacks the newest version asks another one again, which sends even a hot value whole.
+#[test]
+#[should_panic(expected = "too many copies")]
+fn it_is_seldom_sent_whole_although_two_replicas_miss_the_writes() {
+    let mut ring = ring(1);
+    let replicas = ring.settle().group_of("news").machines();
+    let behind = Vec::from_iter(replicas.iter().copied().take(2));
+    publish(&mut ring, 0);
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let noted = sent.clone();
+    ring.intercept(move |envelope| {
+        noted.borrow_mut().extend(envelope.packet.sizes());
+        let is_write = carries_any(envelope, &[RequestKind::Prepare, RequestKind::Decide]);
+        if is_write && behind.contains(&envelope.to) { Fate::Drop } else { Fate::Deliver }
+    });
+    let calls: Vec<_> = (1..=4).flat_map(|version| publish(&mut ring, version)).collect();
+    ring.run_for(SECOND);
+    assert!(calls.iter().all(|&call| ring.time_to_answer(call).is_some()));
+    let count = |wanted: Kind, least: usize| {
+        sent.borrow().iter().filter(|&&(kind, bytes)| kind == wanted && bytes >= least).count()
+    };
+    let whole = count(Kind::Reply(ReplyKind::Newest), VALUE_BYTES);
+    let refetches = count(Kind::Request(RequestKind::Refetch), 0);
+    heal(&mut ring);
+    ring.judge().unwrap();
+    assert!(whole <= 4 * 2, "too many copies of four versions: {whole} whole, for {refetches} refetches");
 }
 
 #[test]

@@ -213,6 +213,24 @@ A third seed showed that a recovery counts as lossy if two disks are gone and a 
 
 `scripts/recovery-pause` on 100 processes with 2,325 segments, on six crowded cores, gave 1.5 s for the seal, 16.5 s for the restart and 6.6 s for the merge. All was read after 34.4 s.
 
+## The last check
+
+It ran on `c5d3f782` with fresh seeds and `--suspect-rate 0.005`. Beside the audit, a new JSON recorder made point, stale and range reads, guarded and named writes, numbered keys, leases,
+watches, imports, drops and folder backups, through nodes and gateways. Its checker shares nothing with the project's, and looks for cycles among dependencies and real time. It caught
+all 11 doctored records. `audit --endpoints` recorded the same rings over gRPC. The earlier recorders of the combiner, the follower and holds ran again. **No answer was wrong.**
+
+Ten rings shared 32 cores, for most of the time with CI, at a load of up to 370. Distant sites have round trips of 20, 40 and 60 ms.
+
+| processes | recorder and seeds | calls | faults | result |
+|--:|---|--:|--:|---|
+| 9 | Five audits, 94101 to 94105 | 320,820 | 45 | Passed. After twelve cuts of `orphans-in-blackout` the keys took 5.9 s at most. |
+| 9 | The combiner, bulk jobs and the follower, 94109 | 17,706 | 13 | Passed |
+| 9 | The new one, at distant sites, with a recovery, 94107 | 71,362 | 12 | **45 broken**: 6 of 18 leases on a whole ring ended late, by up to 10.5 s. |
+| 100 | The audit, 94106 | 32,832 | 3 | **13 and 18 broken**: after `coordinator,orphans-in-blackout,wipe` the ring still refused as overloaded 90 s later. |
+| 100 | The new one, at distant sites, 94108 | 13,076 | 6 | **13 and 45 broken**: it refused a third of the calls before any fault, no lease ended, and after a kill of all nodes none was healthy for 120 s. |
+
+The last of those rings still evicted live members two minutes after its clients had stopped. The final watches of 15 of its 22 ranges never ended, so those keys were judged against the answers alone, and `torc verify` did not run.
+
 ## Seeds
 
 On `7c6dcb7`, [seed 25699 fails](revived-views.md), and the others from 0 to 100,031 pass. A few hundred of those ran to their end only with a slightly changed budget of

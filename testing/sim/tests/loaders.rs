@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -13,7 +14,7 @@ const VALUE_BYTES: usize = 640;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-fn ring(nodes: usize, bits_a_second: u64) -> Scenario {
+fn ring(seed: u64, nodes: usize, bits_a_second: u64) -> Scenario {
     let usual = Tuning::default();
     let tuning = Tuning {
         copy_bandwidth: usual.copy_bandwidth / 10,
@@ -24,7 +25,7 @@ fn ring(nodes: usize, bits_a_second: u64) -> Scenario {
         light_work: usual.light_work / 10,
         ..usual
     };
-    let mut ring = Scenario::calm(1, Layout::even(nodes, 5), tuning);
+    let mut ring = Scenario::calm(seed, Layout::even(nodes, 5), tuning);
     ring.ignore_invariants();
     let micros = Duration::from_micros;
     ring.processor = Some(Processor {
@@ -108,18 +109,29 @@ fn peak_bytes(ring: &Scenario) -> f64 {
     *bytes.iter().max().unwrap() as f64 * bytes.len() as f64 / bytes.iter().sum::<u64>() as f64
 }
 
-#[test]
-fn no_batch_starves_when_nine_clients_each_load_a_new_prefix() {
-    let mut ring = ring(36, 100_000_000);
+fn load_nine_new_prefixes(seed: u64) {
+    let mut ring = ring(seed, 36, 100_000_000);
     Load { prefix: "a", clients: 1, in_flight: 32, seconds: 5 }.run(&mut ring);
     ring.run_for(40 * SECOND);
     let longest = Load { prefix: "new", clients: 9, in_flight: 128, seconds: 25 }.run(&mut ring);
-    assert!(longest < 24 * SECOND, "{longest:?}");
+    assert!(longest < 24 * SECOND, "a batch has starved for {longest:?} with seed {seed}");
+}
+
+#[test]
+fn no_batch_starves_when_nine_clients_each_load_a_new_prefix() {
+    load_nine_new_prefixes(1);
+}
+
+/// An open bug, which most seeds show.
+#[test]
+#[should_panic(expected = "a batch has starved")]
+fn no_batch_starves_on_any_ring() {
+    (4..=8).into_par_iter().for_each(load_nine_new_prefixes);
 }
 
 #[test]
 fn a_new_ring_evens_out_although_a_load_keeps_it_overloaded() {
-    let mut ring = ring(15, 10_000_000);
+    let mut ring = ring(1, 15, 10_000_000);
     Load { prefix: "new", clients: 1, in_flight: 96, seconds: 30 }.run(&mut ring);
     assert!(peak_bytes(&ring) < 1.4, "{}", peak_bytes(&ring));
 }
@@ -137,4 +149,26 @@ fn a_newcomer_is_filled_although_each_seat_is_a_small_part_of_a_share() {
     ring.run_for(30 * SECOND);
     let bytes = ring.report(newcomer).unwrap().bytes;
     assert!(bytes > 150_000, "{bytes}");
+}
+
+/// An open bug: urgent copies go first only at the node that receives them (`journal/slow-seeds.md`).
+#[test]
+#[should_panic(expected = "the leave has waited for other copies")]
+fn a_leave_goes_before_balance() {
+    let tuning =
+        Tuning { sample_bytes: 64, min_segment_bytes: 64, max_segment_bytes: 32 << 10, ..Tuning::default() };
+    let tuning = Tuning { chunk_bytes: 1000, copy_bandwidth: 2000, ..tuning };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of((0..700).map(|number| put(&format!("{number:03}"), format!("{attempt:500}"))))
+    });
+    ring.settle();
+    (0..15).for_each(|_| _ = ring.add_machine());
+    ring.run_for(20 * SECOND);
+    let leaver = MachineId(1);
+    let (held, before) = (ring.report(leaver).unwrap().bytes, ring.events().get(Event::BytesCopied));
+    ring.leave(leaver);
+    assert!(ring.step_until(600 * SECOND, |ring| ring.node(leaver).is_none()), "the leave does not end");
+    let copied = ring.events().get(Event::BytesCopied) - before;
+    assert!(copied < held * 3 / 2, "the leave has waited for other copies: {copied} bytes for {held}");
 }

@@ -1,0 +1,29 @@
+# A seed that never ended, and a leave that hardly did
+
+Two of 6,000 fresh seeds went wrong at `72da4721`. Neither was reported for a wrong answer.
+
+## 720002946: an endless loop in one turn
+
+It had not ended after 45 minutes. The first guess was a storm of anti-entropy, as suspected in seed 44200082. That was wrong: virtual time stood still at 20.5 s,
+and `perf` showed the node in the loop that evicts readers until they fit their memory. A transaction that has committed and awaits its timestamp ignores eviction, as it must, but it still held
+what it had read. If it was the largest reader, it was chosen for ever. A real node would have hung likewise, with over 128 MiB held by readers.
+
+A commit now drops what it has read, and the loop asserts that an evicted reader holds nothing. Other changes had reshuffled the seed by then, so
+`a_node_goes_on_if_memory_runs_out_while_a_commit_awaits_its_timestamp` shows it. That story fails without the fix.
+
+Seed 44200082 is different. Its time goes to passes over all segments' jobs and to the invariants, and it still did not end in a quarter of an hour.
+
+## 720001980: a leave that takes over 150 s
+
+The leaver seemed to hold only 23 KB, and copies ran at 1,053 bytes a second. But the seed holds a revision, so every old version is copied too, which a segment's size leaves out.
+At `6223dc66`, one segment of 14 KB had cost about 39 KB and was still not handed over. Two of the leaver's four fellow members sent at their ceiling for 160 s on end. So copies advanced all the time.
+
+Two things waste that bandwidth. Urgent copies go first only at the node that receives them, so a source shares its ceiling with copies for balance. And sources are chosen without regard to their queues: one member sent nothing for 40 s.
+In `a_leave_goes_before_balance`, the ring copies 677 KB before a leaver with 375 KB can stop. With one newcomer in place of fifteen it copies 356 KB.
+
+This stays open, and the seed failed at both commits. Priorities at the source were not tried.
+
+## Batches that starve
+
+The story in which nine clients each load a new prefix passes by the luck of its seed. At `cd742798`, a batch waits all 25 s on the rings of seeds 4 to 8, and on none of 1 to 3.
+`no_batch_starves_on_any_ring` keeps that in sight. The cause was not traced.

@@ -217,7 +217,7 @@ A third seed showed that a recovery counts as lossy if two disks are gone and a 
 
 It ran on `c5d3f782` with fresh seeds and `--suspect-rate 0.005`. Beside the audit, a new JSON recorder made point, stale and range reads, guarded and named writes, numbered keys, leases,
 watches, imports, drops and folder backups, through nodes and gateways. Its checker shares nothing with the project's, and looks for cycles among dependencies and real time. It caught
-all 11 doctored records. `audit --endpoints` recorded the same rings over gRPC. The earlier recorders of the combiner, the follower and holds ran again. **No answer was wrong.**
+all 13 doctored records. `audit --endpoints` recorded the same rings over gRPC. The earlier recorders of the combiner, the follower and holds ran again. **No answer was wrong.**
 
 Ten rings shared 32 cores, for most of the time with CI, at a load of up to 370. Distant sites have round trips of 20, 40 and 60 ms.
 
@@ -230,6 +230,13 @@ Ten rings shared 32 cores, for most of the time with CI, at a load of up to 370.
 | 100 | The new one, at distant sites, 94108 | 13,076 | 6 | **13 and 45 broken**: it refused a third of the calls before any fault, no lease ended, and after a kill of all nodes none was healthy for 120 s. |
 
 The last of those rings still evicted live members two minutes after its clients had stopped. The final watches of 15 of its 22 ranges never ended, so those keys were judged against the answers alone, and `torc verify` did not run.
+Neither failure on 100 processes has been traced, or tried on a quiet machine.
+
+Trials of the scripts on `27fecc14` made 248,000 calls without a wrong answer. There 100 processes without delays, at a load under 50, passed a short audit and a recovery. But twice some segment had a thin or
+non-voting member in every sample for 60 s, perhaps from the balancer's moves. One lease of 46 ended 1.003 s late, at a load of 350.
+
+Small trials without load kept the promises of holds, a replaced invitation, an import from etcd, and the folders and backups of `1fdf7a96`. One check of promise 89 failed: after `torc up` was stopped and
+started, keys and members were the same, but the epoch had gone from 4 to 7. It is not known whether the restart alone explains that.
 
 ## Seeds
 

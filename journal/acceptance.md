@@ -219,7 +219,7 @@ It ran on `c5d3f782` with fresh seeds and `--suspect-rate 0.005`. Beside the aud
 watches, imports, drops and folder backups, through nodes and gateways. Its checker shares nothing with the project's, and looks for cycles among dependencies and real time. It caught
 all 13 doctored records. `audit --endpoints` recorded the same rings over gRPC. The earlier recorders of the combiner, the follower and holds ran again. **No answer was wrong.**
 
-Ten rings shared 32 cores, for most of the time with CI, at a load of up to 370. Distant sites have round trips of 20, 40 and 60 ms.
+Except for the largest, all ten rings shared 32 cores, for most of the time with CI, at a load of up to 370. Distant sites have round trips of 20, 40 and 60 ms.
 
 | processes | recorder and seeds | calls | faults | result |
 |--:|---|--:|--:|---|
@@ -228,9 +228,14 @@ Ten rings shared 32 cores, for most of the time with CI, at a load of up to 370.
 | 9 | The new one, at distant sites, with a recovery, 94107 | 71,362 | 12 | **45 broken**: 6 of 18 leases on a whole ring ended late, by up to 10.5 s. |
 | 100 | The audit, 94106 | 32,832 | 3 | **13 and 18 broken**: after `coordinator,orphans-in-blackout,wipe` the ring still refused as overloaded 90 s later. |
 | 100 | The new one, at distant sites, 94108 | 13,076 | 6 | **13 and 45 broken**: it refused a third of the calls before any fault, no lease ended, and after a kill of all nodes none was healthy for 120 s. |
+| 1,000 | The new one, without delays or CI beside it, 94110 | 124,598 | 6 | **45 broken**: leases ended up to 1.7 s late before any fault. The check of 18 failed, as told below. |
 
-The last of those rings still evicted live members two minutes after its clients had stopped. The final watches of 15 of its 22 ranges never ended, so those keys were judged against the answers alone, and `torc verify` did not run.
+The ring of 94108 still evicted live members two minutes after its clients had stopped. The final watches of 15 of its 22 ranges never ended, so those keys were judged against the answers alone, and `torc verify` did not run.
 Neither failure on 100 processes has been traced, or tried on a quiet machine.
+
+Of the 1,000 processes, 50 at a time were killed, paused and cut off, 10 left while 10 joined, two returned empty and two on old disks. There was no time for a recovery, a lost site or a restart of all.
+Every key was read and watched in the end, and `torc verify` had not succeeded when the time ran out. The check of promise 18 wants an instant within 60 s at which no node has a short segment, and found none.
+Under load 5 to 31 nodes had one in each sample, but none in all samples, and `torc status` said that all was well. So it probably saw the balancer's moves.
 
 Trials of the scripts on `27fecc14` made 248,000 calls without a wrong answer. There 100 processes without delays, at a load under 50, passed a short audit and a recovery. But twice some segment had a thin or
 non-voting member in every sample for 60 s, perhaps from the balancer's moves. One lease of 46 ended 1.003 s late, at a load of 350.

@@ -88,6 +88,10 @@ Nine nodes on three machines lost their power together, and with it their unsync
 | the same | one under edits, and `torc recover` without two nodes | Both clean. |
 | `9a99e102` | two inside a recovery | Void. Our script had cut the load short, and the same ninth of the articles was missing before the first cut. |
 | `7e4398f7` | three under edits, one as a recovery began its new era | Both clean. |
+| `ddee187f` | nine under edits and beside a bulk load: three before its first piece, three aimed at copies (two confirmed inside), one that left two nodes down, one inside a recovery's pause and one at its end. A tenth came afterwards. | The edits' audit and `torc verify` were clean. |
+
+In that last run **the load gave up at 20%**. It finished no piece in its first 125 s, and hardly any after the recovery, even once the edits had ended. That was not traced, and its values were not audited.
+`torc verify` counted exactly the edits' 283,027 keys and the load's 271,022 acknowledged ones.
 
 ## Wrong guesses
 

@@ -57,6 +57,29 @@ fn a_short_restart_copies_only_what_it_missed() {
 }
 
 #[test]
+fn a_full_copy_waits_while_the_store_purges_and_then_goes_on() {
+    let mut ring = filled_ring();
+    let newcomer = ring.add_machine_at(1);
+    ring.set_purging(newcomer, true);
+    ring.destroy(VICTIM);
+    // The recent writes, which it needs in order to vote, must not wait.
+    let votes =
+        |ring: &Scenario| ring.report(newcomer).unwrap().seats.iter().any(|seat| seat.voting && seat.thin);
+    assert!(ring.step_until(10 * SECOND, votes), "it has not become a thin voter");
+    let before = copied(&ring);
+    ring.run_for(90 * SECOND);
+    let values = |ring: &Scenario| (copied(ring) - before) / VALUE_BYTES;
+    assert!(values(&ring) < KEYS / 10, "{} values were copied", values(&ring));
+    write(&mut ring, KEYS..KEYS + 1);
+
+    ring.set_purging(newcomer, false);
+    ring.run_for(30 * SECOND);
+    assert!(values(&ring) >= KEYS, "only {} values were copied", values(&ring));
+    ring.settle();
+    ring.judge().unwrap();
+}
+
+#[test]
 fn repair_starts_within_seconds_and_keeps_to_the_bandwidth() {
     let mut ring = filled_ring();
     let before = copied(&ring);

@@ -101,6 +101,7 @@ struct Platter {
     value_bytes_read: Arc<AtomicUsize>,
     cold_share: f64,
     room: Room,
+    is_purging: bool,
     logged: Option<Logged>,
 }
 
@@ -137,6 +138,10 @@ impl Disk {
 
     pub fn set_room(&self, room: Room) {
         self.platter().room = room;
+    }
+
+    pub fn set_purging(&self, is_purging: bool) {
+        self.platter().is_purging = is_purging;
     }
 
     /// From now on, each sync goes through a WAL.
@@ -243,6 +248,10 @@ impl Mounted {
 }
 
 impl Store for Mounted {
+    fn is_purging(&self) -> bool {
+        self.disk.platter().is_purging
+    }
+
     fn room(&self) -> Room {
         self.disk.platter().room
     }

@@ -412,6 +412,10 @@ impl World {
         }
     }
 
+    pub fn set_purging(&mut self, id: MachineId, is_purging: bool) {
+        self.machines[id.0].disk.as_ref().expect("it has a disk").set_purging(is_purging);
+    }
+
     /// The disks that no longer exist, and since when.
     pub(crate) fn destroyed(&self) -> &BTreeMap<NodeId, Duration> {
         &self.destroyed

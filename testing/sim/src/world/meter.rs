@@ -21,6 +21,10 @@ impl<S> Metered<S> {
 }
 
 impl<S: Store> Store for Metered<S> {
+    fn is_purging(&self) -> bool {
+        self.store.is_purging()
+    }
+
     fn room(&self) -> Room {
         self.store.room()
     }

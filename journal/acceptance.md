@@ -245,6 +245,8 @@ started, keys and members were the same, but the epoch had gone from 4 to 7. It 
 
 ## Seeds
 
+On `cd742798`, 9,999 of the 10,000 seeds from 740000000 pass. Seed 740009503 had not ended after 20 minutes. It was mostly in maintenance, and is not traced.
+
 On `7c6dcb7`, [seed 25699 fails](revived-views.md), and the others from 0 to 100,031 pass. A few hundred of those ran to their end only with a slightly changed budget of
 faults, which was dropped again.
 

@@ -12,10 +12,17 @@ use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::Record;
 use crate::copy::nodes::MAX_PAGE_BYTES;
 
-/// A damaged length must not make a reader ask for gigabytes.
+/// A damaged length must not make a reader ask for gigabytes. Only the pages that earlier releases merged may be longer.
 pub const MAX_FRAME_BYTES: usize = 2 * MAX_PAGE_BYTES;
+
+/// For whoever is about to write a record, packed or not.
+pub fn check_length(length: usize) -> Result<()> {
+    ensure!(length <= MAX_FRAME_BYTES, "a record of {length} bytes is longer than a backup may have");
+    Ok(())
+}
 
 pub struct Frames<F> {
     pub file: F,
@@ -36,6 +43,7 @@ impl<W: Write> Frames<W> {
     }
 
     pub fn write(&mut self, body: &[u8]) -> Result<()> {
+        check_length(body.len())?;
         self.checksum = xxh3_64_with_seed(body, self.checksum);
         let length = u32::try_from(body.len())?;
         self.file.write_all(&[&length.to_be_bytes()[..], &self.checksum.to_be_bytes()].concat())?;
@@ -68,9 +76,13 @@ impl<R: BufRead> Frames<R> {
         let damaged = format!("it is damaged in the record at byte {}", self.position);
         let length = u32::from_be_bytes(self.read_array()?) as usize;
         let checksum = u64::from_be_bytes(self.read_array()?);
-        ensure!(length <= MAX_FRAME_BYTES, damaged);
-        let mut body = vec![0; length];
+        let mut body = vec![0; length.min(MAX_FRAME_BYTES)];
         self.fill(&mut body)?;
+        if length > MAX_FRAME_BYTES {
+            ensure!(Record::is_page_of(length, &body), damaged);
+            body.resize(length, 0);
+            self.fill(&mut body[MAX_FRAME_BYTES..])?;
+        }
         self.checksum = xxh3_64_with_seed(&body, self.checksum);
         ensure!(self.checksum == checksum, damaged);
         Ok(body)

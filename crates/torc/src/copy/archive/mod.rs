@@ -28,7 +28,7 @@ mod writer;
 use bytes::Bytes;
 pub use edits::{ClockReading, EditReader, EditWriter, EditsSummary};
 pub use folder_reader::FolderReader;
-pub use frames::MAX_FRAME_BYTES;
+pub use frames::{MAX_FRAME_BYTES, check_length};
 pub use manifest::{Manifest, RangeFile, divide};
 pub use packed::{Packed, PackedPage};
 pub use reader::Reader;
@@ -90,6 +90,15 @@ enum Record {
         keeps_leased: bool,
         borders: Vec<Bytes>,
     },
+}
+
+impl Record {
+    /// Whether a record that begins with `start` is a page whose own tally accounts for that length.
+    fn is_page_of(length: usize, start: &[u8]) -> bool {
+        const PAGE: u8 = 3;
+        matches!(postcard::from_bytes::<(u8, Bounds, Tally)>(start),
+            Ok((PAGE, _, Tally { keys, bytes })) if length as u64 / 2 <= bytes.saturating_add(keys))
+    }
 }
 
 /// A key range, in a form that stays the same whatever becomes of the protocol's types.

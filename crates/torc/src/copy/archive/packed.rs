@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use torc_protocol::keys::KeyRange;
 
-use super::frames::MAX_FRAME_BYTES;
+use super::frames::check_length;
 use crate::copy::{Page, Pair, Tally};
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,7 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
             return Ok(Self::Plain(items));
         }
         let plain = postcard::to_stdvec(&items)?;
+        check_length(plain.len())?;
         let bytes = zstd::bulk::compress(&plain, compression.into())?;
         Ok(Self::Zstd { length: plain.len().try_into()?, bytes: bytes.into() })
     }
@@ -34,7 +35,7 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
         match self {
             Self::Plain(items) => Ok(items),
             Self::Zstd { length, bytes } => {
-                let plain = zstd::bulk::decompress(&bytes, MAX_FRAME_BYTES.min(length as usize));
+                let plain = zstd::bulk::decompress(&bytes, length as usize);
                 Ok(postcard::from_bytes(&plain.context("a record cannot be unpacked")?)?)
             }
         }

@@ -4,9 +4,11 @@ use anyhow::Result;
 use torc_protocol::keys::{End, KeyRange};
 
 use super::frames::Frames;
-use super::{Edit, EditReader, EditWriter, Effect, Origin, Packed, PackedPage, Reader, Writer};
+use super::{
+    Edit, EditReader, EditWriter, Effect, Origin, Packed, PackedPage, Reader, Record, Summary, Writer,
+};
 use crate::copy::selection::EVERY_KEY;
-use crate::copy::{Page, Pair};
+use crate::copy::{Page, Pair, Tally};
 
 /// Files that exist must stay readable, whatever becomes of the writer. Both hold [`pages`].
 const FORMAT_1: &[u8] = include_bytes!("format-1.torc");
@@ -125,4 +127,27 @@ fn the_edits_of_earlier_releases_had_an_optional_value() {
     let old = postcard::to_stdvec(&[(8_i64, "a", None), (9, "b", Some("switch"))][..]).unwrap();
     let effects = postcard::from_bytes::<Vec<Edit>>(&old).unwrap().into_iter().map(|edit| edit.effect);
     assert!(effects.eq([Effect::Delete, Effect::Put("switch".into())]));
+}
+
+#[test]
+fn an_overlong_page_is_never_written_but_one_of_an_earlier_release_is_read() {
+    let pairs =
+        Vec::from_iter((1..=17).map(|it| Pair { key: vec![it].into(), value: vec![it; 4 << 20].into() }));
+    let (page, tally) = (Page { range: EVERY_KEY, pairs: pairs.clone() }, Tally::of(&pairs));
+    for compression in [0, 1] {
+        let refusal = write(std::slice::from_ref(&page), compression).map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("longer than a backup may have"));
+    }
+
+    let (mut file, mut checksum) = (b"torc backup 2\n".to_vec(), 0);
+    for record in [
+        Record::Begin { origin: ORIGIN, range: (&EVERY_KEY).into() },
+        Record::Page { range: (&EVERY_KEY).into(), tally, pairs: Packed::Plain(pairs) },
+        Record::End(Summary { revision: ORIGIN.revision, tally }),
+    ] {
+        let body = postcard::to_stdvec(&record).unwrap();
+        checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&body, checksum);
+        file.extend([&(body.len() as u32).to_be_bytes()[..], &checksum.to_be_bytes(), &body].concat());
+    }
+    assert!(read(&file, &EVERY_KEY).unwrap()[0].pairs == page.pairs);
 }

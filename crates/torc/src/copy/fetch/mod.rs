@@ -23,7 +23,7 @@ use torc_node::backup_calls::{Compressed, CompressedPage, HIGHEST_LEVEL, PAGES, 
 use torc_protocol::keys::{KeyRange, successor};
 use torc_topology::Topology;
 
-use super::archive::{MAX_FRAME_BYTES, Origin, Packed, PackedPage};
+use super::archive::{Origin, Packed, PackedPage, check_length};
 use super::pace::Pace;
 use super::pager::pages_at;
 use super::store::Store;
@@ -133,10 +133,7 @@ pub fn at_level<T: Serialize + DeserializeOwned>(
     Compressed { length, bytes }: Compressed,
     level: u8,
 ) -> Result<Packed<T>> {
-    ensure!(
-        (length as usize) < MAX_FRAME_BYTES,
-        "a node has sent {length} bytes at once, which no restore would read"
-    );
+    check_length(length as usize)?;
     let packed = Packed::Zstd { length, bytes };
     if (1..=HIGHEST_LEVEL).contains(&level) { Ok(packed) } else { Packed::new(packed.unpack()?, level) }
 }

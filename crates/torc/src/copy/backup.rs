@@ -1,15 +1,17 @@
 //! `torc backup`: one full backup, or with `--follow` a folder that keeps up with the ring.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::archive::Summary;
 use super::full::{self, Snapshot};
-use super::output::{Output, stop_signal};
+use super::output::Output;
 use super::part::Part;
 use super::selection::{EVERY_KEY, Selection};
 use super::series::follow;
+use super::signals::stop_signal;
 use super::store::Store;
 use super::to_folder;
 use crate::caller::Caller;
@@ -35,15 +37,16 @@ pub async fn run(args: Args) -> Result<()> {
     if args.following.follow {
         return follow::run(&args.following, &args.full, &args.file, &range).await;
     }
-    let stopped = stop_signal()?;
     if args.file.is_dir() || args.file.as_os_str().as_encoded_bytes().ends_with(b"/") {
         return tokio::select! {
             outcome = to_folder::run(&args.full, &args.file, &range, args.part.unwrap_or(Part::WHOLE)) => outcome,
-            how = stopped => bail!("{how}; {}", to_folder::HOW_TO_RESUME),
+            how = stop_signal()? => bail!("{how}; {}", to_folder::HOW_TO_RESUME),
         };
     }
     ensure!(args.part.is_none(), "--part needs a folder; write its name with a / at the end");
+    // A named pipe opens only when it has a reader, and until then a signal has to end the command.
     let output = Output::create(&args.file)?;
+    let mut stopped = pin!(stop_signal()?);
     let copy = async {
         let (ring, topology) = Store::of_ring(&args.full.entrance).await?;
         let caller = Caller::new(&args.full.entrance.certificates)?;
@@ -52,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (Summary { revision, tally }, caller, ring) = tokio::select! {
         summary = copy => summary.context("no backup was made")?,
-        how = stopped => bail!("{how}; no backup was made"),
+        how = &mut stopped => bail!("{how}; no backup was made"),
     };
     let is_piped = matches!(output, Output::Pipe(_));
     output.finish()?;

@@ -2,11 +2,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
-use tokio::sync::oneshot;
 use torc_bench::Progress;
 use torc_protocol::keys::KeyRange;
 
@@ -14,7 +12,6 @@ use super::Page;
 use super::input::{LANES, in_lanes, on_own_thread, with_changes};
 use super::lines_file::LinesFile;
 use super::loader::Loader;
-use super::output::stop_signal;
 use super::part::Part;
 use super::selection::describe;
 use super::series::Overlay;
@@ -39,7 +36,7 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
         return Ok(());
     };
     loader.check(&wanted, ADVICE).await?;
-    let sorted = if survey.needs_sorting { Some(sort(&file, &wanted).await?) } else { None };
+    let sorted = if survey.needs_sorting { Some(sort(&file, &wanted)?) } else { None };
 
     let segments = loader.segments(&wanted, &survey.sizes, part);
     let lanes = survey.sizes.divide(&wanted, segments.len().min(LANES)).into_iter().map(|lane| lane.range);
@@ -63,20 +60,8 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
     Ok(())
 }
 
-/// A signal must not leave the sorted keys behind, since they may fill much of a disk.
-async fn sort(file: &LinesFile, wanted: &KeyRange) -> Result<Arc<Overlay>> {
-    let stopped = stop_signal()?;
-    let sorted = Arc::new(Overlay::new()?);
-    let (sender, outcome) = oneshot::channel();
-    let (file, wanted, into) = (file.clone(), wanted.clone(), sorted.clone());
-    let sorter = thread::spawn(move || {
-        let outcome = file.sort_into(&into, &wanted, || sender.is_closed());
-        _ = sender.send(outcome);
-    });
-    let outcome = tokio::select! {
-        outcome = outcome => outcome?,
-        how = stopped => Err(anyhow!("it was {how}, and nothing was written")),
-    };
-    _ = sorter.join();
-    outcome.map(|()| sorted)
+fn sort(file: &LinesFile, wanted: &KeyRange) -> Result<Arc<Overlay>> {
+    let sorted = Overlay::new()?;
+    file.sort_into(&sorted, wanted).context("nothing was written")?;
+    Ok(sorted.into())
 }

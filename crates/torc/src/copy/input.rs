@@ -2,7 +2,7 @@
 
 use std::env;
 use std::fs::File;
-use std::io::{self, BufReader, IsTerminal, Read, Seek, Write};
+use std::io::{self, BufReader, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use torc_protocol::keys::KeyRange;
 use super::archive::{FolderReader, Manifest, Origin, Summary};
 use super::part::Part;
 use super::series::Overlay;
+use super::steady_file::CHANGED;
 use super::{Page, Pair, Tally, archive};
 
 const PAGES_AHEAD: usize = 1;
@@ -81,20 +82,33 @@ pub struct Input {
     file: File,
     /// Until it has been read for the first time.
     pipe: Option<File>,
+    /// Where the backup begins in a regular file. The standard input may have been read in part.
+    start: Option<u64>,
+    /// What the first reader found.
+    identity: Option<(Option<Origin>, KeyRange)>,
 }
 
 impl Input {
     /// `-` is the standard input. Without `is_read_again`, a pipe is not copied, and can be read only once.
     pub fn open(path: &Path, is_read_again: bool) -> Result<Self> {
-        let (name, file) = open_file(path)?;
+        let (name, mut file) = open_file(path)?;
         let metadata = file.metadata()?;
         let manifest = metadata.is_dir().then(|| Manifest::read(path)).transpose()?;
         if metadata.is_file() || metadata.is_dir() || !is_read_again {
-            let length = metadata.is_file().then_some(metadata.len());
-            return Ok(Self { name, length, manifest, file, pipe: None });
+            let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
+            let length = start.map(|start| metadata.len().saturating_sub(start));
+            return Ok(Self { name, length, manifest, file, pipe: None, start, identity: None });
         }
         let copy = tempfile::tempfile().map_err(no_room_for_copy)?;
-        Ok(Self { name, length: None, manifest, file: copy, pipe: Some(file) })
+        Ok(Self {
+            name,
+            length: None,
+            manifest,
+            file: copy,
+            pipe: Some(file),
+            start: Some(0),
+            identity: None,
+        })
     }
 
     /// Starts from the beginning. The reader before must have come to the end.
@@ -103,14 +117,17 @@ impl Input {
             return Ok(Reader::Folder(FolderReader::new(manifest.clone()).into()));
         }
         let mut file = self.file.try_clone()?;
-        if file.metadata()?.is_file() {
-            file.rewind()?;
+        if let Some(start) = self.start {
+            file.seek(SeekFrom::Start(start))?;
         }
         let source: Box<dyn Read + Send> = match self.pipe.take() {
             Some(pipe) => Box::new(Tee { pipe, copy: file }),
             None => Box::new(file),
         };
-        Ok(Reader::Stream(archive::Reader::begin(BufReader::new(source))?.into()))
+        let reader = archive::Reader::begin(BufReader::new(source))?;
+        let identity = (reader.origin, reader.range.clone());
+        ensure!(*self.identity.get_or_insert_with(|| identity.clone()) == identity, CHANGED);
+        Ok(Reader::Stream(reader.into()))
     }
 
     /// Reads to the end, and gives the number and the sizes of the keys that are `wanted`. Of a folder it reads only the files with those.

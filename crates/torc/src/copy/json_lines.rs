@@ -38,8 +38,11 @@ pub fn write_line(mut out: impl Write, pair: &Pair) -> io::Result<()> {
 /// Gives nothing for a blank line. Other fields are ignored.
 pub fn parse_line(line: &[u8]) -> Result<Option<Pair>> {
     // Files that were joined may each have begun with a byte order mark.
-    let line =
-        str::from_utf8(line).ok().context("it is not UTF-8 text")?.trim_start_matches('\u{feff}').trim_end();
+    let line = str::from_utf8(line)
+        .ok()
+        .context("it is not UTF-8 text, nor valid UTF-16")?
+        .trim_start_matches('\u{feff}')
+        .trim_end();
     if line.is_empty() {
         return Ok(None);
     }

@@ -3,13 +3,12 @@
 //! It is checked to its end first. If its keys ascend, the pages then come straight from it. Otherwise they are sorted on disk.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{DecoderResult, UTF_8};
 use torc_bench::Progress;
 use torc_bulk::Sizes;
 use torc_protocol::api::MAX_VALUE_BYTES;
@@ -19,6 +18,7 @@ use super::archive::{Edit, Effect};
 use super::input::{PAGE_BYTES, open_file};
 use super::json_lines::parse_line;
 use super::series::Overlay;
+use super::steady_file::{Cursor, SteadyFile};
 use super::{Page, Pair, Tally};
 
 /// JSON takes up to six bytes for each of a value's.
@@ -28,7 +28,7 @@ const INDEX_ENTRIES: u64 = 8192;
 #[derive(Clone)]
 pub struct LinesFile {
     pub name: String,
-    file: Arc<File>,
+    file: SteadyFile,
 }
 
 /// Of the lines with wanted keys.
@@ -47,26 +47,21 @@ pub struct Survey {
 impl LinesFile {
     /// `-` is the standard input. A pipe is copied to a temporary file, as is text with a byte order mark.
     pub fn open(path: &Path) -> Result<Self> {
-        let (name, file) = open_file(path)?;
+        let (name, mut file) = open_file(path)?;
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "{name} is a folder; if it is a backup, use `torc restore`");
         let mut first = [0];
-        if metadata.is_file() && file.read_at(&mut first, 0).is_ok() && first.is_ascii() {
-            return Ok(Self { name, file: file.into() });
+        let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
+        if !start.is_some_and(|start| file.read_at(&mut first, start).is_ok() && first.is_ascii()) {
+            file = copy_as_utf8(file)
+                .with_context(|| format!("cannot copy {name} to the temporary folder, TMPDIR"))?;
         }
-        let copy = || -> io::Result<File> {
-            let mut copy = tempfile::tempfile()?;
-            let mut text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-            io::copy(&mut text, &mut copy)?;
-            Ok(copy)
-        };
-        let copy = copy().with_context(|| format!("cannot copy {name} to the temporary folder, TMPDIR"))?;
-        Ok(Self { name, file: copy.into() })
+        Ok(Self { name, file: SteadyFile::new(file)? })
     }
 
     /// Checks every line, wanted or not.
     pub fn survey(&self, wanted: &KeyRange) -> Result<Survey> {
-        let spacing = self.file.metadata()?.len() / INDEX_ENTRIES;
+        let spacing = self.file.length / INDEX_ENTRIES;
         let mut survey = Survey::default();
         let mut ends = None;
         self.read_all("check", wanted, |pair, offset| {
@@ -86,14 +81,8 @@ impl LinesFile {
     }
 
     /// Of several lines with one key, the last one stays.
-    pub fn sort_into(
-        &self,
-        sorted: &Overlay,
-        wanted: &KeyRange,
-        is_stopped: impl Fn() -> bool,
-    ) -> Result<()> {
+    pub fn sort_into(&self, sorted: &Overlay, wanted: &KeyRange) -> Result<()> {
         self.read_all("sort", wanted, |Pair { key, value }, _| {
-            ensure!(!is_stopped(), "it was stopped");
             sorted.add(Edit { revision: 0, key, effect: Effect::Put(value) })
         })
     }
@@ -104,7 +93,7 @@ impl LinesFile {
         wanted: &KeyRange,
         mut take: impl FnMut(Pair, u64) -> Result<()>,
     ) -> Result<()> {
-        let progress = Progress::new(label, self.file.metadata()?.len());
+        let progress = Progress::new(label, self.file.length);
         let mut lines = self.lines_from(0);
         while let Some((pair, offset)) = lines.next().with_context(|| format!("line {}", lines.count))? {
             if lines.count.is_multiple_of(256) {
@@ -128,7 +117,7 @@ impl LinesFile {
         move || {
             let Some(mut range) = rest.take() else { return Ok(None) };
             let mut bytes = 0;
-            while let Some((pair, _)) = lines.next().context(CHANGED)? {
+            while let Some((pair, _)) = lines.next()? {
                 if !range.contains(&pair.key) {
                     // The keys that are not wanted may be in any order.
                     if surveyed.contains(&pair.key) && pair.key[..] > range.start[..] {
@@ -136,7 +125,6 @@ impl LinesFile {
                     }
                     continue;
                 }
-                ensure!(pairs.last().is_none_or(|last| last.key < pair.key), CHANGED);
                 bytes += pair.size() + size_of::<Pair>();
                 if bytes > PAGE_BYTES && !pairs.is_empty() {
                     let start = Key::from(pair.key.clone());
@@ -151,16 +139,32 @@ impl LinesFile {
     }
 
     fn lines_from(&self, offset: u64) -> Lines {
-        let reader = BufReader::with_capacity(256 << 10, Cursor { file: self.file.clone(), offset });
-        Lines { reader, offset, count: 0, line: Vec::new() }
+        Lines { reader: self.file.read_from(offset), count: 0, line: Vec::new() }
     }
 }
 
-const CHANGED: &str = "the file is no longer as it was when it was checked";
+/// What is not text becomes a byte that is not UTF-8, so that its line is refused. A replacement character could make two keys one.
+fn copy_as_utf8(file: File) -> io::Result<File> {
+    let (mut source, mut copy) = (BufReader::new(file), BufWriter::new(tempfile::tempfile()?));
+    let (mut decoder, mut text) = (UTF_8.new_decoder(), [0; 16 << 10]);
+    loop {
+        let bytes = source.fill_buf()?;
+        let is_end = bytes.is_empty();
+        let (result, read, written) = decoder.decode_to_utf8_without_replacement(bytes, &mut text, is_end);
+        source.consume(read);
+        copy.write_all(&text[..written])?;
+        match result {
+            DecoderResult::Malformed(..) => break copy.write_all(&[0xff])?,
+            DecoderResult::InputEmpty if is_end => break,
+            DecoderResult::InputEmpty | DecoderResult::OutputFull => {}
+        }
+    }
+    copy.rewind()?;
+    Ok(copy.into_inner()?)
+}
 
 struct Lines {
-    reader: BufReader<Cursor>,
-    offset: u64,
+    reader: Cursor,
     count: u64,
     line: Vec<u8>,
 }
@@ -176,32 +180,15 @@ impl Lines {
             if length == 0 {
                 return Ok(None);
             }
-            self.offset += length;
             if let Some(pair) = parse_line(&self.line)? {
-                return Ok(Some((pair, self.offset - length)));
+                return Ok(Some((pair, self.reader.offset - length)));
             }
         }
     }
 }
 
-/// A place of its own in a file that other threads read too.
-struct Cursor {
-    file: Arc<File>,
-    offset: u64,
-}
-
-impl Read for Cursor {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.read_at(buffer, self.offset)?;
-        self.offset += count as u64;
-        Ok(count)
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
     use super::*;
     use crate::copy::selection::EVERY_KEY;
 
@@ -225,6 +212,30 @@ mod tests {
         }
         let complaint = file_of(format!("{clean}\n{{").as_bytes()).survey(&EVERY_KEY).err().unwrap();
         assert_eq!(complaint.to_string(), "line 4");
+    }
+
+    #[test]
+    fn a_lone_surrogate_is_refused_with_its_line() {
+        let text = "\u{feff}{\"key\":\"\u{fffd}\",\"value\":\"\"}\n{\"key\":\"?\",\"value\":\"\"}\n";
+        let units = text.encode_utf16().map(|unit| if unit == u16::from(b'?') { 0xd800 } else { unit });
+        for in_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            let survey = file_of(&Vec::from_iter(units.clone().flat_map(in_bytes))).survey(&EVERY_KEY);
+            assert_eq!(survey.err().unwrap().to_string(), "line 2");
+        }
+    }
+
+    #[test]
+    fn a_file_that_has_changed_since_its_check_gives_nothing() {
+        let [a, b, c] = ["a", "b", "c"].map(|key| format!("{{\"key\":\"{key}\",\"value\":\"\"}}\n"));
+        for later in [String::new(), a.clone(), a.clone() + &b] {
+            let on_disk = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&on_disk, a.clone() + &c).unwrap();
+            let file = LinesFile::open(on_disk.path()).unwrap();
+            let survey = file.survey(&EVERY_KEY).unwrap();
+            std::fs::write(&on_disk, later).unwrap();
+            assert!(file.pages(&survey, EVERY_KEY)().is_err());
+            assert!(file.sort_into(&Overlay::new().unwrap(), &EVERY_KEY).is_err());
+        }
     }
 
     #[test]

@@ -25,9 +25,13 @@ mod pager;
 mod part;
 mod report;
 pub mod restore;
+mod sample;
+pub mod scratch;
 mod selection;
 mod series;
+mod signals;
 mod spreading;
+mod steady_file;
 mod store;
 mod to_folder;
 

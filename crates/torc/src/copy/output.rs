@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
-use tokio::signal::unix::{SignalKind, signal};
 
 pub enum Output {
     File { draft: Draft, path: PathBuf },
@@ -90,18 +89,6 @@ impl Draft {
         }
         Ok(())
     }
-}
-
-/// Catches SIGINT and SIGTERM from now on, so that drafts are not left behind. The future says which has come.
-pub fn stop_signal() -> io::Result<impl Future<Output = &'static str>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => "interrupted",
-            _ = terminate.recv() => "terminated",
-        }
-    })
 }
 
 pub fn sync_name(path: &Path) -> io::Result<()> {

@@ -1,18 +1,22 @@
 //! `torc restore`: checks a whole backup, and only then loads it.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{Stream, TryStreamExt};
 use torc_bench::Progress;
 use torc_bulk::Sizes;
 use torc_protocol::keys::KeyRange;
 
+use super::Page;
 use super::archive::Summary;
-use super::input::{Input, Reader, pages_to_load};
+use super::input::{Input, Reader, pages, pages_to_load};
 use super::loader::{self, Loader, Mode};
 use super::part::Part;
+use super::sample::Sample;
 use super::selection::{Selection, describe};
 use super::series::{Moment, Overlay, Past, check_folder};
 use crate::confirm::confirm;
@@ -105,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let past = Past::if_followed(&args.file, &args.moment)?;
     let file = past.as_ref().map_or_else(|| args.file.clone(), Past::full_backup);
-    let mut input = Input::open(&file, !args.check && !args.streaming)?;
+    let mut input = Input::open(&file, (!args.check || args.part.is_some()) && !args.streaming)?;
     let refused = format!("{} is refused, and nothing was written", input.name);
     let mut reader = input.reader().context(refused.clone())?;
     let mut wanted = selected.unwrap_or_else(|| reader.range().clone());
@@ -121,14 +125,23 @@ pub async fn run(args: Args) -> Result<()> {
         part == Part::WHOLE || past.is_none() || args.moment.is_given(),
         "all parts must restore the same moment, so --part needs --until or --until-revision"
     );
-    let mut checked = None;
+    let (mut checked, mut changes) = (None, None);
     if part != Part::WHOLE {
         let own = match &input.manifest {
             Some(manifest) => part.of_ranges(manifest.ranges_in(&wanted)),
             None => {
                 let (keys, sizes) = check(&input, reader, &wanted).context(refused.clone())?;
                 reader = input.reader()?;
-                part.of_bytes(&checked.insert((keys / part.of as u64, sizes)).1, &wanted)
+                let (_, sizes) = checked.insert((keys / part.of as u64, sizes));
+                match &past {
+                    Some(past) => {
+                        changes = Some(sort_changes(past, &wanted)?);
+                        let sample = sample(pages(reader, changes.clone(), &wanted)).await?;
+                        reader = input.reader()?;
+                        part.of_ranges(sample.ranges(&wanted))
+                    }
+                    None => part.of_bytes(sizes, &wanted),
+                }
             }
         };
         let Some(own) = own else {
@@ -156,11 +169,8 @@ pub async fn run(args: Args) -> Result<()> {
         reader = input.reader()?;
     }
     let (mut keys, sizes) = checked.unzip();
-    let mut changes = None;
     if let Some(past) = past {
-        let overlay = changes.insert(Arc::new(Overlay::new()?));
-        let what = past.read_changes(&wanted, Some(overlay));
-        println!("{}", what.context("the changes are refused, and nothing was written")?);
+        changes = Some(changes.map_or_else(|| sort_changes(&past, &wanted), Ok)?);
         keys = None;
     }
     if args.overwrite && origin.is_some_and(|origin| origin.ring != glance.ring) {
@@ -187,6 +197,23 @@ pub async fn run(args: Args) -> Result<()> {
     let pages = pages_to_load(reader, changes.clone(), &wanted);
     let report = loader.spread_and_load(segments, pages, || progress("restore")).await;
     report.context(STOPPED)?.conclude()
+}
+
+fn sort_changes(past: &Past, wanted: &KeyRange) -> Result<Arc<Overlay>> {
+    let overlay = Overlay::new()?;
+    let what = past.read_changes(wanted, Some(&overlay));
+    println!("{}", what.context("the changes are refused, and nothing was written")?);
+    Ok(overlay.into())
+}
+
+async fn sample(pages: impl Stream<Item = Result<Page>>) -> Result<Sample> {
+    let (mut pages, mut sample) = (pin!(pages), Sample::default());
+    let progress = Progress::without_end("divide");
+    while let Some(page) = pages.try_next().await? {
+        page.pairs.iter().for_each(|pair| sample.add(pair));
+        progress.advance();
+    }
+    Ok(sample)
 }
 
 /// Reads the backup to its end, says what it is, and gives the number and the sizes of its keys that are `wanted`.

@@ -22,14 +22,14 @@ use crate::support::Ring;
 use crate::support::client::{Client, Transport, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, Node, eventually};
 
-fn follow(node: SocketAddr, folder: &str, options: &[&str]) -> Child {
+pub fn follow(node: SocketAddr, folder: &str, options: &[&str]) -> Child {
     let mut command =
         command(node, &[&["backup", folder, "--follow", "--save-every=300ms"], options].concat());
     command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
 }
 
 /// Gives what it has complained of.
-async fn stop(follower: Child) -> String {
+pub async fn stop(follower: Child) -> String {
     kill(Pid::from_raw(follower.id().unwrap().cast_signed()), Signal::SIGTERM).unwrap();
     let output = follower.wait_with_output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -37,7 +37,7 @@ async fn stop(follower: Child) -> String {
 }
 
 /// The names that begin with `kind`, in order.
-fn files(folder: &str, kind: &str) -> Vec<String> {
+pub fn files(folder: &str, kind: &str) -> Vec<String> {
     let names =
         fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().file_name().into_string().unwrap());
     let mut names = Vec::from_iter(names.filter(|name| name.starts_with(kind)));
@@ -46,17 +46,17 @@ fn files(folder: &str, kind: &str) -> Vec<String> {
 }
 
 /// The last revision in the name of the last such file, or zero.
-fn last_revision(folder: &str, kind: &str) -> i64 {
+pub fn last_revision(folder: &str, kind: &str) -> i64 {
     let Some(name) = files(folder, kind).pop() else { return 0 };
     name.trim_end_matches(".torc").rsplit('-').next().unwrap().parse().unwrap()
 }
 
-async fn await_file(folder: &str, kind: &str, revision: i64) {
+pub async fn await_file(folder: &str, kind: &str, revision: i64) {
     let lacking = || format!("no {kind} file reaches {revision}");
     eventually(async || (last_revision(folder, kind) >= revision).then_some(()).ok_or_else(lacking)).await;
 }
 
-async fn write(node: SocketAddr, key: &'static str, value: &'static str) -> i64 {
+pub async fn write(node: SocketAddr, key: &'static str, value: &'static str) -> i64 {
     revision_of(&Client::new(node).call(Transport::Grpc, &put(key, value)).await.unwrap())
 }
 

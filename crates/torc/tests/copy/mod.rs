@@ -8,7 +8,9 @@ mod follow;
 mod import;
 mod leases;
 mod links;
+mod merges;
 mod model;
+mod plumbing;
 mod restore;
 mod shared_loads;
 mod taps;
@@ -21,6 +23,7 @@ use std::process::{Output, Stdio};
 use crate::support::client::{Client, everything};
 use crate::support::fleet::eventually;
 use bytes::Bytes;
+use rand::distr::{Alphanumeric, SampleString};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use torc_etcd_api::pb::{RangeRequest, kv_client::KvClient};
@@ -62,4 +65,18 @@ async fn run_with_input(endpoint: SocketAddr, arguments: &[&str], input: &[u8]) 
 /// The revision with which a backup's last words end.
 fn revision_in(said: &str) -> i64 {
     said.trim_end_matches(".\n").rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+/// Imports a key `k/NUMBER` for each of the `numbers`, with so many random letters.
+async fn import(
+    endpoint: SocketAddr,
+    numbers: impl Iterator<Item = usize>,
+    length: usize,
+) -> Result<String, String> {
+    run_with_input(endpoint, &["import", "-"], lines(numbers, length).as_bytes()).await
+}
+
+fn lines(numbers: impl Iterator<Item = usize>, length: usize) -> String {
+    let value = || Alphanumeric.sample_string(&mut rand::rng(), length);
+    numbers.map(|number| format!("{{\"key\":\"k/{number:06}\",\"value\":\"{}\"}}\n", value())).collect()
 }

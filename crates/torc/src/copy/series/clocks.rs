@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, anyhow};
 use indicatif::HumanDuration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_node::backup_calls::Present;
+use torc_protocol::api::HOLD_LASTS;
 
 use super::readings::Readings;
 use crate::copy::archive::ClockReading;
@@ -27,6 +28,8 @@ pub struct Sighting {
     pub present: Present,
     pub at: Instant,
 }
+
+pub type Sightings = watch::Receiver<Option<Sighting>>;
 
 /// A reading is the lowest revision that any segment has reached, since every later write to the range has a higher one.
 /// A read of one key would not do: the time of another segment's nodes may have fallen behind.
@@ -59,8 +62,26 @@ pub async fn keep_reading(
     }
 }
 
+/// Any running node renews a hold, so that alone never shows an outage. This counts its own ticks, since a pause of the
+/// command says nothing of the ring.
+pub async fn await_long_outage(mut sightings: Sightings) -> Error {
+    let mut unseen = Duration::ZERO;
+    while unseen < HOLD_LASTS {
+        sleep(LONGEST_INTERVAL).await;
+        unseen = if sightings.borrow_and_update().has_changed() {
+            Duration::ZERO
+        } else {
+            unseen + LONGEST_INTERVAL
+        };
+    }
+    anyhow!(
+        "some of the keys have been out of service for {}; `torc status` says more",
+        HumanDuration(unseen)
+    )
+}
+
 /// Never returns.
-pub async fn warn_of_lag<T>(sightings: watch::Receiver<Option<Sighting>>, through: &Cell<i64>) -> T {
+pub async fn warn_of_lag<T>(sightings: Sightings, through: &Cell<i64>) -> T {
     let (began, mut warned_at) = (Instant::now(), None::<Instant>);
     loop {
         sleep(LONGEST_INTERVAL).await;
@@ -79,5 +100,24 @@ pub async fn warn_of_lag<T>(sightings: watch::Receiver<Option<Sighting>>, throug
         } else if lag < WORRYING_LAG / 3 && warned_at.take().is_some() {
             eprintln!("The backup has caught up.");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_gives_up_five_minutes_after_it_has_last_seen_all_its_keys() {
+        let (began, (sighted, sightings)) = (Instant::now(), watch::channel(None));
+        tokio::join!(await_long_outage(sightings), async {
+            sleep(Duration::from_millis(289_500)).await;
+            sighted.send_replace(Some(Sighting {
+                term: 1,
+                present: Present::OF_NO_KEYS,
+                at: Instant::now(),
+            }));
+        });
+        assert_eq!(began.elapsed().as_secs(), 590);
     }
 }

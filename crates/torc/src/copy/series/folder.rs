@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use torc_protocol::keys::KeyRange;
 
+use super::background::GoOn;
 use crate::copy::archive::{Edit, EditReader, EditsSummary, Origin, Reader};
 
 pub struct Full {
@@ -111,6 +112,11 @@ impl Folder {
         self.chain_from(full.origin.revision).last().map_or(full.origin.revision, |file| file.until)
     }
 
+    /// The place of the full backup with which a restore to `revision` begins.
+    pub fn base_of(&self, revision: i64) -> Option<usize> {
+        self.fulls.iter().rposition(|full| (full.origin.revision..=self.reach_of(full)).contains(&revision))
+    }
+
     /// A revision that is at least `keep` older than `newest` by both clocks. That of this machine may be wrong, and the
     /// ring's time may have leapt.
     pub fn oldest_to_keep(&self, newest: Origin, keep: Duration) -> i64 {
@@ -138,6 +144,18 @@ impl Full {
         let reader = Reader::begin(BufReader::new(File::open(path)?))?;
         let origin = reader.origin.context("it is too old to say which ring it is of")?;
         Ok(Self { path: path.into(), origin, range: reader.range })
+    }
+
+    /// Reads and unpacks all of it, as a restore would.
+    pub fn check(&self, go_on: GoOn) -> Result<()> {
+        let read = || {
+            let mut reader = Reader::begin(BufReader::new(File::open(&self.path)?))?;
+            while reader.next_page(&self.range)?.is_some() {
+                go_on()?;
+            }
+            reader.summary.map(drop).context("it has no end")
+        };
+        read().with_context(|| format!("cannot read {}", self.path.display()))
     }
 }
 

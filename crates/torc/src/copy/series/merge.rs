@@ -2,49 +2,42 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
+use super::background::GoOn;
 use super::folder::Folder;
 use super::overlay::Overlay;
 use crate::copy::archive::{Edit, Origin, PackedPage, Reader, Summary, Writer};
 
-/// `origin` must name a revision at which a file of changes ends. Dropping the call ends the work.
-pub async fn merge(
-    folder: PathBuf,
-    unbroken_since: i64,
-    origin: Origin,
-    compression: u8,
-    file: File,
-) -> Result<Summary> {
-    let (work, _caller) = oneshot::channel::<()>();
-    let go_on = move || (!work.is_closed()).then_some(()).context("it was stopped");
-    spawn_blocking(move || write_merged(&folder, unbroken_since, origin, compression, file, go_on)).await?
-}
+/// No page is made so large now. Those that earlier releases let grow are divided, even if nothing in them has changed.
+const OVERGROWN_BYTES: u64 = 8 << 20;
 
-fn write_merged(
+/// Begins with a full backup that is no older than `since`.
+pub fn merge(
     path: &Path,
-    unbroken_since: i64,
+    since: i64,
     origin: Origin,
     compression: u8,
     file: File,
-    go_on: impl Fn() -> Result<()>,
+    go_on: GoOn,
 ) -> Result<Summary> {
     let folder = Folder::list(path)?;
-    let base =
-        folder.fulls.iter().rfind(|full| (unbroken_since..origin.revision).contains(&full.origin.revision));
+    let base = folder.fulls.iter().rfind(|full| (since..origin.revision).contains(&full.origin.revision));
     let base = base.context("the last full backup is missing")?;
     let mut chain = folder.chain_from(base.origin.revision);
     chain.retain(|file| file.after < origin.revision);
-    ensure!(chain.last().is_some_and(|file| file.until == origin.revision), "a file of changes is missing");
+    ensure!(chain.last().is_some_and(|file| file.until >= origin.revision), "a file of changes is missing");
 
     let overlay = Overlay::in_folder(path)?;
     let mut add = |edit: Edit| {
         go_on()?;
-        if edit.revision > base.origin.revision { overlay.add(edit) } else { Ok(()) }
+        if base.origin.revision < edit.revision && edit.revision <= origin.revision {
+            overlay.add(edit)
+        } else {
+            Ok(())
+        }
     };
     for file in chain {
         file.read(base, Some(&mut add))?;
@@ -55,7 +48,7 @@ fn write_merged(
     let mut writer = Writer::begin(BufWriter::new(file), origin, &base.range)?;
     while let Some(page) = reader.next_packed_page().with_context(unreadable)? {
         go_on()?;
-        if !overlay.touches(&page.range)? {
+        if page.tally.bytes < OVERGROWN_BYTES && !overlay.touches(&page.range)? {
             writer.add(page)?;
             continue;
         }

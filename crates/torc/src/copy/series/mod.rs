@@ -2,17 +2,20 @@
 //!
 //! `follow` writes such a folder, `folder` says what it has, and `past` puts together the keys of one moment from it.
 
+mod background;
 mod clocks;
 mod eras;
 mod folder;
 pub mod follow;
 mod given_up;
+mod leased;
 mod merge;
 mod notes;
 mod overlay;
 mod past;
 mod readings;
 mod recorder;
+mod retention;
 mod spans;
 #[cfg(test)]
 mod tests;

@@ -1,21 +1,19 @@
 //! The last change of each key since a full backup. A day's changes do not fit in memory, so they are sorted on disk.
 
 use std::env;
-use std::fs::Permissions;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rocksdb::{DB, DBCompressionType, Direction, IteratorMode, Options, WriteBatch, WriteOptions};
-use tempfile::TempDir;
 use torc_protocol::api::MAX_KEY_BYTES;
-use torc_protocol::keys::{End, KeyRange};
+use torc_protocol::keys::{Key, KeyRange};
 
 use crate::copy::archive::{Edit, Effect};
 use crate::copy::output::Draft;
+use crate::copy::scratch::Scratch;
 use crate::copy::{Page, Pair};
 
 /// A page is divided once it has grown to this size.
@@ -33,7 +31,7 @@ pub struct Overlay {
     dropped: Mutex<Vec<KeyRange>>,
     complaint: &'static str,
     /// Dropped after `db`.
-    _folder: TempDir,
+    _folder: Scratch,
 }
 
 impl Overlay {
@@ -47,17 +45,13 @@ impl Overlay {
     }
 
     fn open(parent: &Path, prefix: &str, complaint: &'static str) -> Result<Self> {
-        let folder = tempfile::Builder::new()
-            .prefix(prefix)
-            .permissions(Permissions::from_mode(0o700))
-            .tempdir_in(parent)
-            .context(complaint)?;
+        let folder = Scratch::new(parent, prefix).context(complaint)?;
         let (mut options, mut without_log) = (Options::default(), WriteOptions::new());
         options.create_if_missing(true);
         options.set_compression_type(DBCompressionType::Lz4);
         options.set_max_open_files(MOST_OPEN_FILES);
         without_log.disable_wal(true);
-        let db = DB::open(&options, &folder).context(complaint)?;
+        let db = DB::open(&options, &folder.0).context(complaint)?;
         Ok(Self { db, without_log, dropped: Mutex::default(), complaint, _folder: folder })
     }
 
@@ -98,30 +92,34 @@ impl Overlay {
         let mut old = pairs.into_iter().peekable();
         let mut new = Vec::new();
         let mut bytes = 0;
-        for change in self.db.iterator(IteratorMode::From(&range.start, Direction::Forward)) {
-            let (key, stored) = change?;
-            let key = Bytes::from(key);
-            if !range.contains(&key) {
-                break;
-            }
-            while let Some(pair) = old.next_if(|pair| pair.key < key) {
-                bytes += size_of::<Pair>() + pair.size();
-                new.push(pair);
-            }
+        let mut changes = self.db.raw_iterator();
+        changes.seek(&range.start[..]);
+        loop {
+            changes.status()?;
+            let change = changes.item().filter(|(key, _)| range.contains(key));
+            let unchanged = old.peek().map(|pair| &pair.key[..]);
+            let Some(next) = unchanged.into_iter().chain(change.map(|(key, _)| key)).min() else {
+                return Ok((Page { range, pairs: new }, None));
+            };
             if bytes >= PAGE_BYTES {
-                let done = KeyRange { start: range.start, end: End::Before(key.clone().into()) };
-                let rest =
-                    Page { range: KeyRange { start: key.into(), end: range.end }, pairs: old.collect() };
+                let border = Key::copy_from_slice(next);
+                let done = KeyRange::new(range.start, border.clone());
+                let rest = Page { range: KeyRange { start: border, end: range.end }, pairs: old.collect() };
                 return Ok((Page { range: done, pairs: new }, Some(rest)));
             }
-            old.next_if(|pair| pair.key == key);
-            if stored[0] == WRITTEN {
-                bytes += size_of::<Pair>() + key.len() + stored.len();
-                new.push(Pair { key, value: Bytes::from(stored).slice(1..) });
-            }
+            let pair = match change.filter(|(key, _)| *key == next) {
+                Some((key, stored)) => {
+                    old.next_if(|pair| pair.key == key);
+                    let [key, value] = [key, &stored[1..]].map(Bytes::copy_from_slice);
+                    let written = (stored[0] == WRITTEN).then_some(Pair { key, value });
+                    changes.next();
+                    written
+                }
+                None => old.next(),
+            };
+            bytes += pair.as_ref().map_or(0, |pair| size_of::<Pair>() + pair.size());
+            new.extend(pair);
         }
-        new.extend(old);
-        Ok((Page { range, pairs: new }, None))
     }
 }
 
@@ -136,6 +134,7 @@ const NO_ROOM: &str = "cannot sort the changes in the temporary folder; set TMPD
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 

@@ -5,11 +5,10 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use torc_protocol::keys::KeyRange;
 
-use super::clocks::{self, Sighting};
+use super::clocks::{self, Sighting, Sightings};
 use super::folder::changes_path;
 use super::given_up;
 use super::readings::Readings;
@@ -82,7 +81,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// It may be dropped at any point, and the open file then closed.
-    pub async fn run(&mut self, mut sightings: watch::Receiver<Option<Sighting>>) -> Result<Compacted> {
+    pub async fn run(&mut self, mut sightings: Sightings) -> Result<Compacted> {
         let (mut span, mut ended_term) = (LEAST_SPAN, None);
         loop {
             let after = self.through.get();

@@ -1,15 +1,13 @@
 //! The spans of time that a folder can be restored to, and the check of all its files.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use torc_bench::Progress;
 
 use super::folder::{Changes, Folder, Full};
-use crate::copy::archive::{ClockReading, LATEST_MICROS, Reader};
+use crate::copy::archive::{ClockReading, LATEST_MICROS};
 
 /// Goes by the names and the first records of the files.
 pub fn describe(folder: &Folder) -> String {
@@ -29,7 +27,7 @@ pub fn check_folder(path: &Path) -> Result<()> {
     };
     let spans = spans(
         &folder,
-        |full| is_whole(read_full(full), &mut damage),
+        |full| is_whole(full.check(&|| Ok(())), &mut damage),
         |file, full| is_whole(file.read(full, Some(&mut |_| Ok(()))).map(drop), &mut damaged_changes),
     );
     progress.finish(String::new());
@@ -41,15 +39,6 @@ pub fn check_folder(path: &Path) -> Result<()> {
     );
     println!("The folder can be restored to any moment{spans}");
     Ok(())
-}
-
-fn read_full(full: &Full) -> Result<()> {
-    let read = || {
-        let mut reader = Reader::begin(BufReader::new(File::open(&full.path)?))?;
-        while reader.next_page(&full.range)?.is_some() {}
-        reader.summary.map(drop).context("it has no end")
-    };
-    read().with_context(|| format!("cannot read {}", full.path.display()))
 }
 
 /// One line for each span. Like a restore, it begins each moment with the last full backup before it.
@@ -78,10 +67,7 @@ fn spans(
     }
     let line = |(first_base, base, last): (&Full, &Full, i64)| {
         let first = first_base.origin.revision;
-        let last_file = folder.chain_from(base.origin.revision).into_iter().rfind(|file| file.after < last);
-        let readings = last_file.and_then(|file| file.read(base, None).ok()).map(|it| it.readings);
-        let [from, to] =
-            [time_of(first, first_base, &[]), time_of(last, base, &readings.unwrap_or_default())];
+        let [from, to] = [time_of(first, first_base, folder), time_of(last, base, folder)];
         format!("\n  from {from} to {to}, which are the revisions {first} to {last}")
     };
     if spans.is_empty() {
@@ -90,8 +76,10 @@ fn spans(
     String::from_iter(spans.into_iter().map(line)) + "."
 }
 
-/// Goes by the nearest of `readings`, or else by the full backup's own time.
-pub fn time_of(revision: i64, full: &Full, readings: &[ClockReading]) -> String {
+/// Goes by the nearest reading in a file that reaches `revision`, or else by the full backup's own time.
+pub fn time_of(revision: i64, full: &Full, folder: &Folder) -> String {
+    let near = folder.changes.iter().filter(|file| (file.after..=file.until).contains(&revision));
+    let readings = Vec::from_iter(near.flat_map(|file| file.read(full, None)).flat_map(|it| it.readings));
     let taken = ClockReading {
         revision: full.origin.revision,
         unix_micros: full.origin.unix_seconds as i64 * 1_000_000,

@@ -1,17 +1,24 @@
 //! Restores from folders that are made by hand, with what has been lost or damaged in them.
 
 use std::fs::{self, File};
+use std::io::BufReader;
+use std::iter;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Parser;
 use tempfile::TempDir;
 
 use super::Past;
 use super::folder::{changes_path, full_path};
+use super::merge::merge;
 use super::past::time_in_utc;
-use crate::copy::archive::{ClockReading, Edit, EditWriter, Effect, Origin, Packed, PackedPage, Writer};
+use super::retention::forget;
+use crate::copy::archive::{
+    ClockReading, Edit, EditWriter, Effect, Origin, Packed, PackedPage, Reader, Writer,
+};
 use crate::copy::selection::EVERY_KEY;
-use crate::copy::{Page, restore};
+use crate::copy::{Page, Pair, Tally, restore};
 
 const SECOND: i64 = 1_000_000;
 
@@ -28,12 +35,26 @@ impl Backups {
     }
 
     fn full(&self, revision: i64) -> PathBuf {
-        let path = full_path(self.0.path(), revision * SECOND);
-        let file = File::create(&path).unwrap();
-        let mut writer = Writer::begin(file, Self::origin(revision), &EVERY_KEY).unwrap();
-        writer.add(PackedPage::new(Page { range: EVERY_KEY, pairs: Vec::new() }, 0).unwrap()).unwrap();
+        self.full_with(
+            Self::origin(revision),
+            PackedPage::new(Page { range: EVERY_KEY, pairs: Vec::new() }, 0).unwrap(),
+        )
+    }
+
+    fn full_with(&self, origin: Origin, page: PackedPage) -> PathBuf {
+        let path = full_path(self.0.path(), origin.revision);
+        let mut writer = Writer::begin(File::create(&path).unwrap(), origin, &EVERY_KEY).unwrap();
+        writer.add(page).unwrap();
         writer.end().unwrap();
         path
+    }
+
+    /// Gives the tally of each page.
+    fn merge(&self, revision: i64) -> Vec<Tally> {
+        let draft = tempfile::NamedTempFile::new().unwrap();
+        merge(self.0.path(), 0, Self::origin(revision), 1, draft.reopen().unwrap(), &|| Ok(())).unwrap();
+        let mut reader = Reader::begin(BufReader::new(draft)).unwrap();
+        iter::from_fn(|| reader.next_page(&EVERY_KEY).unwrap()).map(|page| Tally::of(&page.pairs)).collect()
     }
 
     /// The file has one write, at its last revision. Each reading is a revision and a time of day.
@@ -214,4 +235,63 @@ fn a_time_in_another_zone_is_not_taken_for_utc() {
     for zone in [".25+02:00", ".25+00:01", ".25-02:00", "+02:00", ".25+0200", ".25 CET", ".25+02:00+00:00"] {
         assert!(time_in_utc(&format!("2027-01-04T15:30:00{zone}")).is_err(), "{zone}");
     }
+}
+
+/// With so many values of a mebibyte, after the key that the changes delete. Earlier releases wrote any number.
+fn grown_page(count: u8) -> PackedPage {
+    let pairs = Vec::from_iter(
+        (0..count).map(|it| Pair { key: vec![b'q', it].into(), value: vec![it; 1 << 20].into() }),
+    );
+    let plain = postcard::to_stdvec(&pairs).unwrap();
+    let packed =
+        Packed::Zstd { length: plain.len() as u32, bytes: zstd::bulk::compress(&plain, 1).unwrap().into() };
+    PackedPage { range: EVERY_KEY, tally: Tally::of(&pairs), pairs: packed }
+}
+
+#[test]
+fn a_merge_divides_a_page_after_its_last_change_too() {
+    let backups = Backups::new();
+    backups.full_with(Backups::origin(10), grown_page(5));
+    backups.changes(10, 20, &[]);
+    assert_eq!(Vec::from_iter(backups.merge(20).iter().map(|page| page.keys)), [2, 2, 1]);
+}
+
+#[tokio::test]
+async fn a_page_that_an_earlier_release_has_let_grow_is_read_and_divided() {
+    let backups = Backups::new();
+    backups.full_with(Backups::origin(10), grown_page(66));
+    backups.changes(10, 20, &[]);
+    backups.check(&[]).await.unwrap();
+    assert_eq!(Vec::from_iter(backups.merge(15).iter().map(|page| page.keys)), [2; 33]);
+}
+
+#[test]
+fn nothing_is_deleted_in_favour_of_a_full_backup_that_cannot_be_unpacked() {
+    let backups = Backups::new();
+    let good = [backups.full(10), backups.changes(10, 20, &[])];
+    let pairs = Packed::Zstd { length: 9, bytes: "not zstd".into() };
+    backups.full_with(Backups::origin(20), PackedPage { pairs, ..grown_page(0) });
+    let forget = || forget(backups.0.path(), Backups::origin(30), Duration::from_secs(1), &|| Ok(()));
+    assert!(forget().is_err() && good.iter().all(|file| file.exists()));
+    backups.full(20);
+    assert!(forget().unwrap() && !good.iter().any(|file| file.exists()));
+}
+
+/// Earlier releases gave it the date of the merge. Here the follower was away from the 12th second to the 100th.
+#[test]
+fn the_date_of_a_backup_that_was_merged_in_a_lag_places_no_time() {
+    let backups = Backups::new();
+    let first = [
+        backups.full(10),
+        backups.changes(10, 12, &[(12, 12)]),
+        backups.changes(12, 16, &[(100, 100), (101, 101)]),
+    ];
+    backups.changes(16, 50, &[(102, 102)]);
+    backups.changes(50, 110, &[(110, 110)]);
+    let find = || backups.find(&["--until=1970-01-01 00:01:42"]);
+    assert_eq!(find(), Ok(102 * SECOND));
+    backups.full_with(Origin { unix_seconds: 101, ..Backups::origin(16) }, grown_page(0));
+    assert_eq!(find(), Ok(102 * SECOND));
+    first.iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert!(find().unwrap_err().contains("give --until-revision 102000000"));
 }

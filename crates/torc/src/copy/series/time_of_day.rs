@@ -41,10 +41,21 @@ impl Bracket {
 
     /// Is too late only if the ring's time has both stood still and jumped between the readings.
     pub fn estimate(&self) -> i64 {
-        let Self { before, after, unix_micros } = self;
-        let forwards = before.revision.saturating_add(unix_micros - before.unix_micros);
-        let backwards = after.revision.saturating_sub(after.unix_micros - unix_micros);
-        forwards.min(backwards).max(before.revision)
+        let forwards = self.before.revision.saturating_add(self.unix_micros - self.before.unix_micros);
+        forwards.min(self.backwards()).max(self.before.revision)
+    }
+
+    /// Counts from the later reading alone.
+    pub fn backwards(&self) -> i64 {
+        self.after
+            .revision
+            .saturating_sub(self.after.unix_micros - self.unix_micros)
+            .max(self.before.revision)
+    }
+
+    /// Whether the later reading allows a far higher revision than the result.
+    pub fn has_jumped(&self) -> bool {
+        self.backwards().saturating_sub(self.revision()) > LONGEST_READ_MICROS
     }
 
     /// Whether the revision may be much older than the time that was asked for. Time in which the ring stood still

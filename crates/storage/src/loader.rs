@@ -62,7 +62,7 @@ fn read(
     most_rows: usize,
     scan: impl FnOnce(&Engine, Table, &Span, Direction, Extent, Visitor) -> Result<(), OpenError>,
 ) -> Result<Loaded, OpenError> {
-    let (as_of, ingested_to) = (disk.checkpointed(), disk.engine().overlay.last_written_at());
+    let (as_of, ingested_to) = (disk.checkpointed(), disk.engine().overlay.added());
     let mut rows = Vec::new();
     match &mut miss {
         Miss::Row { table, key, extent } => {

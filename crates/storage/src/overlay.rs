@@ -103,19 +103,21 @@ pub struct Overlay(RwLock<State>);
 struct State {
     /// In the WAL's order.
     layers: Vec<Arc<Layer>>,
-    last_written_at: Lsn,
+    added: u64,
     end_of_changes: Key,
 }
 
 impl Overlay {
-    pub fn add(&self, layer: Arc<Layer>) {
+    /// Returns how many have been added, including this one.
+    pub fn add(&self, layer: Arc<Layer>) -> u64 {
         let mut state = self.0.write();
-        state.last_written_at = layer.written_at;
         if layer.table == Table::ChangeIndex {
             state.end_of_changes =
                 layer.span.end.clone().unwrap_or_default().max(state.end_of_changes.clone());
         }
         state.layers.push(layer);
+        state.added += 1;
+        state.added
     }
 
     /// The engine has the WAL up to here.
@@ -123,9 +125,10 @@ impl Overlay {
         self.0.write().layers.retain(|layer| layer.written_at > checkpointed);
     }
 
-    /// A read that begins afterwards sees every file that was written up to here.
-    pub fn last_written_at(&self) -> Lsn {
-        self.0.read().last_written_at
+    /// A read that begins afterwards sees at least so many layers. An LSN could not say that, since all the layers of a batch
+    /// share one, and a read may come between them.
+    pub fn added(&self) -> u64 {
+        self.0.read().added
     }
 
     /// No file of this run has had a row of `ChangeIndex` from here on.

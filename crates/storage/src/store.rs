@@ -52,10 +52,18 @@ pub struct DiskStore {
     pieces: Pieces,
     /// The rows that copies have written, each with the checkpoint after which they can leave the cache.
     cold_spans: VecDeque<(Lsn, Span)>,
-    /// Where the bulk files since the last checkpoint lie, each with its place in the WAL.
-    ingested: Vec<(Lsn, Table, Span)>,
+    ingested: Vec<IngestedSpan>,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
+}
+
+/// Where a layer of a bulk file lies that was written since the last checkpoint.
+struct IngestedSpan {
+    /// Its place among all the overlay's layers, from 1 on.
+    number: u64,
+    written_at: Lsn,
+    table: Table,
+    span: Span,
 }
 
 impl DiskStore {
@@ -280,8 +288,8 @@ impl DiskStore {
 
     fn has_missed_a_bulk_file(&self, Loaded { miss, ingested_to, .. }: &Loaded) -> bool {
         let mut later =
-            self.ingested.iter().filter(|(at, table, _)| at > ingested_to && *table == miss.table());
-        later.any(|(.., span)| match miss {
+            self.ingested.iter().filter(|it| it.number > *ingested_to && it.table == miss.table());
+        later.any(|IngestedSpan { span, .. }| match miss {
             Miss::Row { key, .. } | Miss::Retired { key, .. } => span.contains(key),
             Miss::Scan { start, end, .. } | Miss::Export { start, end } => {
                 !span.intersect(&Span::new(start, end.as_deref())).is_empty()
@@ -299,8 +307,9 @@ impl DiskStore {
         self.pieces.forget(&both[0].span);
         for layer in &both {
             self.caches[layer.table as usize].get_mut().forget(&layer.span);
-            self.ingested.push((at, layer.table, layer.span.clone()));
-            self.disk.engine().overlay.add(layer.clone());
+            let number = self.disk.engine().overlay.add(layer.clone());
+            let (table, span) = (layer.table, layer.span.clone());
+            self.ingested.push(IngestedSpan { number, written_at: at, table, span });
         }
         wal.layers.push(both);
     }
@@ -442,7 +451,7 @@ impl Store for DiskStore {
         let checkpointed = self.disk.checkpointed();
         if mem::replace(&mut self.ends_learned_at, checkpointed) != checkpointed {
             self.learn_empty_ends(checkpointed);
-            self.ingested.retain(|(at, ..)| *at > checkpointed);
+            self.ingested.retain(|it| it.written_at > checkpointed);
         }
         if let Some((_, span)) = self.cold_spans.pop_front_if(|(written, _)| *written <= checkpointed) {
             self.caches[Table::Current as usize].get_mut().evict(&span, checkpointed);

@@ -1,17 +1,17 @@
 //! A bulk file is visible at once, is as durable as any other write, and reaches RocksDB as a table file of its own.
 
-use std::fs;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
-use std::thread;
+use std::sync::Barrier;
 use std::time::{Duration, Instant};
+use std::{fs, iter, thread};
 
 use fastrand::Rng;
 use torc_protocol::bulk_file::BulkWriter;
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::memory_store::Memory;
 use torc_protocol::packing::Packing;
-use torc_protocol::store::{BulkCommit, Change, Ingestion, Source, Store, Table, Visitor};
+use torc_protocol::store::{BulkCommit, Change, Extent, Ingestion, Miss, Source, Store, Table, Visitor};
 use torc_protocol::time::Timestamp;
 use torc_storage::{DiskStore, Folder, Sizes};
 
@@ -141,6 +141,34 @@ fn bulk_files_agree_with_an_ordered_map_and_leave_no_file_behind() {
         Vec::from_iter(names.filter(|name| name.contains("values") || name.contains("ingest"))),
         [""; 0]
     );
+}
+
+/// Another thread loads the spans of two files again and again, while one batch ingests both.
+#[test]
+fn no_load_that_runs_during_an_ingestion_hides_a_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open(dir.path(), 64 << 20, 64 << 20), Memory::default());
+    for round in 0..400 {
+        let files = [1, 5].map(|first| ingestion_of(8 * round + first..8 * round + first + 2, round.into()));
+        let (start, end) = files[usize::from(round % 2)].span_of_changes();
+        let (table, direction) = (Table::ChangeIndex, Direction::Ascending);
+        let miss = Miss::Scan { table, start, end: Some(end), direction, extent: Extent::Whole };
+        let batch = Vec::from(files.map(|it| Change::Ingest { ingestion: it.into(), source: None }));
+        model.write(batch.clone());
+        let (loader, has_begun) = (store.loader(), Barrier::new(2));
+        let last_without_the_file = thread::scope(|scope| {
+            let loading = scope.spawn(|| {
+                has_begun.wait();
+                iter::repeat_with(|| loader.load(miss.clone(), 40)).take_while(|it| it.rows.is_empty()).last()
+            });
+            has_begun.wait();
+            thread::sleep(Duration::from_micros(200));
+            store.write(batch);
+            loading.join().unwrap()
+        });
+        store.learn(Vec::from_iter(last_without_the_file));
+    }
+    assert!(everything(&store) == everything(&model));
 }
 
 /// The checkpoint has a wipe, a bulk file, and changes to its rows. If it is cut short, it is repeated from the WAL.

@@ -36,7 +36,8 @@ pub enum Kind {
     /// Any compares, with reads and writes mixed in both branches.
     Mixed,
     Append,
-    /// Creates some neighbouring cells or entries of the listing, if there are none among them.
+    /// Creates some neighbouring cells or entries of the listing, if there are none among them. A load of several keys is
+    /// followed by one that lies between two of those.
     Load,
     NewestPage,
     /// The next page of a scan, at the first page's revision.
@@ -77,7 +78,7 @@ pub struct Workload {
     prefix: String,
     /// The entry last seen in each cell, so that compares often hold.
     cells: Vec<(Key, Option<Entry>)>,
-    follow_ups: BTreeMap<usize, (Kind, Read)>,
+    follow_ups: BTreeMap<usize, (Kind, Request)>,
     values_written: u64,
     appended: u64,
     is_crowd: bool,
@@ -112,8 +113,8 @@ impl Workload {
     }
 
     pub fn next(&mut self, client: usize) -> (Kind, Request) {
-        if let Some((kind, read)) = self.follow_ups.remove(&client) {
-            return (kind, Request::of([Step::Read(read)]));
+        if let Some(follow_up) = self.follow_ups.remove(&client) {
+            return follow_up;
         }
         let follows_crowd = self.is_crowd && self.rng.random_ratio(9, 10);
         let weights = if follows_crowd { &Kind::WEIGHTS_IN_A_CROWD[..] } else { &Kind::WEIGHTS };
@@ -163,9 +164,16 @@ impl Workload {
             }
         }
         if let (Some(Step::Read(read)), [answer]) = (operation.request.lone_step(), &response.answers[..])
-            && let Some(follow_up) = self.follow_up(read, answer, read.revision.unwrap_or(response.revision))
+            && let Some((kind, read)) =
+                self.follow_up(read, answer, read.revision.unwrap_or(response.revision))
         {
-            self.follow_ups.insert(operation.client, follow_up);
+            self.follow_ups.insert(operation.client, (kind, Request::of([Step::Read(read)])));
+        }
+        if let Some([(first, _), _, ..]) = operation.request.as_load().as_deref()
+            && response.succeeded
+        {
+            let inner = self.load_just_after(first);
+            self.follow_ups.insert(operation.client, (Kind::Load, inner));
         }
     }
 
@@ -217,8 +225,12 @@ impl Workload {
             let first = absent.choose(&mut self.rng).copied().unwrap_or_default();
             (first..self.cells.len()).take(count).map(|cell| self.put(self.cells[cell].0.clone())).collect()
         };
-        let entry = |step| if let Step::Put { key, value, .. } = step { Some((key, value)) } else { None };
-        Request::load(steps.into_iter().filter_map(entry).collect()).expect("there is an entry")
+        load_of(steps)
+    }
+
+    fn load_just_after(&mut self, key: &Key) -> Request {
+        let count = self.rng.random_range(1..=2);
+        load_of((0..count).map(|place| self.put(format!("{key}.{place}"))).collect())
     }
 
     fn mixed(&mut self) -> Request {
@@ -316,4 +328,9 @@ impl Workload {
         let first = self.rng.random_range(0..=self.cells.len() - width);
         Span::new(&self.cells[first].0, format!("{}~", self.cells[first + width - 1].0))
     }
+}
+
+fn load_of(puts: Vec<Step>) -> Request {
+    let entry = |step| if let Step::Put { key, value, .. } = step { Some((key, value)) } else { None };
+    Request::load(puts.into_iter().filter_map(entry).collect()).expect("there is an entry")
 }

@@ -64,6 +64,24 @@ fn a_member_that_never_gets_the_file_fetches_its_rows() {
     ring.judge().unwrap();
 }
 
+/// The files follow each other so closely that two of them share a bucket of the change index.
+#[test]
+fn a_member_fetches_the_files_that_it_has_missed_in_the_gaps_of_those_that_it_has() {
+    let (mut ring, members, spares) = ring_with_spares(1);
+    let file =
+        |keys: &[&str]| Request::load(keys.iter().map(|&key| (key.into(), key.into())).collect()).unwrap();
+    for [first, inner, last] in [["b", "c", "d"], ["e", "f", "g"]] {
+        write(&mut ring, spares[0], |_| file(&[first, last]));
+        ring.run_for(SECOND / 20);
+        let absent = members[0];
+        lose(&mut ring, move |it| it.to == absent && carries_any(it, &[RequestKind::Prepare]));
+        write(&mut ring, spares[0], |_| file(&[inner]));
+        heal(&mut ring);
+    }
+    assert_eq!(ways_in(&mut ring), [18, 0, 2]);
+    ring.judge().unwrap();
+}
+
 #[test]
 fn a_file_waits_for_a_member_whose_disk_is_behind() {
     let (mut ring, members, spares) = ring_with_spares(1);

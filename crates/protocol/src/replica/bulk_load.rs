@@ -10,10 +10,7 @@ use crate::replica::mvcc::versions::resample;
 use crate::types::bulk_file::BulkFile;
 use crate::types::store::{BulkCommit, Ingestion};
 use crate::types::{Change, Direction, Event, Key, KeyRange, LeaseId, Source, Table, Timestamp, Value};
-use crate::wire::{IngestedFile, Row, Version};
-
-/// Anti-entropy has long passed the earlier ones, and would merely compare their rows one by one.
-const MAX_REMEMBERED: usize = 256;
+use crate::wire::{Row, Version};
 
 impl Participant {
     /// Takes the file's keys in `range`.
@@ -71,8 +68,6 @@ impl Participant {
         batch.extend(self.tombstone_runs.before_ingesting(&range));
         batch.push(Change::Ingest { ingestion: ingestion.into(), source });
         io.disk.write(batch);
-        replica.ingested.truncate(MAX_REMEMBERED - 1);
-        replica.ingested.insert(0, IngestedFile { range, at });
         io.count(Event::FileIngested);
         io.events.add(Event::BytesCommitted, bytes);
     }

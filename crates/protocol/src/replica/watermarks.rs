@@ -64,8 +64,6 @@ impl Server {
         let theirs = full.map(|heartbeat| heartbeat.watermarks.resolved_ts);
         replica.common_resolved_ts = theirs.fold(replica.cursor(), Timestamp::min);
 
-        replica.ingested.retain(|file| file.at > watermarks.tombstone_gc_ts);
-
         let now = io.timestamp();
         if replica.last_activity_ts > replica.cursor() {
             self.participant.mark(io, now);

@@ -160,7 +160,6 @@ impl Copying {
                 collected_to: Timestamp::ZERO,
                 until: Timestamp::MAX,
                 have: Vec::new(),
-                files: Vec::new(),
                 listed_to: None,
                 scale: CHUNK_SCALE,
                 is_background: matches!(from, PullPosition::Keys(key, _) if !key.is_empty()),

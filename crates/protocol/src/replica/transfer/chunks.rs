@@ -10,9 +10,7 @@ use crate::replica::mvcc::range_tombstones::RangeTombstones;
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
 use crate::types::{Direction, Key, KeyRange, Store, Table, Timestamp, Tuning, fingerprint};
-use crate::wire::{
-    Chunk, IngestedFile, MAX_SCALE, PullCursor, PullPosition, RangeTombstone, Reply, RowWriter, Watermarks,
-};
+use crate::wire::{Chunk, MAX_SCALE, PullCursor, PullPosition, RangeTombstone, Reply, RowWriter, Watermarks};
 
 /// What a chunk is made of.
 struct Found {
@@ -55,15 +53,6 @@ impl PullCursor {
         };
         let ranges = Vec::from_iter(self.ranges_from(replica, first).map(|range| range.intersect(&reached)));
         ranges.iter().flat_map(|range| dropped.within(range, Timestamp::ZERO, Timestamp::MAX)).collect()
-    }
-
-    fn files_shared_with(&self, replica: &Replica) -> Vec<IngestedFile> {
-        let is_shared = |ours: &&IngestedFile| {
-            self.files
-                .iter()
-                .any(|it| it.at == ours.at && it.range.covers(&ours.range.intersect(&replica.range)))
-        };
-        replica.ingested.iter().filter(is_shared).cloned().collect()
     }
 
     fn is_full(&self, tuning: &Tuning, rows: usize, bytes: usize) -> bool {
@@ -115,7 +104,7 @@ pub(in crate::replica) fn touch_chunk(
                 after: cursor.after,
                 until: cursor.until,
             };
-            index.touch(&cursor.files_shared_with(replica), store, start, 2 * most_rows);
+            index.touch(store, start, 2 * most_rows);
         }
         PullPosition::Keys(first, _) => {
             let range = replica.range.intersect(&KeyRange { start: first.clone(), ..KeyRange::ALL });
@@ -193,14 +182,13 @@ fn missing_from_change_index(
         until: cursor.until,
     };
     let mut visited = 0;
-    let stopped_at = change_index.scan_around(&cursor.files_shared_with(replica), store, start, |entry| {
+    let stopped_at = change_index.scan(store, start, |entry| {
         let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.table_key >= &end[..]);
         if is_unlisted || cursor.is_full(tuning, visited / 2, bytes) {
             return ControlFlow::Break(());
         }
         visited += 1;
         if !have.contains(&u64::from_le_bytes(fingerprint(entry.table_key)))
-            && !cursor.files.iter().any(|file| file.at == entry.at && file.range.contains(&entry.key()))
             && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();

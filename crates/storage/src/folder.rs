@@ -7,6 +7,7 @@
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
 //! store/LOST   the rows that damage has destroyed, until the protocol has taken note
 //! store/RESERVE* room that no other program can take
+//! store/ROLLED-BACK says that the WAL has lost its end, until the protocol has taken note
 //! store/SYNCED how far the WAL is known to have been synced
 //! store/WIPE   left by a node that has handed everything over, until its files are deleted
 //! LEFT         some peers of the ring that the node has left
@@ -24,7 +25,7 @@ use nix::libc;
 use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
 use torc_wal::Lsn;
 
-use crate::lost::{LOST_DRAFT, LOST_FILE};
+use crate::lost::{LOST_DRAFT, LOST_FILE, ROLLBACK_NOTE};
 use crate::reserve::BALLAST_FILE;
 use crate::{parity, wal_reserve};
 
@@ -249,10 +250,11 @@ impl Drop for Folder {
 
 /// Whether the engine or the WAL makes files of this name.
 pub(crate) fn is_store_file(name: &str) -> bool {
-    const FIXED: [&str; 10] = [
+    const FIXED: [&str; 11] = [
         BALLAST_FILE,
         LOST_FILE,
         LOST_DRAFT,
+        ROLLBACK_NOTE,
         "CURRENT",
         "IDENTITY",
         "LOCK",

@@ -1,5 +1,5 @@
 //! The rows that damage has destroyed. They are listed in a file from before the store is changed on their account, until
-//! the protocol has durably taken note of them.
+//! the protocol has durably taken note of them. Another file says likewise that the WAL has lost its end.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,6 +12,7 @@ use crate::folder::{OpenError, write_durably};
 
 pub const LOST_FILE: &str = "LOST";
 pub const LOST_DRAFT: &str = "LOST.new";
+pub const ROLLBACK_NOTE: &str = "ROLLED-BACK";
 
 pub fn read(store: &Path) -> Result<Vec<LostRows>, OpenError> {
     let bytes = match fs::read(store.join(LOST_FILE)) {
@@ -30,8 +31,21 @@ pub fn add(store: &Path, more: &[LostRows]) -> Result<(), OpenError> {
     Ok(File::open(store)?.sync_all()?)
 }
 
+pub fn note_rollback(store: &Path) -> io::Result<()> {
+    write_durably(&store.join(ROLLBACK_NOTE), "")?;
+    File::open(store)?.sync_all()
+}
+
+pub fn is_rolled_back(store: &Path) -> io::Result<bool> {
+    store.join(ROLLBACK_NOTE).try_exists()
+}
+
 pub fn forget(store: &Path) -> io::Result<()> {
-    fs::remove_file(store.join(LOST_FILE))?;
+    for file in [LOST_FILE, ROLLBACK_NOTE].map(|name| store.join(name)) {
+        if file.try_exists()? {
+            fs::remove_file(file)?;
+        }
+    }
     File::open(store)?.sync_all()
 }
 

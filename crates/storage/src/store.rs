@@ -25,6 +25,7 @@ use crate::export::{Piece, Pieces};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
 use crate::loader::{Loader, scan_from_memory};
+use crate::lost;
 use crate::meter::Meter;
 use crate::options::Sizes;
 use crate::overlay::Layer;
@@ -53,6 +54,7 @@ pub struct DiskStore {
     /// The rows that copies have written, each with the checkpoint after which they can leave the cache.
     cold_spans: VecDeque<(Lsn, Span)>,
     ingested: Vec<IngestedSpan>,
+    is_rolled_back: bool,
     idleness: IdleDetector,
     blocking_reads: Arc<AtomicU64>,
 }
@@ -75,6 +77,7 @@ impl DiskStore {
     pub fn open_with(folder: Folder, sizes: Sizes) -> Result<Self, OpenError> {
         let (disk, caches, written) = Disk::open(folder, sizes)?;
         let store = Self {
+            is_rolled_back: lost::is_rolled_back(&disk.folder().store())?,
             disk: Arc::new(disk),
             caches: caches.into_iter().map(RefCell::new).collect(),
             sizes,
@@ -484,8 +487,12 @@ impl Store for DiskStore {
         self.disk.engine().lost.clone()
     }
 
+    fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back
+    }
+
     fn forget_lost_rows(&mut self) {
-        let has_any = !self.disk.engine().lost.is_empty();
+        let has_any = self.is_rolled_back || !self.disk.engine().lost.is_empty();
         self.disk.append(0, |wal| wal.has_noted_lost_rows = has_any);
     }
 

@@ -168,7 +168,12 @@ pub trait Store {
         Vec::new()
     }
 
-    /// Once the writes so far are durable, no later start need be told of those rows.
+    /// Whether it was found, when it was opened, to lack writes that it had synced. What it has is a prefix of them.
+    fn is_rolled_back(&self) -> bool {
+        false
+    }
+
+    /// Once the writes so far are durable, no later start need be told of lost rows or of a rollback.
     fn forget_lost_rows(&mut self) {}
 
     /// It never waits for the disk.

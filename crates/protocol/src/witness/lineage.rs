@@ -59,6 +59,10 @@ impl Lineage {
         let count = lineage.latest.count;
         lineage.present_stint().runs.push(Milestone { run, count });
         lineage.forget_oldest(lineage.runs().count().saturating_sub(MAX_RUNS));
+        // The store's own proof counts like a witness's objection. A ring without spares has no other.
+        if disk.store().is_rolled_back() {
+            lineage.disown_earlier_runs(lineage.latest);
+        }
         lineage
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::faults::receipts::Receipts;
 use crate::faults::recover::recover_with;
+use crate::support::client::{Client, Request, Transport, everything, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -83,6 +84,39 @@ async fn a_plain_recovery_refuses_when_a_witness_objects() {
         !succeeded && said.contains("A LATER GROUP MAY BE") && said.contains("--overrule-witnesses"),
         "{said}"
     );
+    let (succeeded, said) = recover_with(&fleet, &["--overrule-witnesses"], "recover");
+    assert!(succeeded && said.contains("serve again"), "{said}");
+    receipts.assert_honoured(&fleet).await;
+}
+
+/// The ring has no spare, and so no witness that could object.
+#[tokio::test]
+async fn members_whose_logs_have_lost_an_acknowledged_write_answer_only_after_a_recovery() {
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+    fleet.kill(3..5).await;
+    let client = Client::new(fleet[0].client);
+    let call = async |request| client.call(Transport::Grpc, &request).await.map_err(|it| it.message);
+    eventually(async || call(put("key", "old")).await).await;
+    let stores = [0, 1, 2].map(|number| fleet[number].data.join("store"));
+    let points = stores.each_ref().map(|store| fs::read(store.join("SYNCED")).unwrap());
+    eventually(async || call(put("key", "new")).await).await;
+    fleet.kill(0..3).await;
+    for (store, point) in stores.iter().zip(points) {
+        let [start, offset] = [0, 2].map(|field| u64::from_le_bytes(point.as_chunks().0[field]));
+        let log = fs::File::options().write(true).open(store.join(format!("changes-{start:016x}.log")));
+        log.unwrap().set_len(offset).unwrap();
+    }
+
+    (0..5).for_each(|number| fleet.start(number));
+    eventually(async || {
+        assert!(call(Request::RequestRange(everything())).await.is_err(), "it answers without the write");
+        let status = fleet.status().to_string();
+        status.contains("Witnesses object").then_some(()).ok_or(status)
+    })
+    .await;
+    assert!(fleet[0].log().contains("counts as an old disk"));
+    assert!(!recover_with(&fleet, &["--yes"], "").0);
     let (succeeded, said) = recover_with(&fleet, &["--overrule-witnesses"], "recover");
     assert!(succeeded && said.contains("serve again"), "{said}");
     receipts.assert_honoured(&fleet).await;

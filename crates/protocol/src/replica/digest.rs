@@ -1,14 +1,17 @@
-//! Sums up a replica's own rows as of a timestamp that it has resolved, where all replicas must agree.
+//! Sums up a replica's own rows as of a timestamp that it has resolved, where all replicas must agree. Where they do not,
+//! an operator can have them exchange those rows.
 
 use std::ops::ControlFlow;
 
 use super::mvcc::history;
 use super::mvcc::layout::parse;
 use super::mvcc::versions::scan_current;
+use super::participant::Participant;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::digests::{Digest, KeyDigest, NoDigest};
-use crate::types::{Direction, End, Key, KeyRange, Store, Timestamp, Tuning, fingerprint};
+use crate::types::{Direction, End, Key, KeyRange, Space, Store, Timestamp, Tuning, Value, fingerprint};
+use crate::wire::{Caller, Reply, Row};
 
 const CHUNKS_PER_DIGEST: usize = 4;
 /// Replicas differ in their tombstones and in the newest keys. A digest seldom ends for those, so most end at the same key.
@@ -22,6 +25,55 @@ pub(super) fn on_digest(
     at: Timestamp,
     lists_keys: bool,
 ) -> Result<Digest, NoDigest> {
+    has_all_of(replica, at)?;
+    Ok(digest_of(store, &io.tuning, &range.intersect(&replica.range), at, lists_keys))
+}
+
+impl Participant {
+    pub(super) fn on_digested_rows(
+        &self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        range: &KeyRange,
+        at: Timestamp,
+    ) {
+        let mut rows = Vec::new();
+        if has_all_of(replica, at).is_ok() {
+            let store = self.range_tombstones.mask(io.disk.store(), at);
+            walk(&store, &io.tuning, &range.intersect(&replica.range), at, |key, record, _| {
+                let (version, value) = parse(record);
+                rows.push(Row {
+                    key: Key::copy_from_slice(key),
+                    version,
+                    value: Value::copy_from_slice(value),
+                });
+            });
+        }
+        io.reply(caller, Reply::DigestedRows(rows));
+    }
+
+    /// No later write or deletion is undone. While `at` can be read, this replica has collected no tombstone above it, and
+    /// versions can be stored in any order.
+    pub(super) fn on_repair(
+        &mut self,
+        io: &mut Io,
+        replica: &mut Replica,
+        caller: Caller,
+        rows: &[Row],
+        at: Timestamp,
+    ) {
+        if has_all_of(replica, at).is_ok() && io.disk.space() < Space::Scarce {
+            let range = replica.range.clone();
+            for row in rows.iter().filter(|row| range.contains(&row.key)) {
+                self.store(io, replica, row, None);
+            }
+        }
+        io.reply_synced(caller, Reply::Synced);
+    }
+}
+
+fn has_all_of(replica: &mut Replica, at: Timestamp) -> Result<(), NoDigest> {
     if replica.is_thin() {
         Err(NoDigest::Thin)
     } else if at < replica.watermarks.history_gc_ts {
@@ -30,7 +82,7 @@ pub(super) fn on_digest(
         replica.last_activity_ts = replica.last_activity_ts.max(at);
         Err(NoDigest::Unresolved)
     } else {
-        Ok(digest_of(store, &io.tuning, &range.intersect(&replica.range), at, lists_keys))
+        Ok(())
     }
 }
 
@@ -40,6 +92,22 @@ pub(super) fn digest_of(
     range: &KeyRange,
     at: Timestamp,
     lists_keys: bool,
+) -> Digest {
+    let mut keys = Vec::new();
+    let digest = walk(store, tuning, range, at, |key, record, hash| {
+        let listed = || KeyDigest { key: Key::copy_from_slice(key), modified: parse(record).0.at, hash };
+        keys.extend(lists_keys.then(listed));
+    });
+    Digest { keys, ..digest }
+}
+
+/// Visits the key, the record and the hash of each row that the digest counts.
+fn walk(
+    store: &dyn Store,
+    tuning: &Tuning,
+    range: &KeyRange,
+    at: Timestamp,
+    mut visit: impl FnMut(&[u8], &[u8], u64),
 ) -> Digest {
     let mut digest = Digest { end: range.end.clone(), hash: 0, count: 0, bytes: 0, keys: Vec::new() };
     let most_bytes = CHUNKS_PER_DIGEST * tuning.chunk_bytes;
@@ -63,8 +131,7 @@ pub(super) fn digest_of(
             digest.count += 1;
             let (version, value) = parse(record);
             digest.bytes += (key.len() + version.length_of(value)) as u64;
-            let listed = || KeyDigest { key: Key::copy_from_slice(key), modified: version.at, hash };
-            digest.keys.extend(lists_keys.then(listed));
+            visit(key, record, hash);
         }
         ControlFlow::Continue(())
     });

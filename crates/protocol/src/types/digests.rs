@@ -13,6 +13,9 @@ pub struct DigestQuery {
     /// The present, if none is given.
     pub at: Option<Timestamp>,
     pub lists_keys: bool,
+    /// Each member is first given the versions that it lacks and another has.
+    #[serde(default)]
+    pub repairs: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

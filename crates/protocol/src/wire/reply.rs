@@ -11,6 +11,7 @@ use super::changes::ChangePage;
 use super::count::{Counted, RecentKeys};
 use super::cover::RangeActivity;
 use super::read::{FenceToken, Newest, Readout};
+use super::row::Row;
 use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
 use super::txn::{Decision, Heat, Prepared, Votes};
@@ -180,6 +181,7 @@ pub(crate) enum Reply {
     /// The change index no longer reaches back to where the pull began, so only a full copy will do.
     ChangeIndexTruncated,
     Digest(Box<Result<Digest, NoDigest>>),
+    DigestedRows(Vec<Row>),
     /// Answers an `Expect`.
     Expecting {
         /// The segment has its planned borders, and this member means to keep its seat.

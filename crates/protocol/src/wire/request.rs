@@ -124,6 +124,10 @@ pub(crate) enum Request {
     Pull(PullCursor),
     /// Asks for a digest of the member's own rows at the beginning of `range`.
     Digest { range: KeyRange, at: Timestamp, lists_keys: bool },
+    /// Asks for the rows of which that digest is made.
+    DigestedRows { range: KeyRange, at: Timestamp },
+    /// Gives the member rows that another had at `at`. It is answered once they are on disk.
+    Repair { rows: Arc<[Row]>, at: Timestamp },
     /// Tells a member of a bulk load that is planned for its segment.
     Expect(Arc<[Expected]>),
 
@@ -165,7 +169,7 @@ impl Request {
         match self {
             Request::Prepare(prepare) => prepare.part.weight(),
             Request::Decide { writes: Some(writes), .. } => Write::weigh(writes),
-            Request::ApplyVersions(rows) => Row::weigh(rows),
+            Request::ApplyVersions(rows) | Request::Repair { rows, .. } => Row::weigh(rows),
             Request::Read { query, .. } => query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum(),
             _ => 0,
         }

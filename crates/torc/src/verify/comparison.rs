@@ -24,6 +24,9 @@ pub struct Findings {
     pub differing: u64,
     /// The first of those.
     pub differences: Vec<Difference>,
+    pub repaired: u64,
+    /// The first of those, as they were before.
+    pub repairs: Vec<Difference>,
     pub unverified: Vec<KeyRange>,
     /// The nodes of which some replica gave no digest, although a majority did.
     pub left_out: BTreeSet<Peer>,
@@ -43,6 +46,7 @@ pub struct Comparison<'a> {
     /// All segments are compared at this revision for as long as its history is kept, and then at a newer one.
     pub at: Cell<Option<Timestamp>>,
     pub patience: Duration,
+    pub repairs: bool,
     pub findings: RefCell<Findings>,
 }
 
@@ -65,7 +69,8 @@ impl Comparison<'_> {
 
     /// Compares the beginning of `range`, and returns where that ends.
     async fn step(&self, range: &KeyRange, laggards: &mut BTreeSet<Peer>) -> Result<Option<End>> {
-        let mut query = DigestQuery { range: range.clone(), at: None, lists_keys: false };
+        let mut query = DigestQuery { range: range.clone(), at: None, lists_keys: false, repairs: false };
+        let mut before_repair = Vec::new();
         loop {
             let Some(Digests { at, members }) = self.ask_majority(&mut query, laggards).await? else {
                 return Ok(None);
@@ -79,6 +84,8 @@ impl Comparison<'_> {
                     digests.iter().map(|(_, digest)| &digest.end).fold(&first.end, Ord::min).clone();
             } else if !query.lists_keys && digests.iter().any(|(_, digest)| *digest != first) {
                 query.lists_keys = true;
+            } else if query.lists_keys && self.repairs && !query.repairs {
+                (query.repairs, before_repair) = (true, differences(at, &digests));
             } else {
                 let findings = &mut *self.findings.borrow_mut();
                 findings.keys += digests.iter().map(|(_, digest)| digest.count).fold(0, Ord::max);
@@ -86,12 +93,11 @@ impl Comparison<'_> {
                 findings
                     .left_out
                     .extend(members.iter().filter(|(_, digest)| digest.is_err()).map(|(peer, _)| *peer));
-                for difference in differences(at, &digests) {
-                    findings.differing += 1;
-                    findings
-                        .differences
-                        .extend((findings.differences.len() < MOST_LISTED).then_some(difference));
-                }
+                let left = differences(at, &digests);
+                // Fuller replicas end their digests sooner. The next step looks at the other keys again.
+                before_repair.retain(|it| left.binary_search_by(|other| other.key.cmp(&it.key)).is_err());
+                list(before_repair, &mut findings.repaired, &mut findings.repairs);
+                list(left, &mut findings.differing, &mut findings.differences);
                 return Ok(Some(first.end.clone()));
             }
         }
@@ -137,6 +143,13 @@ impl Comparison<'_> {
     }
 }
 
+fn list(found: Vec<Difference>, count: &mut u64, listed: &mut Vec<Difference>) {
+    *count += found.len() as u64;
+    listed.extend(found);
+    listed.truncate(MOST_LISTED);
+}
+
+/// In the order of their keys.
 fn differences(at: Timestamp, digests: &[(Peer, &Digest)]) -> Vec<Difference> {
     let mut by_key = BTreeMap::new();
     for (index, (_, digest)) in digests.iter().enumerate() {

@@ -41,6 +41,9 @@ pub struct Args {
     /// How long to wait for a segment that cannot be compared, before it is left out
     #[arg(long, value_name = "N", default_value_t = 30)]
     wait_secs: u32,
+    /// Give each replica the newest version of a key that any other has. A key that only some have counts as present
+    #[arg(long)]
+    repair: bool,
     /// Print the result as JSON, with keys in base64
     #[arg(long)]
     json: bool,
@@ -59,6 +62,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         endpoint: Cell::new(0),
         at: Cell::new(None),
         patience: Duration::from_secs(args.wait_secs.into()),
+        repairs: args.repair,
         findings: Default::default(),
     };
     let compared = stream::iter(&ranges).map(|range| comparison.compare(range.clone()));
@@ -81,7 +85,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let mut findings = comparison.findings.take();
-    findings.differences.sort_by(|one, other| one.key.cmp(&other.key));
+    for listed in [&mut findings.differences, &mut findings.repairs] {
+        listed.sort_by(|one, other| one.key.cmp(&other.key));
+    }
     findings.unverified.sort_by(|one, other| one.start.cmp(&other.start));
     let clients = clients_of(&topology);
     if args.json {
@@ -117,6 +123,8 @@ fn as_json(findings: &Findings, name: &impl Fn(&Peer) -> SocketAddr) -> Value {
         "bytes": findings.bytes,
         "differing_keys": findings.differing,
         "differences": Vec::from_iter(findings.differences.iter().map(difference)),
+        "repaired_keys": findings.repaired,
+        "repairs": Vec::from_iter(findings.repairs.iter().map(difference)),
         "unverified": Vec::from_iter(abridge::combine_neighbours(&findings.unverified).iter().map(range)),
         "nodes_left_out": Vec::from_iter(findings.left_out.iter().map(name)),
     })
@@ -124,8 +132,11 @@ fn as_json(findings: &Findings, name: &impl Fn(&Peer) -> SocketAddr) -> Value {
 
 fn as_text(findings: &Findings, name: &impl Fn(&Peer) -> SocketAddr) -> String {
     let mut lines = Vec::new();
-    for Difference { key, at, copies } in &findings.differences {
-        lines.push(format!("{} differs at revision {}:", unescape(key.clone()).escape_ascii(), at.0));
+    let repairs = findings.repairs.iter().map(|it| (it, "is repaired, and differed"));
+    for (Difference { key, at, copies }, state) in
+        repairs.chain(findings.differences.iter().map(|it| (it, "differs")))
+    {
+        lines.push(format!("{} {state} at revision {}:", unescape(key.clone()).escape_ascii(), at.0));
         lines.extend(copies.iter().map(|(peer, found)| match found {
             Some(it) => {
                 format!("  {} has revision {}, with the hash {:016x}", name(peer), it.modified.0, it.hash)
@@ -144,6 +155,13 @@ fn as_text(findings: &Findings, name: &impl Fn(&Peer) -> SocketAddr) -> String {
         lines.push(format!(
             "No majority could be compared for {}. See `torc status`.",
             abridge::ranges(&findings.unverified)
+        ));
+    }
+    if findings.repaired > 0 {
+        lines.push(format!(
+            "{} keys were repaired, of which {} are listed.",
+            findings.repaired,
+            findings.repairs.len()
         ));
     }
     let compared = format!("{} keys ({})", findings.keys, HumanBytes(findings.bytes));

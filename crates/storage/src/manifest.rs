@@ -12,6 +12,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use crate::folder::OpenError;
+use crate::parity::Check;
+
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 const WHOLE_RECORD: u8 = 1;
@@ -53,18 +56,47 @@ pub fn sync(store: &Path) -> io::Result<()> {
     File::open(current(store)?)?.sync_data()
 }
 
+/// Must come before RocksDB reads the manifest, since some flaws make it loop for ever. Afterwards the manifest is sound, or
+/// its last record is merely cut short.
+pub fn mend_or_refuse(store: &Path, is_harmless: impl FnOnce() -> bool) -> Result<(), OpenError> {
+    // RocksDB says what is wrong with a file that is missing or cannot be read.
+    let Ok(path) = current(store) else { return Ok(()) };
+    if fs::read(&path).is_ok_and(|bytes| sound_lengths(&bytes).0 == bytes.len()) {
+        return Ok(());
+    }
+    Check::whole(&path);
+    let Ok(bytes) = fs::read(&path) else { return Ok(()) };
+    if is_cut_short(bytes.get(sound_lengths(&bytes).1..).unwrap_or_default())
+        || cut_at_flaw(store, is_harmless)?
+    {
+        return Ok(());
+    }
+    Err(OpenError::Unsalvageable(format!("{} is damaged beyond its parity", path.display())))
+}
+
+fn is_cut_short(fragment: &[u8]) -> bool {
+    let Some(&[.., low, high, kind]) = fragment.first_chunk::<HEADER_BYTES>() else { return true };
+    (WHOLE_RECORD..=LAST_PART).contains(&kind) && fragment.len() < size_of_fragment(low, high)
+}
+
+fn size_of_fragment(low: u8, high: u8) -> usize {
+    HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]))
+}
+
 /// Cuts the manifest off at its first flaw, if it has one and `is_harmless` approves of the store that this leaves.
-pub fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<bool> {
+fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<bool> {
     let path = current(store)?;
     let Ok(bytes) = fs::read(&path) else { return Ok(false) };
-    let sound = sound_length(&bytes);
+    let (sound, _) = sound_lengths(&bytes);
     if sound == bytes.len() {
         return Ok(false);
     }
     let manifest = File::options().write(true).open(path)?;
     manifest.set_len(sound as u64)?;
     let stays_cut = is_harmless();
-    if !stays_cut {
+    if stays_cut {
+        tracing::warn!("dropped the torn end of the engine's manifest");
+    } else {
         manifest.write_all_at(&bytes[sound..], sound as u64)?;
     }
     manifest.sync_all()?;
@@ -89,8 +121,8 @@ pub fn mend_current(store: &Path) -> io::Result<bool> {
     Ok(is_mendable)
 }
 
-/// Where the last record before any flaw ends.
-fn sound_length(bytes: &[u8]) -> usize {
+/// Where the last record before any flaw ends, and where the last fragment does.
+fn sound_lengths(bytes: &[u8]) -> (usize, usize) {
     let mut at = 0;
     let mut sound = 0;
     while let Some((kind, size)) = bytes.get(at..).and_then(fragment) {
@@ -102,13 +134,13 @@ fn sound_length(bytes: &[u8]) -> usize {
             at = at.next_multiple_of(BLOCK_BYTES);
         }
     }
-    sound
+    (sound, at)
 }
 
 /// The kind and the size of the fragment that `bytes` begin with, if it is sound.
 fn fragment(bytes: &[u8]) -> Option<(u8, usize)> {
     let (checksum, &[low, high, kind, ..]) = bytes.split_first_chunk()? else { return None };
-    let size = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+    let size = size_of_fragment(low, high);
     let masked =
         crc32c::crc32c(bytes.get(HEADER_BYTES - 1..size)?).rotate_right(15).wrapping_add(0xa282_ead8);
     (masked == u32::from_le_bytes(*checksum)).then_some((kind, size))

@@ -8,10 +8,11 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, Once};
 use torc_wal::Contents;
 
 use crate::overlay::Layer;
+use crate::parity;
 use crate::rest::Rests;
 use crate::tables::Tables;
 
@@ -36,6 +37,7 @@ pub struct FullFile {
 pub struct Backlog {
     state: Mutex<State>,
     changed: Condvar,
+    first_work: Once,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ impl Backlog {
 
     fn work_off(&self, tables: &Tables) {
         tables.or_stop("open", tables.finish_opening());
+        self.first_work.call_once(|| parity::remove_incomplete(&tables.folder.store()));
         tables.protect_files();
         let mut state = self.state.lock();
         while let Some(file) = state.files.pop_front() {

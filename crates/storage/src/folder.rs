@@ -250,7 +250,8 @@ impl Drop for Folder {
 
 /// Whether the engine or the WAL makes files of this name.
 pub(crate) fn is_store_file(name: &str) -> bool {
-    const FIXED: [&str; 11] = [
+    const FIXED: &[&str] = &[
+        parity::DRAFT,
         BALLAST_FILE,
         LOST_FILE,
         LOST_DRAFT,

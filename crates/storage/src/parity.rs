@@ -4,7 +4,7 @@
 //! NAME.parity   one record for each stripe of 64 pages of 4 KiB
 //! record        the file's length: u64  CRC-32C of each page: 64 × u32  XOR of the pages  checksum of all that: u64
 //! ```
-//! Parity is not synced, and nothing rests on it: a page is written only if it then has its CRC, and every read still checks
+//! Nothing rests on parity: a page is written only if it then has its CRC, and every read still checks
 //! the file's own checksums.
 
 use std::fs::{self, File};
@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::folder::OpenError;
 
 pub const SUFFIX: &str = ".parity";
+pub const DRAFT: &str = "PARITY.new";
 const PAGE_BYTES: usize = 4 << 10;
 const PAGES: usize = 64;
 pub const STRIPE_BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
@@ -46,17 +47,31 @@ pub fn remove_for(file: &Path) {
     let _ = fs::remove_file(path_for(file));
 }
 
+/// It is synced before it gets its name, which counts as protection. Only one thread may do this in a folder at a time.
 pub fn write_for(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
     let length = file.metadata()?.len();
-    let mut out = BufWriter::new(File::create(path_for(path))?);
+    let draft = path.with_file_name(DRAFT);
+    let mut out = BufWriter::new(File::create(&draft)?);
     let mut stripe = Vec::new();
     for number in 0..length.div_ceil(STRIPE_BYTES) {
         stripe.resize((length - number * STRIPE_BYTES).min(STRIPE_BYTES) as usize, 0);
         file.read_exact_at(&mut stripe, number * STRIPE_BYTES)?;
         out.write_all(&record_of(&stripe, length, number))?;
     }
-    out.flush()
+    out.into_inner()?.sync_data()?;
+    fs::rename(draft, path_for(path))
+}
+
+/// Earlier releases did not sync parity, so a power cut may have left it empty.
+pub fn remove_incomplete(store: &Path) {
+    for file in protected_files(store).unwrap_or_default() {
+        let Ok(length) = fs::metadata(path_for(&file)).map(|parity| parity.len()) else { continue };
+        if fs::metadata(&file).is_ok_and(|it| length < it.len().div_ceil(STRIPE_BYTES) * RECORD_BYTES as u64)
+        {
+            remove_for(&file);
+        }
+    }
 }
 
 fn record_of(stripe: &[u8], length: u64, number: u64) -> [u8; RECORD_BYTES] {

@@ -167,9 +167,13 @@ impl Tables {
         let mut budget = PROTECTED_AT_ONCE;
         for (size, file) in BTreeSet::from_iter(sized) {
             if budget > 0 && parity::write_for(&file).is_err() {
-                parity::remove_for(&file);
+                let _ = fs::remove_file(self.folder.store().join(parity::DRAFT));
             }
-            budget = budget.saturating_sub(size);
+            // Each file costs a sync, however small it is.
+            budget = budget.saturating_sub(size.max(parity::STRIPE_BYTES));
+        }
+        if budget < PROTECTED_AT_ONCE {
+            let _ = File::open(self.folder.store()).and_then(|store| store.sync_all());
         }
     }
 

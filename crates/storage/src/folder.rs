@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! FORMAT       the version of everything below
+//! FORMAT-N     empty; its name repeats that version, which tells a flipped bit from a later release
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
 //! store/LOST   the rows that damage has destroyed, until the protocol has taken note
@@ -124,12 +125,22 @@ impl Folder {
             TryLockError::WouldBlock => OpenError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
+        if let Some(format) = (OLDEST_DISK..=FORMAT).find(|&format| folder.echo_of(format).exists())
+            && Self::exists(path)
+            && mend_flipped_bit(&path.join(FORMAT_FILE), &text_of(format))?
+        {
+            tracing::warn!("corrected a flipped bit in {FORMAT_FILE}");
+        }
         match fs::read(path.join(FORMAT_FILE)) {
             // An earlier release must not open what this one has written to.
             Ok(text) if check_format(&text)? < FORMAT => folder.write_format()?,
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::NotFound => folder.initialize()?,
             Err(error) => return Err(error.into()),
+        }
+        // A disk without room for it must not keep the node from starting.
+        if File::create_new(folder.echo_of(FORMAT)).is_ok() {
+            folder.sync()?;
         }
         folder.finish_wipe()?;
         Ok(folder)
@@ -152,14 +163,23 @@ impl Folder {
     }
 
     fn write_format(&self) -> Result<(), OpenError> {
+        // An earlier release would otherwise take the new number for its own with a flipped bit.
+        for echo in (OLDEST_DISK..FORMAT).map(|format| self.echo_of(format)).filter(|echo| echo.exists()) {
+            fs::remove_file(echo)?;
+            self.sync()?;
+        }
         let draft = self.path.join(FORMAT_DRAFT);
-        write_durably(&draft, format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
+        write_durably(&draft, text_of(FORMAT))?;
         fs::rename(draft, self.path.join(FORMAT_FILE))?;
         self.sync()?;
         if let Some(parent) = self.path.parent() {
             File::open(parent)?.sync_all()?;
         }
         Ok(())
+    }
+
+    fn echo_of(&self, format: u32) -> PathBuf {
+        self.path.join(format!("{FORMAT_FILE}-{format}"))
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
@@ -285,6 +305,23 @@ pub(crate) fn is_store_file(name: &str) -> bool {
     FIXED.contains(&name) || AROUND_A_NUMBER.iter().any(is_numbered)
 }
 
+fn text_of(format: u32) -> String {
+    format!("{FORMAT_PREFIX}{format}\n")
+}
+
+/// Has the file say `text`, if it is one flipped bit away from that. Returns whether it was.
+pub(crate) fn mend_flipped_bit(path: &Path, text: &str) -> io::Result<bool> {
+    let found = fs::read(path)?;
+    let flipped: u32 = text.bytes().zip(&found).map(|(one, other)| (one ^ other).count_ones()).sum();
+    let is_mendable = text.len() == found.len() && flipped == 1;
+    if is_mendable {
+        let mut file = File::options().write(true).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_data()?;
+    }
+    Ok(is_mendable)
+}
+
 fn check_format(text: &[u8]) -> Result<u32, OpenError> {
     let text = String::from_utf8_lossy(text);
     match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
@@ -334,6 +371,20 @@ mod tests {
         fs::write(dir.path().join("thesis.tex"), "").unwrap();
         assert!(matches!(Folder::claim(dir.path()), Err(OpenError::Foreign)));
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn any_one_bit_of_the_format_may_flip() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, text) = (dir.path().join(FORMAT_FILE), text_of(FORMAT));
+        Folder::claim(dir.path()).unwrap();
+        for bit in 0..8 * text.len() {
+            let mut bytes = text.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, bytes).unwrap();
+            Folder::claim(dir.path()).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), text);
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::folder::OpenError;
+use crate::folder::{OpenError, mend_flipped_bit};
 use crate::parity::Check;
 
 const BLOCK_BYTES: usize = 32 << 10;
@@ -105,20 +105,12 @@ fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<b
 
 /// Has `CURRENT` name the only manifest, if it is a flipped bit away from that. Returns whether it was.
 pub fn mend_current(store: &Path) -> io::Result<bool> {
-    let current = fs::read(store.join("CURRENT"))?;
     let names =
         fs::read_dir(store)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned() + "\n"));
     let mut manifests = names.collect::<io::Result<Vec<_>>>()?;
     manifests.retain(|name| name.starts_with("MANIFEST-") && !name.contains('.'));
     let [only] = &manifests[..] else { return Ok(false) };
-    let flipped: u32 = only.bytes().zip(&current).map(|(one, other)| (one ^ other).count_ones()).sum();
-    let is_mendable = only.len() == current.len() && flipped == 1;
-    if is_mendable {
-        let file = File::options().write(true).open(store.join("CURRENT"))?;
-        file.write_all_at(only.as_bytes(), 0)?;
-        file.sync_data()?;
-    }
-    Ok(is_mendable)
+    mend_flipped_bit(&store.join("CURRENT"), only)
 }
 
 /// Where the last record before any flaw ends, and where the last fragment does.

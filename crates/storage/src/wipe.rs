@@ -126,7 +126,8 @@ mod tests {
         }
         let peers = [SocketAddr::from(([192, 0, 2, 1], 2380))];
         syncer.wipe(&peers).unwrap();
-        assert_eq!(names(dir.path()), ["FORMAT", "LEFT", "store", "thesis.tex"]);
+        let echo = format!("FORMAT-{}", torc_protocol::formats::DISK);
+        assert_eq!(names(dir.path()), ["FORMAT", &echo, "LEFT", "store", "thesis.tex"]);
         assert_eq!(names(&dir.path().join("store")), ["LOG.txt", "notes.log"]);
 
         let store = open(dir.path());

@@ -8,6 +8,7 @@
 //! `docs/design/storage.md` argues why a crash at any point is safe, and lists what is assumed of the disk.
 
 mod backlog;
+mod bad_sectors;
 mod cache;
 mod checkpoint;
 mod disk;

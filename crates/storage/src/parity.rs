@@ -15,11 +15,9 @@ use std::path::{Path, PathBuf};
 use crc32c::crc32c;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::folder::OpenError;
-
 pub const SUFFIX: &str = ".parity";
 pub const DRAFT: &str = "PARITY.new";
-const PAGE_BYTES: usize = 4 << 10;
+pub const PAGE_BYTES: usize = 4 << 10;
 const PAGES: usize = 64;
 pub const STRIPE_BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
 const CRCS_AT: usize = size_of::<u64>();
@@ -196,12 +194,6 @@ pub fn is_named_in(complaint: &str, file: &Path) -> bool {
 
 pub fn names_a_file(complaint: &str) -> bool {
     [".sst", ".values"].iter().any(|kind| complaint.contains(kind))
-}
-
-/// Whether the error was a bad sector, which has now been written again.
-pub fn mend_bad_sector(store: &Path, error: &OpenError) -> bool {
-    error.is_unreadable_file()
-        && mend_for(store, &error.to_string()).is_ok_and(|it| it.contains(&Finding::Mended))
 }
 
 /// Checks the files that an error names, or all of RocksDB's if it names none.

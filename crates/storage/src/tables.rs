@@ -13,6 +13,7 @@ use torc_protocol::store::Table;
 use torc_wal::{Action, GROWTH_BYTES, Lsn, files};
 
 use crate::backlog::{Backlog, FullFile};
+use crate::bad_sectors;
 use crate::checkpoint::Checkpoint;
 use crate::engine::Engine;
 use crate::folder::{Folder, OpenError};
@@ -301,7 +302,7 @@ impl Tables {
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
         }
-        let is_mended = parity::mend_bad_sector(&self.folder.store(), error);
+        let is_mended = bad_sectors::overwrite(&self.folder, error);
         thread::sleep(EXIT_DELAY);
         // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
         if let Some(restart) =

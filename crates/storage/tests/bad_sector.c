@@ -1,4 +1,4 @@
-// Preloaded into a test's child, this makes one page of one file unreadable until it is written again, like a bad sector.
+// Preloaded into a test's child, this makes some pages of one file unreadable until each is written again, like bad sectors.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -9,18 +9,23 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static int is_remapped;
+static int remapped;
 
-static int touches_bad_page(int fd, size_t length, off_t offset) {
+// One bit for each.
+static int bad_pages_in(int fd, size_t length, off_t offset) {
     char link[64], path[PATH_MAX] = {0};
-    off_t bad = atol(getenv("TORC_TEST_BAD_OFFSET"));
+    int pages = 0;
+    for (int page = 0; page < atoi(getenv("TORC_TEST_BAD_PAGES")); page++) {
+        off_t bad = atol(getenv("TORC_TEST_BAD_OFFSET")) - 4096 * page;
+        pages |= (offset <= bad && bad < offset + (off_t)length) << page;
+    }
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return !is_remapped && offset <= bad && bad < offset + (off_t)length && readlink(link, path, sizeof path - 1) > 0 &&
-           !strcmp(path, getenv("TORC_TEST_BAD_FILE"));
+    int is_the_file = readlink(link, path, sizeof path - 1) > 0 && !strcmp(path, getenv("TORC_TEST_BAD_FILE"));
+    return is_the_file ? pages & ~remapped : 0;
 }
 
 ssize_t pread64(int fd, void *bytes, size_t length, off_t offset) {
-    if (touches_bad_page(fd, length, offset)) {
+    if (bad_pages_in(fd, length, offset)) {
         errno = EIO;
         return -1;
     }
@@ -32,6 +37,6 @@ ssize_t pread(int fd, void *bytes, size_t length, off_t offset) {
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off_t offset) {
-    is_remapped |= touches_bad_page(fd, length, offset);
+    remapped |= bad_pages_in(fd, length, offset);
     return syscall(SYS_pwrite64, fd, bytes, length, offset);
 }

@@ -1,6 +1,7 @@
 //! Tests of the store, on real files.
 
 mod assumptions;
+mod bad_sectors;
 mod crash;
 mod damage;
 mod export;

@@ -28,7 +28,7 @@ use torc_wal::Lsn;
 
 use crate::lost::{LOST_DRAFT, LOST_FILE, ROLLBACK_NOTE};
 use crate::reserve::BALLAST_FILE;
-use crate::{parity, wal_reserve};
+use crate::{manifest, parity, wal_reserve};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
@@ -272,6 +272,8 @@ impl Drop for Folder {
 pub(crate) fn is_store_file(name: &str) -> bool {
     const FIXED: &[&str] = &[
         parity::DRAFT,
+        manifest::PINNED,
+        manifest::PINNED_DRAFT,
         BALLAST_FILE,
         LOST_FILE,
         LOST_DRAFT,

@@ -20,11 +20,12 @@ const HEADER_BYTES: usize = 7;
 const WHOLE_RECORD: u8 = 1;
 const LAST_PART: u8 = 4;
 /// A copy of `CURRENT`, to which the next start goes back.
-const PINNED: &str = "PINNED";
+pub const PINNED: &str = "PINNED";
+pub const PINNED_DRAFT: &str = "PINNED.draft";
 
 /// Until [`unpin`], a restart finds the engine as it is now. RocksDB must not delete files meanwhile.
 pub fn pin(store: &Path) -> io::Result<()> {
-    let draft = store.join(PINNED).with_extension("draft");
+    let draft = store.join(PINNED_DRAFT);
     fs::write(&draft, fs::read(store.join("CURRENT"))?)?;
     File::open(&draft)?.sync_all()?;
     fs::rename(draft, store.join(PINNED))?;

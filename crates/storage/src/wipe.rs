@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 
+use crate::checkpoint::ingest;
 use crate::disk::Syncer;
 use crate::folder::{Folder, OpenError, is_store_file, write_durably};
 use crate::salvage::{SALVAGED, SCRATCH, remove_folder};
@@ -57,7 +58,7 @@ impl Folder {
                 fs::remove_file(entry.path())?;
             }
         }
-        for folder in [SALVAGED, SCRATCH] {
+        for folder in [SALVAGED, SCRATCH, ingest::SCRATCH] {
             remove_folder(&self.store().join(folder))?;
         }
         let store = File::open(self.store())?;
@@ -163,5 +164,18 @@ mod tests {
             drop(used_store(dir.path()));
             assert!(!open(dir.path()).is_blank(), "the next node's store was wiped too");
         }
+    }
+
+    #[test]
+    fn takes_what_an_interrupted_ingestion_has_left_too() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = dir.path().join("store");
+        drop(open(dir.path()));
+        crate::manifest::pin(&store).unwrap();
+        fs::create_dir(store.join(ingest::SCRATCH)).unwrap();
+        fs::write(store.join(ingest::SCRATCH).join("0.rows"), "rows").unwrap();
+        Folder::claim(dir.path()).unwrap().order_wipe(&[]).unwrap();
+        Folder::claim(dir.path()).unwrap();
+        assert_eq!(fs::read_dir(store).unwrap().count(), 0);
     }
 }

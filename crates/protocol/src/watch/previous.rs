@@ -25,13 +25,9 @@ pub(super) struct PreviousEntries {
 impl PreviousEntries {
     pub fn of(batch: &ChangeBatch) -> Self {
         let mut seen = BTreeSet::new();
-        let mut unread = Vec::new();
-        for change in &batch.changes {
-            let is_creation = change.entry.generation == 1;
-            if seen.insert(&change.entry.key) && !is_creation {
-                unread.push(change.entry.key.clone());
-            }
-        }
+        // Even a key's first version may have replaced one, if a transaction has deleted the key and made it anew.
+        let keys = batch.changes.iter().map(|change| &change.entry.key);
+        let unread = keys.filter(|&key| seen.insert(key)).cloned().collect();
         Self { unread, reading: None, entries: BTreeMap::new(), bytes: 0 }
     }
 
@@ -40,7 +36,7 @@ impl PreviousEntries {
         self.bytes + entries + self.reading.as_ref().map_or(0, Reading::bytes_held)
     }
 
-    /// Whether the batch has any change that replaced something.
+    /// Whether the batch has any change.
     pub fn needs_reading(&self) -> bool {
         !self.unread.is_empty()
     }

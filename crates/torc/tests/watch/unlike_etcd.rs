@@ -137,3 +137,15 @@ async fn revision_minus_one_in_a_transaction_is_refused_after_a_compaction() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_key_that_a_transaction_deletes_and_makes_anew_has_its_previous_value() {
+    let ring = Ring::start(5);
+    let client = Client::new(ring.endpoints[0]);
+    write(&client, put("a/1", "old")).await;
+    let watch = pb::WatchCreateRequest { prev_kv: true, ..under("a") };
+    let mut watcher = Watcher::open(ring.endpoints[1], watch).await;
+    let delete = pb::DeleteRangeRequest { key: "a".into(), range_end: ZERO, ..Default::default() };
+    write(&client, txn([Request::RequestDeleteRange(delete), put("a/1", "new")])).await;
+    assert_eq!(watcher.events(1).await, ["a/1=new was old"]);
+}

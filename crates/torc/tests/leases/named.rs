@@ -1,6 +1,7 @@
 //! Requests that carry a `torc-request-id`.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use tonic::{Code, Status};
@@ -72,4 +73,46 @@ async fn a_named_request_runs_once_and_every_attempt_gets_its_outcome() {
     client.lease_revoke(lease).await.unwrap();
     assert_refused(&id("writer/2"), &write, Code::FailedPrecondition, "may have run before").await;
     assert_eq!(client.get("count", None).await.unwrap().kvs()[0].version(), 3);
+}
+
+fn drop_of(folder: &str, unchanged_since: i64) -> Request {
+    let (key, range_end) = (format!("{folder}/").into(), format!("{folder}0").into());
+    Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, prev_kv: false, unchanged_since })
+}
+
+#[tokio::test]
+async fn overlapping_attempts_of_a_named_drop_get_one_outcome() {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    for round in 0..60u64 {
+        let written = client.put(format!("{round}/key"), "", None).await.unwrap();
+        let request = of([drop_of(&round.to_string(), written.header().unwrap().revision())]);
+        let id = format!("{lease}/{round}");
+        let attempt = async |(place, &node): (u64, &SocketAddr)| {
+            tokio::time::sleep(Duration::from_micros(place * round * 50)).await;
+            send(node, &id, &request).await.map_err(|status| status.message().to_owned())
+        };
+        let answers = join_all((0..).zip(&ring.endpoints).map(attempt)).await;
+        assert!(answers[0].is_ok() && answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_named_drop_is_its_outcome() {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let id = format!("{}/drop", client.lease_grant(600, None).await.unwrap().id());
+    let since = client.put("a/1", "", None).await.unwrap().header().unwrap().revision();
+    client.put("a/1", "later", None).await.unwrap();
+    let target_union = Some(pb::compare::TargetUnion::Version(0));
+    let request = pb::TxnRequest {
+        compare: vec![pb::Compare { key: "guard".into(), target_union, ..Default::default() }],
+        failure: branch([put("other branch", "")]),
+        ..of([drop_of("a", since)])
+    };
+    for &node in &ring.endpoints[..2] {
+        assert_eq!(send(node, &id, &request).await.unwrap_err().code(), Code::FailedPrecondition);
+        client.put("guard", "", None).await.unwrap();
+    }
 }

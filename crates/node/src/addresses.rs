@@ -4,11 +4,16 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use nix::ifaddrs::getifaddrs;
+use tokio::time::timeout;
 use torc_tls::Address;
 
-use crate::Error;
+use crate::{Error, Surroundings};
+
+/// A slow name server must not keep a node from starting, if it can do without the answer.
+pub(crate) const LOOKUP_AT_START: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Addresses {
@@ -31,12 +36,12 @@ pub(crate) struct Advertised {
 }
 
 impl Addresses {
-    /// Refuses what is wrong whatever the host names turn out to mean.
-    pub(crate) fn check(&self) -> Result<(), Error> {
+    /// Refuses what is wrong whatever the host names turn out to mean. A node that knows its ring passes over bad seeds.
+    pub(crate) fn check(&self, needs_seeds: bool) -> Result<(), Error> {
         if self.listen.ip().is_unspecified() && self.advertise.is_none() {
             return Err(Error::NothingToAdvertise(self.listen));
         }
-        for address in self.advertise.iter().chain(&self.seeds) {
+        for address in self.advertise.iter().chain(self.seeds.iter().filter(|_| needs_seeds)) {
             if let Address::Ip(address) = *address {
                 self.check_peer(address)?;
             }
@@ -75,18 +80,26 @@ impl Addresses {
         &self,
         peer_port: SocketAddr,
         client_port: SocketAddr,
+        surroundings: &Surroundings,
     ) -> Result<Advertised, Error> {
         let peer = match &self.advertise {
-            Some(address) => self.resolve_peer(address).await?[0],
+            Some(name) => {
+                or_last_known(surroundings, name, async { Ok(self.resolve_peer(name).await?[0]) }).await?
+            }
             None => peer_port,
         };
         let client = match &self.advertise_client {
-            Some(address) => self.prefer_own_family(&resolve(address).await?),
+            Some(name) => or_last_known(surroundings, name, self.resolve_client(name)).await?,
             None if client_port.ip().is_unspecified() => SocketAddr::new(peer.ip(), client_port.port()),
             None => client_port,
         };
         check_dialable(client)?;
         Ok(Advertised { peer, client })
+    }
+
+    async fn resolve_client(&self, address: &Address) -> Result<SocketAddr, Error> {
+        let found = self.prefer_own_family(&resolve(address).await?);
+        check_dialable(found).map(|()| found)
     }
 
     /// Those at which the node can be reached, for its certificate.
@@ -107,6 +120,24 @@ impl Addresses {
         let of_own_family = found.iter().find(|address| address.is_ipv4() == self.listen.is_ipv4());
         *of_own_family.unwrap_or(&found[0])
     }
+}
+
+/// Where an advertised `name` points, or else where it last did.
+async fn or_last_known(
+    surroundings: &Surroundings,
+    name: &Address,
+    lookup: impl Future<Output = Result<SocketAddr, Error>>,
+) -> Result<SocketAddr, Error> {
+    let last_known = surroundings.known.lock().names.get(&name.to_string()).copied();
+    let found = match last_known {
+        None => lookup.await?,
+        Some(last) => timeout(LOOKUP_AT_START, lookup).await.ok().and_then(Result::ok).unwrap_or_else(|| {
+            tracing::warn!("finds no usable address for {name}, and goes on as {last}");
+            last
+        }),
+    };
+    surroundings.known.lock().names.insert(name.to_string(), found);
+    Ok(found)
 }
 
 /// Gives at least one address.

@@ -21,12 +21,14 @@ pub enum Error {
         "{0} is not a loopback address, and traffic would be plain text; give --invitation, or --insecure"
     )]
     Exposed(SocketAddr),
+    #[error("cannot use the seed {0}")]
+    Seed(Address, #[source] Box<Error>),
     #[error(transparent)]
     Invitation(anyhow::Error),
     #[error("this node has no data yet: give --found to start a new ring, or --join to enter one")]
     NoRing,
     #[error(
-        "this node's data was damaged and set aside; give --join, since --found would start a second ring"
+        "this node's data was damaged and set aside, and it knows of no peer; give --join, and not --found"
     )]
     FoundAfterDamage,
     #[error("this gateway knows of no ring yet: give --join with the peer addresses of some nodes")]
@@ -39,8 +41,12 @@ pub enum Error {
     Data(PathBuf, #[source] OpenError),
     #[error("this node has left the ring, but could not wipe its data in {0}; that folder can be deleted")]
     Wipe(PathBuf, #[source] OpenError),
-    #[error("{0} belongs to another ring than this node's data; correct --join, or use an empty folder")]
-    ForeignRing(SocketAddr),
+    #[error(
+        "the seeds at {} and {} belong to different rings, and this node cannot tell which is meant; give --join with \
+         the nodes of one",
+        .0[0], .0[1]
+    )]
+    TwoRings([SocketAddr; 2]),
     #[error(
         "a copy of this data folder is already running at {0}, so this node has stopped; nothing was lost. \
          To move the node here, stop the other one first. To run both, give this one an empty folder"
@@ -54,4 +60,12 @@ pub enum Error {
     Out { peer: SocketAddr, data: PathBuf },
     #[error("cannot set up the process")]
     Process(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether the cause lies around the node, and so may pass by itself.
+    pub(crate) fn may_pass(&self) -> bool {
+        use Error::*;
+        matches!(self, Lookup(..) | Undialable(_) | OtherFamily(_) | Exposed(_) | Invitation(_) | Listen(..))
+    }
 }

@@ -17,9 +17,8 @@ use torc_protocol::keys::Direction;
 use torc_protocol::memory_store::Memory;
 use torc_protocol::store::{Change, Store, Table, Visitor};
 use torc_storage::OpenError;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, has_data};
+use crate::{Error, checksummed, has_data};
 
 const FILE: &str = "GATEWAY";
 
@@ -69,6 +68,12 @@ impl GatewayStore {
         Ok(store)
     }
 
+    /// Its next start goes by the seeds alone.
+    pub fn forget(&self) {
+        self.rows.lock().take();
+        self.sync();
+    }
+
     /// A disk that is full or broken must not stop the gateway.
     pub fn sync(&self) {
         let Some(file) = &self.file else { return };
@@ -88,8 +93,7 @@ impl GatewayStore {
             rows.push((key.to_vec(), value.to_vec()));
             ControlFlow::Continue(())
         });
-        let body = postcard::to_io(&(DISK, rows), Vec::new()).expect("rows are plain data");
-        [&checksum(&body)[..], &body].concat()
+        checksummed::encode(&(DISK, rows))
     }
 }
 
@@ -103,13 +107,8 @@ fn lock(folder: &Path) -> Result<File, OpenError> {
     }
 }
 
-fn checksum(body: &[u8]) -> [u8; 8] {
-    xxh3_64(body).to_le_bytes()
-}
-
 fn decode(bytes: &[u8]) -> Option<Rows> {
-    let (_, body) = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body))?;
-    let (format, rows) = postcard::from_bytes(body).ok()?;
+    let (format, rows) = checksummed::decode(bytes)?;
     (OLDEST_DISK..=DISK).contains::<u32>(&format).then_some(rows)
 }
 

@@ -66,10 +66,18 @@ enum State {
 pub async fn run(node: Handle, mut expected_replicas: Option<u8>) {
     let mut states = [State::Absent; TROUBLES.len()];
     let mut logged_offset_ms = 0;
+    let mut foreign_seeds = Vec::new();
     while let Some(snapshot) = node.inspect().await {
         for (trouble, state) in TROUBLES.iter().zip(&mut states) {
             *state = trouble.follow(*state, (trouble.is_present)(&snapshot.report), Instant::now());
         }
+        for seed in snapshot.report.foreign_seeds.iter().filter(|seed| !foreign_seeds.contains(*seed)) {
+            tracing::warn!(
+                "the seed {seed} belongs to another ring than this node's folder, and is ignored; only an empty \
+                 folder can join that ring"
+            );
+        }
+        foreign_seeds.clone_from(&snapshot.report.foreign_seeds);
         let offset_ms = snapshot.report.clock_offset_ms;
         if offset_ms.abs_diff(logged_offset_ms) > TOLERABLE_CLOCK_OFFSET_MS {
             log_clock_offset(&snapshot.report);

@@ -5,6 +5,7 @@
 
 mod addresses;
 pub mod backup_calls;
+mod checksummed;
 mod client_history;
 mod client_port;
 mod drill_file;
@@ -23,17 +24,22 @@ mod meters;
 mod pace;
 mod reachability;
 mod recent_trouble;
+mod restart;
 mod run;
 mod seeds;
 mod settings;
 mod signals;
 mod start;
+mod surroundings;
 mod threads;
 mod transport;
 mod usage;
+mod way_back;
 
 pub use addresses::Addresses;
 pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};
 pub use error::Error;
+pub use restart::{keep_settings, kept_settings};
 pub use run::{Ending, allow_many_sockets, run};
 pub use settings::{Role, Settings, has_data};
+pub use surroundings::Surroundings;

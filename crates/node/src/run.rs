@@ -2,19 +2,21 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::time::{sleep, timeout};
 use torc_protocol::Stop;
-use torc_protocol::report::Report;
 use torc_storage::Syncer;
 
+use crate::driver::{Driver, Handle};
 use crate::gateway_store::GatewayStore;
+use crate::seeds::warn_of;
 use crate::signals::Signals;
 use crate::start::start;
 use crate::threads::{PortThreads, new_runtime};
-use crate::{Error, Role, Settings, reachability};
+use crate::{Error, Role, Settings, Surroundings, reachability, way_back};
 
 /// Lets the last answers to clients and the last packets to peers reach their sockets.
 const PARTING_TIME: Duration = Duration::from_millis(100);
@@ -22,7 +24,7 @@ const PARTING_TIME: Duration = Duration::from_millis(100);
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
 /// After SIGTERM a gateway has nothing to hand over, but the requests in hand.
 const DRAINING_TIME: Duration = Duration::from_secs(5);
-const REMEMBERED_PEERS: usize = 16;
+const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -55,6 +57,7 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     allow_many_sockets()?;
     let mut signals = Signals::catch()?;
     let mut is_leaving = false;
+    let surroundings = Surroundings::recall(settings.data());
     let gateway = match &settings.role {
         Role::Gateway { data: Some(data) } => GatewayStore::open(data)?,
         _ => GatewayStore::default(),
@@ -62,8 +65,14 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     loop {
         let runtime = new_runtime()?;
         let threads = if settings.is_gateway() { PortThreads::of_gateway()? } else { PortThreads::default() };
-        let (outcome, syncer) =
-            runtime.block_on(serve(&settings, &gateway, &threads, &mut signals, &mut is_leaving))?;
+        let (outcome, syncer) = runtime.block_on(serve(
+            &settings,
+            &surroundings,
+            &gateway,
+            &threads,
+            &mut signals,
+            &mut is_leaving,
+        ))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
         drop((runtime, threads));
         syncer.iter().for_each(Syncer::sync);
@@ -72,10 +81,13 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
             Outcome::Ended(ending) => return Ok(ending),
             Outcome::Left { peers } => {
                 let (syncer, data) = syncer.zip(settings.data()).expect("only a member leaves");
-                syncer.wipe(&peers).map_err(|error| Error::Wipe(data.into(), error))?;
+                let forgotten = surroundings.forget().map_err(Into::into);
+                forgotten
+                    .and_then(|()| syncer.wipe(&peers))
+                    .map_err(|error| Error::Wipe(data.into(), error))?;
                 return Ok(Ending::HandedOver);
             }
-            Outcome::Moved | Outcome::Restored | Outcome::Restarted => {}
+            Outcome::Moved | Outcome::Restored | Outcome::Restarted => surroundings.note_restart(),
         }
     }
 }
@@ -83,12 +95,18 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
 /// A node that is asked to leave goes on doing so in its next run.
 async fn serve(
     settings: &Settings,
+    surroundings: &Arc<Surroundings>,
     gateway: &GatewayStore,
     threads: &PortThreads,
     signals: &mut Signals,
     is_leaving: &mut bool,
 ) -> Result<(Outcome, Option<Syncer>), Error> {
-    let (driver, node, syncer) = start(settings, gateway, threads).await?;
+    let (driver, node, syncer) = tokio::select! {
+        biased;
+        started = start_patiently(settings, surroundings, gateway, threads) => started?,
+        _ = signals.interrupt.recv() => return Ok((Outcome::Ended(Ending::Interrupted), None)),
+        _ = signals.terminate.recv(), if settings.is_gateway() => return Ok((Outcome::Ended(Ending::Interrupted), None)),
+    };
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());
@@ -127,11 +145,14 @@ async fn serve(
                 };
                 break match stop {
                     // A seat may have turned up in the very last turn.
-                    Stop::HandedOver if report.seats.is_empty() => Ok(Outcome::Left { peers: way_back(&report) }),
+                    Stop::HandedOver if report.seats.is_empty() => Ok(Outcome::Left { peers: way_back::of(&report) }),
                     Stop::HandedOver | Stop::NobodyToTakeOver => Ok(Outcome::Ended(Ending::NobodyToTakeOver)),
                     Stop::Restart => Ok(Outcome::Restarted),
                     Stop::Out(peer) => Err(Error::Out { peer, data: settings.data().expect("only a member is left out").into() }),
-                    Stop::ForeignRing(seed) => Err(Error::ForeignRing(seed)),
+                    Stop::TwoRings(seeds) => {
+                        gateway.forget();
+                        Err(Error::TwoRings(seeds))
+                    }
                     Stop::AnotherRun(address) => Err(Error::AnotherRun(address)),
                 };
             }
@@ -141,11 +162,30 @@ async fn serve(
     Ok((outcome?, syncer))
 }
 
-/// The peers through which a node that has left can join again, those most likely to stay first.
-fn way_back(report: &Report) -> Vec<SocketAddr> {
-    let mut contacts = Vec::from_iter(&report.contacts);
-    contacts.sort_by_key(|contact| (contact.suspected, contact.leaving));
-    contacts.iter().take(REMEMBERED_PEERS).map(|contact| contact.peer.address).collect()
+/// An error ends the process only if a person has started it and may be there to act. The ring may need a node that restarts
+/// by itself, or whose name server is not back yet after a power cut.
+async fn start_patiently(
+    settings: &Settings,
+    surroundings: &Arc<Surroundings>,
+    gateway: &GatewayStore,
+    threads: &PortThreads,
+) -> Result<(Driver, Handle, Option<Syncer>), Error> {
+    let waits_out = |error: &Error| {
+        surroundings.is_restart() && error.may_pass()
+            || settings.has_run_before() && matches!(error, Error::Lookup(..))
+    };
+    let mut last_warning = String::new();
+    loop {
+        match start(settings, surroundings, gateway, threads).await {
+            Err(error) if waits_out(&error) => {
+                if std::mem::replace(&mut last_warning, error.to_string()) != last_warning {
+                    warn_of(error);
+                }
+                sleep(START_AGAIN_AFTER).await;
+            }
+            started => return started,
+        }
+    }
 }
 
 /// The usual soft limit of 1,024 descriptors is less than a large ring's peers.

@@ -9,11 +9,9 @@ use tokio::time::{sleep, timeout};
 use torc_tls::Address;
 
 use crate::Error;
-use crate::addresses::Addresses;
+use crate::addresses::{Addresses, LOOKUP_AT_START};
 use crate::driver::Handle;
 
-/// A slow name server must not keep a node from starting: one with data needs no seeds.
-const TIMEOUT_AT_START: Duration = Duration::from_secs(2);
 const ROUND: Duration = Duration::from_secs(2);
 /// A node that has peers needs its seeds only to find the way back after a partition.
 const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
@@ -32,19 +30,32 @@ struct Seed {
 }
 
 impl Seeds {
-    /// Fails only if a name points where this node may not go. A name that is unknown may appear later.
-    pub async fn resolve(addresses: &Addresses, own: SocketAddr) -> Result<Self, Error> {
+    /// Fails only if the node needs a seed, and every name points where it may not go. One that is unknown may appear later.
+    pub async fn resolve(addresses: &Addresses, own: SocketAddr, needs_one: bool) -> Result<Self, Error> {
         let seed =
             |address: &Address| Seed { address: address.clone(), found: Vec::new(), is_failing: false };
         let seeds = addresses.seeds.iter().map(seed).collect();
         let mut seeds = Self { addresses: addresses.clone(), own, seeds };
-        for error in timeout(TIMEOUT_AT_START, seeds.look_up()).await.unwrap_or_default() {
-            match error {
-                Error::Lookup(..) => warn_of(error),
-                refusal => return Err(refusal),
+        let errors = match needs_one {
+            // It is to hear all of them before it joins a ring.
+            true => seeds.look_up().await,
+            false => timeout(LOOKUP_AT_START, seeds.look_up()).await.unwrap_or_default(),
+        };
+        let is_refusal =
+            |error: &&Error| matches!(error, Error::Seed(_, cause) if !matches!(**cause, Error::Lookup(..)));
+        let is_hopeless = needs_one && errors.iter().filter(is_refusal).count() == seeds.seeds.len();
+        for error in errors {
+            if is_hopeless {
+                return Err(error);
             }
+            warn_of(error);
         }
         Ok(seeds)
+    }
+
+    pub fn add(&mut self, peers: Vec<SocketAddr>) {
+        let seed = |peer: SocketAddr| Seed { address: peer.into(), found: vec![peer], is_failing: false };
+        self.seeds.extend(peers.into_iter().map(seed));
     }
 
     /// An invitation may name the very node that uses it, which is left out.
@@ -62,7 +73,7 @@ impl Seeds {
             sleep(ROUND).await;
             let Some(snapshot) = node.inspect().await else { return };
             let is_alone = snapshot.report.contacts.iter().all(|contact| contact.suspected);
-            if is_alone || round % ROUNDS_BETWEEN_LOOKUPS == 0 {
+            if is_alone || round % ROUNDS_BETWEEN_LOOKUPS == 1 {
                 self.look_up().await.into_iter().for_each(warn_of);
                 node.set_seeds(self.current()).await;
             }
@@ -87,12 +98,12 @@ impl Seed {
             Err(_) if self.is_failing => None,
             Err(error) => {
                 self.is_failing = true;
-                Some(error)
+                Some(Error::Seed(self.address.clone(), error.into()))
             }
         }
     }
 }
 
-fn warn_of(error: Error) {
+pub fn warn_of(error: Error) {
     tracing::warn!("{:#}; this node keeps trying", anyhow::Error::from(error));
 }

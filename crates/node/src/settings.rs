@@ -23,6 +23,15 @@ pub enum Role {
     },
 }
 
+impl Role {
+    pub fn data(&self) -> Option<&Path> {
+        match self {
+            Self::Member { data } => Some(data),
+            Self::Gateway { data } => data.as_deref(),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub role: Role,
@@ -57,14 +66,18 @@ pub struct Settings {
 
 impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
-        self.addresses.check()?;
+        self.addresses.check(!self.has_run_before())?;
         match &self.role {
-            _ if self.names_a_ring() => Ok(()),
-            Role::Member { data } if !has_data(data) => Err(Error::NoRing),
-            Role::Gateway { data } if !data.as_deref().is_some_and(GatewayStore::exists) => {
-                Err(Error::NoSeeds)
-            }
-            _ => Ok(()),
+            _ if self.names_a_ring() || self.has_run_before() => Ok(()),
+            Role::Member { .. } => Err(Error::NoRing),
+            Role::Gateway { .. } => Err(Error::NoSeeds),
+        }
+    }
+
+    pub(crate) fn has_run_before(&self) -> bool {
+        match &self.role {
+            Role::Member { data } => has_data(data),
+            Role::Gateway { data } => data.as_deref().is_some_and(GatewayStore::exists),
         }
     }
 
@@ -73,10 +86,7 @@ impl Settings {
     }
 
     pub(crate) fn data(&self) -> Option<&Path> {
-        match &self.role {
-            Role::Member { data } => Some(data),
-            Role::Gateway { data } => data.as_deref(),
-        }
+        self.role.data()
     }
 
     pub(crate) fn names_a_ring(&self) -> bool {

@@ -1,9 +1,6 @@
 //! The beginning of one run of a node: its ports, its store, and the tasks that go on beside the driver.
 
-use std::env;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +18,10 @@ use crate::meters::Meters;
 use crate::seeds::Seeds;
 use crate::threads::PortThreads;
 use crate::transport::Transport;
-use crate::{Error, Role, Settings, client_port, drill_file, health_log, memory};
+use crate::way_back::{WayBack, find_way_back};
+use crate::{
+    Error, Role, Settings, Surroundings, client_port, drill_file, health_log, memory, restart, way_back,
+};
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const SCRUB_EVERY: Duration = Duration::from_secs(4);
@@ -32,6 +32,7 @@ const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 /// `Syncer`.
 pub async fn start(
     settings: &Settings,
+    surroundings: &Arc<Surroundings>,
     gateway: &GatewayStore,
     threads: &PortThreads,
 ) -> Result<(Driver, Handle, Option<Syncer>), Error> {
@@ -39,9 +40,10 @@ pub async fn start(
     let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
     let peers = threads.for_peers(|| listen(addresses.listen))?;
     let clients = threads.for_clients(|| listen(addresses.client))?;
-    let advertised = addresses.advertised(peers.address(), clients.address()).await?;
-    let seeds = Seeds::resolve(addresses, advertised.peer).await?;
-    let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data());
+    let advertised = addresses.advertised(peers.address(), clients.address(), surroundings).await?;
+    let is_new = !settings.has_run_before() && !surroundings.is_restart();
+    let mut seeds = Seeds::resolve(addresses, advertised.peer, is_new).await?;
+    let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data(), surroundings);
     let trust = settings.invitation.as_deref().map(open).transpose().map_err(Error::Invitation)?;
 
     let mut config = Config {
@@ -53,10 +55,21 @@ pub async fn start(
         seeds: seeds.current(),
         tuning: settings.tuning.clone(),
     };
+    let mut former_ring = None;
     let (syncer, is_joining, storage) = match &settings.role {
         Role::Member { data } => {
             let budget = memory::budget(settings.memory);
-            let store = open_store(data, Sizes::for_memory(budget), settings, &mut config)?;
+            let store = open_store(data, Sizes::for_memory(budget))?;
+            let left_behind = store.former_peers().map_err(|error| Error::Data(data.into(), error))?;
+            if store.is_blank()
+                && let Some(WayBack { ring, peers }) =
+                    find_way_back(&store, left_behind, settings, surroundings)?
+            {
+                // The founder's settings may still say --found, which would now start a second ring.
+                config.found_with_replicas = None;
+                seeds.add(peers);
+                (config.seeds, former_ring) = (seeds.current(), ring);
+            }
             tokio::spawn(memory::keep_within(budget, store.cache_limit()));
             tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
             let is_joining = store.is_blank() && config.found_with_replicas.is_none();
@@ -64,16 +77,18 @@ pub async fn start(
         }
         Role::Gateway { .. } => (None, false, Storage::of_gateway(gateway.clone())),
     };
+    surroundings.save();
     let peers = ConnectionGate::new(peers, Port::Peers, trust.clone());
     let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
     let meters = Arc::new(Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone()));
-    let (driver, node) = Driver::start(config, settings, storage, transport, meters)?;
+    let (driver, node) = Driver::start(config, former_ring, settings, storage, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
     let clients = ConnectionGate::new(clients, Port::Clients, trust.clone());
     let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick);
     threads.for_clients(|| drop(tokio::spawn(serving)));
     tokio::spawn(seeds.follow(node.clone()));
+    tokio::spawn(way_back::keep(node.clone(), surroundings.clone()));
     if let Some(file) = settings.drill_file.clone() {
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
@@ -139,43 +154,8 @@ async fn keep_tidy(node: Handle, syncer: Option<Syncer>, release_memory: fn()) {
     }
 }
 
-/// If the folder's last node has left a ring, `config` is changed to join that ring again.
-fn open_store(
-    data: &Path,
-    sizes: Sizes,
-    settings: &Settings,
-    config: &mut Config,
-) -> Result<DiskStore, Error> {
-    let unusable = |error| Error::Data(data.into(), error);
-    let store = Folder::claim(data)
-        .and_then(|folder| DiskStore::open_with(folder.restarting_with(restart_in_place), sizes))
-        .map_err(unusable)?;
-    let former_peers = store.former_peers().map_err(unusable)?;
-    if !store.is_blank() || !settings.addresses.seeds.is_empty() {
-        return Ok(store);
-    }
-    if !former_peers.is_empty() {
-        // The founder's settings may still say --found, which would now start a second ring.
-        tracing::info!(
-            "joins the ring that this folder's node once left; an empty folder can found a new one"
-        );
-        config.found_with_replicas = None;
-        config.seeds = former_peers;
-    } else if store.replaces_damaged() {
-        return Err(Error::FoundAfterDamage);
-    } else if !settings.names_a_ring() {
-        return Err(Error::NoRing);
-    }
-    Ok(store)
-}
-
-/// Replaces this process with a new run of the same command. To the ring that is a kill and an immediate start, and it
-/// needs no service manager.
-fn restart_in_place() {
-    tracing::warn!("starting again");
-    let mut arguments = env::args_os();
-    // The program's file may have been replaced by an upgrade, which is to take effect only when the operator says.
-    let program = env::current_exe().ok().filter(|file| file.exists()).unwrap_or("/proc/self/exe".into());
-    let error = Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
-    tracing::error!("cannot start again: {error}");
+fn open_store(data: &Path, sizes: Sizes) -> Result<DiskStore, Error> {
+    Folder::claim(data)
+        .and_then(|folder| DiskStore::open_with(folder.restarting_with(restart::in_place), sizes))
+        .map_err(|error| Error::Data(data.into(), error))
 }

@@ -16,8 +16,9 @@ use x509_parser::parse_x509_certificate;
 use crate::terms::Terms;
 use crate::{Address, Certificate, Credentials, Name, Revocations, Role, certificate, files};
 
-#[derive(Debug)]
 pub struct Invitation {
+    /// What it was parsed from, secret key included.
+    pub text: String,
     pub certificate: Certificate,
     pub seeds: Vec<Address>,
     pub site: Option<String>,
@@ -42,7 +43,7 @@ impl Invitation {
         files::read(path, Self::parse)
     }
 
-    pub(crate) fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str) -> Result<Self> {
         let text = &unquoted(text);
         let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
         let Ok(Ok([own, authority])) = certificates.map(<[_; 2]>::try_from) else {
@@ -62,7 +63,17 @@ impl Invitation {
             None => Terms::before_certificate(text)?,
         };
         let revocations = Revocations::verify(text, &authority)?;
-        Ok(Self { certificate, seeds, site, revocations, shared_name, own, authority, key })
+        Ok(Self {
+            text: text.clone(),
+            certificate,
+            seeds,
+            site,
+            revocations,
+            shared_name,
+            own,
+            authority,
+            key,
+        })
     }
 
     pub fn is_for_same_ring(&self, other: &Self) -> bool {

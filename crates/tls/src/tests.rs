@@ -126,7 +126,7 @@ fn only_the_signed_site_and_addresses_count() {
 fn an_invitation_with_unsigned_terms_keeps_its_site() {
     let text = include_str!("unsigned-terms.invitation");
     assert_eq!(terms_when_mailed(text), vec![(Some("north".into()), vec!["192.0.2.11:2380".into()]); 5]);
-    let error = Invitation::parse(&text.replace("site north", "site north\nsite south")).unwrap_err();
+    let error = Invitation::parse(&text.replace("site north", "site north\nsite south")).err().unwrap();
     assert!(error.to_string().contains("site south"), "{error}");
 }
 

@@ -87,7 +87,9 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(awaited(topology))
         .chain(crate::sites::concerns(topology));
     let flaws = flaws.chain(full_disks(topology)).chain(needed_after_a_power_cut(topology));
-    let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology)].into_iter().flatten();
+    let ailments = [cut_off(topology), restarting(topology), wrong_clocks(topology), foreign_seeds(topology)]
+        .into_iter()
+        .flatten();
     strangers(topology)
         .chain(recoveries::other_eras(topology))
         .chain(unreachable(topology))
@@ -165,6 +167,19 @@ fn wrong_clocks(topology: &Topology) -> Option<Concern> {
     let text = format!(
         "The clock is off at {}. That does no harm to data, but certificates may seem invalid there.",
         name_some(nodes, NODES_NAMED)
+    );
+    Some(Concern { severity: Notice, text })
+}
+
+fn foreign_seeds(topology: &Topology) -> Option<Concern> {
+    let seeds = BTreeSet::from_iter(topology.nodes.iter().flat_map(|node| &node.foreign_seeds));
+    if seeds.is_empty() {
+        return None;
+    }
+    let text = format!(
+        "The seed at {} belongs to another ring, which new nodes and gateways may take for this one. If it was started \
+         with --found by mistake, empty its folder and have it join.",
+        name_some(seeds.iter().map(ToString::to_string).collect(), NODES_NAMED)
     );
     Some(Concern { severity: Notice, text })
 }

@@ -94,6 +94,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         intents: 0,
         open_txn_records: 0,
         retained_commits: 0,
+        foreign_seeds: Vec::new(),
         sequencer: None,
     }
 }

@@ -19,7 +19,11 @@ pub fn complete(torc: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>>
         && let Some(node) = torc.find_subcommand(name)
         && let Some(file) = given.get_one::<PathBuf>("config")
     {
-        line.extend(torc_tls::files::read(file, |text| flags(text, node, given))?);
+        let parse = |text: &str| flags(text, node, given).inspect(|_| torc_node::keep_settings(text));
+        line.extend(match torc_node::kept_settings() {
+            Some(text) => parse(&text)?,
+            None => torc_tls::files::read(file, parse)?,
+        });
     }
     Ok(line)
 }

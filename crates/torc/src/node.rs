@@ -9,7 +9,7 @@ use clap::value_parser;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 use nix::unistd::{gethostname, getppid};
-use torc_node::{Addresses, Ending, Role, Settings};
+use torc_node::{Addresses, Ending, Role, Settings, Surroundings};
 use torc_protocol::config::Tuning;
 use torc_protocol::identity::Location;
 use torc_tls::{Address, Invitation};
@@ -265,7 +265,8 @@ impl CommonArgs {
     }
 
     fn settings(&self, role: Role, founds: bool) -> Result<Settings> {
-        let invitation = self.invitation.as_deref().map(Invitation::read).transpose()?;
+        let read = |file| Surroundings::recall(role.data()).with_invitation(file, Ok);
+        let invitation = self.invitation.as_deref().map(read).transpose()?;
         let site = self.site(invitation.as_ref(), &role, founds)?;
         let host = match self.host.clone() {
             Some(host) => host,

@@ -21,6 +21,7 @@ use torc_tls::{
 };
 
 use super::Port;
+use crate::Surroundings;
 
 const STORED_LIST: &str = "revoked.crl";
 const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
@@ -29,6 +30,7 @@ const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
 
 pub struct Trust {
     invitation: PathBuf,
+    surroundings: Arc<Surroundings>,
     addresses: Vec<IpAddr>,
     tls: watch::Sender<TlsState>,
     stored_list: Option<PathBuf>,
@@ -79,19 +81,33 @@ impl TlsState {
 
 impl Trust {
     /// Clients and peers will accept the node at any of `addresses`.
-    pub fn open(file: &Path, addresses: Vec<IpAddr>, data: Option<&Path>) -> Result<Arc<Self>> {
-        let invitation = Invitation::read(file)?;
-        let credentials = invitation.credentials(&addresses)?;
+    pub fn open(
+        file: &Path,
+        addresses: Vec<IpAddr>,
+        data: Option<&Path>,
+        surroundings: &Arc<Surroundings>,
+    ) -> Result<Arc<Self>> {
         let stored_list = data.map(|data| data.join(STORED_LIST));
-        let stored = stored_list.as_ref().and_then(|stored_list| {
-            let pem = std::fs::read(stored_list).ok()?;
-            let list = credentials.verify(&String::from_utf8_lossy(&pem));
-            list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
-        });
+        let (tls, stored_fingerprint) = surroundings.with_invitation(file, |invitation| {
+            let credentials = invitation.credentials(&addresses)?;
+            let stored = stored_list.as_ref().and_then(|stored_list| {
+                let pem = std::fs::read(stored_list).ok()?;
+                let list = credentials.verify(&String::from_utf8_lossy(&pem));
+                list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
+            });
+            let fingerprint = stored.as_ref().map(Revocations::fingerprint);
+            let of_last_run = surroundings.known.lock().revocations.clone();
+            let known = of_last_run.and_then(|pem| credentials.verify(&pem).ok()).or(stored);
+            let text = invitation.text.clone();
+            let tls = TlsState::of(invitation, credentials, known)?;
+            surroundings.known.lock().invitation = Some(text);
+            Ok((tls, fingerprint))
+        })?;
         Ok(Arc::new(Self {
-            stored_fingerprint: stored.as_ref().map(Revocations::fingerprint).into(),
-            tls: watch::Sender::new(TlsState::of(invitation, credentials, stored)?),
+            stored_fingerprint: stored_fingerprint.into(),
+            tls: watch::Sender::new(tls),
             invitation: file.into(),
+            surroundings: surroundings.clone(),
             addresses,
             stored_list,
             refusals: Counter::default(),
@@ -184,6 +200,7 @@ impl Trust {
                 false
             }
         });
+        self.surroundings.known.lock().revocations = Some(self.tls().revocations.pem().into());
         outcome
     }
 
@@ -202,17 +219,18 @@ impl Trust {
         Ok(())
     }
 
-    /// Stores new lists, takes up renewals, and warns daily of a certificate that needs one.
+    /// Stores new lists, takes up renewals, and warns daily of a bad file, or a certificate that needs renewing.
     pub async fn keep_up(self: Arc<Self>) {
         let mut changes = self.changes();
         let (mut last_seen, mut next_warning) = (None, Instant::now());
         loop {
             let version = self.version_of_invitation().await;
-            if std::mem::replace(&mut last_seen, version) != version {
+            let is_warning_due = next_warning <= Instant::now();
+            if std::mem::replace(&mut last_seen, version) != version || is_warning_due {
                 let renewal = self.renew().await;
                 renewal.unwrap_or_else(|error| tracing::warn!("keeps its old certificate: {error:#}"));
             }
-            if next_warning <= Instant::now() {
+            if is_warning_due {
                 next_warning += DAY;
                 self.warn_of_expiry();
             }
@@ -233,12 +251,14 @@ impl Trust {
         let path = self.invitation.clone();
         let invitation = spawn_blocking(move || Invitation::read(&path)).await??;
         if invitation.certificate != self.tls().certificate {
-            let credentials = invitation.credentials(&self.addresses)?;
+            let (credentials, text) = (invitation.credentials(&self.addresses)?, invitation.text.clone());
             self.replace_tls(|tls| {
                 let known = credentials.verify(tls.revocations.pem());
                 let known = known.ok().context("the new invitation is to another ring")?;
                 TlsState::of(invitation, credentials, Some(known)).map(Some)
             })?;
+            self.surroundings.known.lock().invitation = Some(text);
+            self.surroundings.save_in_background().await;
             tracing::info!("renewed its certificate");
         }
         Ok(())

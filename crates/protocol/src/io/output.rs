@@ -67,8 +67,8 @@ pub enum Stop {
     HandedOver,
     /// After a leave: nobody could take some of its segments, or too few have heard it resign as a witness. Its disk is still needed.
     NobodyToTakeOver,
-    /// This seed belongs to another ring than the node's disk does.
-    ForeignRing(SocketAddr),
+    /// The node has no data, and the seeds at these addresses belong to different rings.
+    TwoRings([SocketAddr; 2]),
     /// A copy of this node's disk is running at this address, and holds its seats.
     AnotherRun(SocketAddr),
     /// A recovery needs the node to start again from its disk, which has been synced.

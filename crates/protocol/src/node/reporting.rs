@@ -126,6 +126,7 @@ impl Node {
             intents: server.participant.intents.len(),
             open_txn_records: server.manager.open_txn_records().len(),
             retained_commits: server.manager.retained().len(),
+            foreign_seeds: self.seed_poll.foreign(self.identity.ring_config),
             sequencer: cx.io.appointments.sequencer().map(|sequencer| sequencer.peer),
         }
     }

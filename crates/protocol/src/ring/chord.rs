@@ -418,11 +418,14 @@ impl Ring {
         Message::Probe(Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip })
     }
 
-    /// A restarted node that has found its old ring does not need its seeds. It still probes them at first, to find
-    /// out at once if they belong to another ring.
-    pub fn probe_seeds_while_new(&self, cx: &mut Context, seeds: &[SocketAddr]) {
-        if self.ticks <= SLOW_TICK && !self.successors.is_empty() {
-            seeds.iter().filter(|seed| self.seeds.contains(seed)).for_each(|&seed| self.probe_seed(cx, seed));
+    pub fn is_new(&self) -> bool {
+        self.ticks <= SLOW_TICK
+    }
+
+    /// A node that has found its ring does not need its seeds. It still probes them, to find out if they belong to another.
+    pub fn probe_silent_seeds(&self, cx: &mut Context, seeds: impl Iterator<Item = SocketAddr>) {
+        if !self.successors.is_empty() {
+            seeds.filter(|seed| self.seeds.contains(seed)).for_each(|seed| self.probe_seed(cx, seed));
         }
     }
 

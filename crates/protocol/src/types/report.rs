@@ -28,6 +28,9 @@ pub struct Report {
     pub speaks: Versions,
     /// Peers that have lately turned out to be too old or too new. Only the driver knows them.
     pub strangers: Vec<(SocketAddr, Versions)>,
+    /// Its seeds that have last answered for another ring.
+    #[serde(default)]
+    pub foreign_seeds: Vec<SocketAddr>,
     #[serde(default)]
     pub vitals: Vitals,
     /// Unknown until the node has reached its ring for the first time.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::faults::receipts::Receipts;
 use crate::support::client::{Client, Transport, put};
-use crate::support::fleet::Fleet;
+use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
 /// The id that the ring knows a running node by.
@@ -38,22 +38,20 @@ async fn a_folder_in_use_is_refused_and_its_node_carries_on() {
 }
 
 #[tokio::test]
-async fn a_folder_of_another_ring_is_refused_and_both_rings_stay_as_they_were() {
+async fn a_node_refuses_the_ring_of_its_seed_and_both_rings_stay_as_they_were() {
     let (mut home, abroad) = (Fleet::found(5).await, Fleet::found(5).await);
     let (at_home, from_abroad) = (Receipts::collect(&home).await, Receipts::collect(&abroad).await);
     let (id, epoch_abroad) = (id_of(&home, 0), abroad.status()["segments"][0]["epoch"].take());
 
     home[0].stop(Signal::SIGINT).await;
     home[0].start(&[format!("--join={}", abroad[0].peer)]);
-    assert_eq!(home[0].ended().await.code(), Some(1));
-    assert!(home[0].log().contains("belongs to another ring"));
+    home[0].await_log("belongs to another ring").await;
 
     let status = abroad.status();
     assert!(!status.to_string().contains(&home[0].client.to_string()), "{status:#}");
     assert_eq!(status["segments"][0]["epoch"], epoch_abroad);
     from_abroad.assert_honoured(&abroad).await;
 
-    home.start(0);
     home.await_whole().await;
     assert_eq!(id_of(&home, 0), id);
     at_home.assert_honoured(&home).await;
@@ -61,8 +59,19 @@ async fn a_folder_of_another_ring_is_refused_and_both_rings_stay_as_they_were() 
 
 #[tokio::test]
 async fn a_node_with_a_damaged_disk_comes_back_as_a_new_one() {
+    comes_back_as_a_new_node(|fleet| fleet.start(0)).await;
+}
+
+#[tokio::test]
+async fn a_founder_whose_store_is_set_aside_finds_its_ring_without_seeds() {
+    comes_back_as_a_new_node(|fleet| fleet[0].start(&["--found".into()])).await;
+}
+
+async fn comes_back_as_a_new_node(start: fn(&mut Fleet)) {
     let mut fleet = Fleet::found(5).await;
     let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 0));
+    let notes = fleet[0].data.join("SURROUNDINGS");
+    eventually(async || fs::metadata(&notes).map_err(|error| error.to_string())).await;
     fleet.kill([0]).await;
     let files = fs::read_dir(fleet[0].data.join("store")).unwrap().map(|file| file.unwrap().path());
     let logs = files.filter(|file| file.extension().is_some_and(|extension| extension == "log"));
@@ -72,7 +81,7 @@ async fn a_node_with_a_damaged_disk_comes_back_as_a_new_one() {
     bytes[middle..][..64].iter_mut().for_each(|byte| *byte ^= 0x55);
     fs::write(log, bytes).unwrap();
 
-    fleet.start(0);
+    start(&mut fleet);
     fleet.await_whole().await;
     assert_ne!(id_of(&fleet, 0), id);
     assert!(fleet[0].log().contains("the store is damaged") && fleet[0].data.join("damaged-1").exists());

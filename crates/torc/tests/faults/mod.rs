@@ -9,6 +9,7 @@ mod full_disks;
 mod interrupted_recovery;
 mod peer_port;
 mod recover;
+mod restarts;
 mod sick;
 mod signals;
 mod slow_requests;

@@ -5,6 +5,7 @@ mod forwarded;
 pub mod forwarder;
 mod leaving;
 mod names;
+mod two_rings;
 
 use std::net::SocketAddr;
 use std::process::Command;

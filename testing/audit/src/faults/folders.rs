@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use torc_cluster::{Id, Node};
+use torc_cluster::{Id, Node, retry};
 
 use super::Stage;
 use crate::load::SECOND_RING;
@@ -89,15 +89,22 @@ impl Stage<'_> {
     /// Starts a node that has data with the address of another ring to join.
     async fn lure(&mut self, id: Id) -> Result<()> {
         let stranger = Node::new(SECOND_RING, 0, Path::new("")).peer;
+        let refusals = |node: &Node| anyhow::Ok(node.read_log()?.matches("belongs to another ring").count());
+        let before = refusals(&self.ring.nodes[id])?;
         self.ring.nodes[id].start(&self.torc.0, &[format!("--join={stranger}")])?;
-        let status = self.ring.await_exit(id).await?;
+        let has_refused = retry(Duration::from_secs(30), Duration::from_millis(200), async || {
+            ensure!(refusals(&self.ring.nodes[id])? > before, "it has not named the other ring");
+            Ok(())
+        })
+        .await;
+        let has_rejoined = self.ring.await_whole().await;
         self.recorder.demand_that(
             &[78, 88],
-            "a node with data refuses another ring",
-            status.code() == Some(1) && self.ring.nodes[id].read_log()?.contains("belongs to another ring"),
-            status,
+            "a node with data refuses another ring, and rejoins its own",
+            has_refused.is_ok() && has_rejoined.is_ok(),
+            (has_refused, has_rejoined),
         );
-        self.ring.start(&[id])
+        Ok(())
     }
 
     async fn ensure_refused(&self, id: Id, client: &str) -> Result<()> {

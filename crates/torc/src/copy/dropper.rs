@@ -12,6 +12,7 @@ use torc_etcd_api::pb::{self, request_op::Request};
 use torc_protocol::keys::{Key, KeyRange};
 
 use super::changes::is_unchanged;
+use super::names::Names;
 use super::pager::{is_too_large, request_for};
 use super::selection::quote;
 use super::store::Store;
@@ -20,6 +21,7 @@ const FEW_KEYS: usize = 256;
 
 pub struct Dropper<'a> {
     ring: &'a Store,
+    names: &'a Names<'a>,
     /// Whether to count even a range with more than a few keys.
     counts: bool,
     /// How many keys the ranges had when they were first looked at, unless some were not counted.
@@ -28,8 +30,8 @@ pub struct Dropper<'a> {
 }
 
 impl<'a> Dropper<'a> {
-    pub fn new(ring: &'a Store, counts: bool) -> Self {
-        Self { ring, counts, keys: Cell::new(Some(0)), busy: RefCell::default() }
+    pub fn new(ring: &'a Store, names: &'a Names<'a>, counts: bool) -> Self {
+        Self { ring, names, counts, keys: Cell::new(Some(0)), busy: RefCell::default() }
     }
 
     /// Gives the number of keys if that is known, and the small ranges that are left because they are in use.
@@ -55,7 +57,11 @@ impl<'a> Dropper<'a> {
         let Some(first) = page.kvs.first() else { return Ok(Vec::new()) };
         // A daily purge would otherwise pile its tombstones on those of the last.
         let range = KeyRange { start: first.key.clone().into(), end: range.end.clone() };
-        match self.ring.txn(&drop_of(&range, first, page.header.unwrap_or_default().revision), None).await {
+        match self
+            .names
+            .run_even_if_full(&drop_of(&range, first, page.header.unwrap_or_default().revision))
+            .await
+        {
             Ok(answer) if answer.succeeded => return Ok(Vec::new()),
             Ok(_) => {}
             Err(failure) if failure.code() == Code::FailedPrecondition || is_too_large(&failure) => {}

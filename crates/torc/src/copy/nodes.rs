@@ -35,6 +35,8 @@ const BETWEEN_CALM_SEARCHES: Duration = Duration::from_secs(10);
 pub struct Node {
     pub address: String,
     channel: Channel,
+    /// A renewal must not wait behind megabytes of writes.
+    lease_channel: Channel,
     /// The node with the earliest time is asked next.
     turn: Cell<Instant>,
     /// None if it has answered since.
@@ -42,13 +44,19 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(address: String, channel: Channel) -> Rc<Self> {
-        Rc::new(Self { address, channel, turn: Cell::new(Instant::now()), failed_at: Cell::new(None) })
+    fn new(address: String, connect: impl Fn() -> Channel) -> Rc<Self> {
+        Rc::new(Self {
+            address,
+            channel: connect(),
+            lease_channel: connect(),
+            turn: Cell::new(Instant::now()),
+            failed_at: Cell::new(None),
+        })
     }
 
     fn reach(connector: &Connector, address: String) -> Result<Rc<Self>> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(LIST_TIMEOUT);
-        Ok(Self::new(address, connector.channel(&endpoint)))
+        Ok(Self::new(address, || connector.channel(&endpoint)))
     }
 
     pub fn kv(&self) -> KvClient<Channel> {
@@ -56,7 +64,7 @@ impl Node {
     }
 
     pub fn lease(&self) -> LeaseClient<Channel> {
-        LeaseClient::new(self.channel.clone())
+        LeaseClient::new(self.lease_channel.clone())
     }
 
     /// Its ring and era, and the client addresses that it knows of.
@@ -84,7 +92,7 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn fixed(members: Vec<(String, Channel)>) -> Self {
-        let known = members.into_iter().map(|(address, channel)| Node::new(address, channel));
+        let known = members.into_iter().map(|(address, channel)| Node::new(address, || channel.clone()));
         Self::new(known.collect(), None)
     }
 

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
-use tonic::{Code, Request, Status};
+use tonic::{Code, Request, Response, Status};
 use torc_etcd_api::{REQUEST_ID, pb};
 use torc_protocol::api::HOLD_LASTS;
 use torc_tls::Forbidden;
@@ -29,6 +29,27 @@ use crate::flags::Entrance;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub struct Name {
+    pub lease: i64,
+    pub label: u64,
+    pub sequence: u64,
+}
+
+/// What becomes of a call for which the ring has no room.
+#[derive(Clone, Copy, PartialEq)]
+pub enum WhenFull {
+    Wait,
+    Fail,
+}
+
+impl WhenFull {
+    /// The call is repeated after the outer error, and not after the inner one.
+    fn sort<T>(self, failure: Status) -> Result<Result<T, Status>, Status> {
+        if self == Self::Fail && is_full(&failure) { Ok(Err(failure)) } else { Err(failure) }
+    }
+}
 
 pub struct Store {
     nodes: Nodes,
@@ -81,27 +102,39 @@ impl Store {
         .await
     }
 
-    pub async fn txn(&self, txn: &pb::TxnRequest, name: Option<&str>) -> Result<pb::TxnResponse, Status> {
+    pub async fn txn(
+        &self,
+        txn: &pb::TxnRequest,
+        name: Option<Name>,
+        when_full: WhenFull,
+    ) -> Result<pb::TxnResponse, Status> {
         let is_load =
             |op: &pb::RequestOp| matches!(op.request, Some(pb::request_op::Request::RequestLoad(_)));
         let has_piece = txn.success.iter().any(is_load);
         let call = async |node: &Rc<Node>, patience| {
             let mut request = with_deadline(txn, patience);
-            if let Some(name) = name {
+            if let Some(Name { lease, label, sequence }) = name {
+                let name = format!("{lease}/{label}/{sequence}");
                 request
                     .metadata_mut()
                     .insert(REQUEST_ID.as_str(), name.parse().expect("a name is plain text"));
             }
             let mut kv = node.kv();
             let answer = tokio::select! {
-                answer = kv.txn(request) => answer?.into_inner(),
+                answer = kv.txn(request) => answer,
                 () = self.falls_silent(node), if has_piece => return Err(Status::unavailable("the node is silent")),
             };
-            self.check_ring(node, answer.header).await?;
-            Ok(answer)
+            match (answer.map(Response::into_inner), name) {
+                (Ok(answer), _) => self.check_ring(node, answer.header).await.map(|()| Ok(answer)),
+                (Err(failure), Some(name)) if is_lease_gone(&failure) => {
+                    self.check_ring_without_lease(node, name.lease, patience).await.map(|()| Err(failure))
+                }
+                (Err(failure), _) => when_full.sort(failure),
+            }
         };
         let patience = if has_piece { torc_bulk::DEADLINE } else { CALL_TIMEOUT };
-        self.persist_with(patience, call, async |address| self.nodes.await_sign_of_life(address).await).await
+        self.persist_with(patience, call, async |address| self.nodes.await_sign_of_life(address).await)
+            .await?
     }
 
     /// A piece may take minutes, which is too long to wait for a dead node.
@@ -113,14 +146,15 @@ impl Store {
     }
 
     /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
-    pub async fn grant(&self, ttl: Duration) -> Result<i64, Status> {
+    pub async fn grant(&self, ttl: Duration, when_full: WhenFull) -> Result<i64, Status> {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
         self.persist(async |node, patience| {
-            let answer = node.lease().lease_grant(with_deadline(&grant, patience)).await?.into_inner();
-            self.check_ring(node, answer.header).await?;
-            Ok(answer.id)
+            match node.lease().lease_grant(with_deadline(&grant, patience)).await.map(Response::into_inner) {
+                Ok(answer) => self.check_ring(node, answer.header).await.map(|()| Ok(answer.id)),
+                Err(failure) => when_full.sort(failure),
+            }
         })
-        .await
+        .await?
     }
 
     pub async fn renew(&self, id: i64) -> Result<(), Status> {
@@ -136,19 +170,19 @@ impl Store {
         self.persist(async |node, patience| {
             match node.lease().lease_revoke(with_deadline(&pb::LeaseRevokeRequest { id }, patience)).await {
                 Ok(answer) => self.check_ring(node, answer.into_inner().header).await,
-                // Another ring would not know the lease either, and a refusal names no ring.
                 Err(failure) if failure.code() == Code::NotFound => {
-                    let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys: false }, patience);
-                    self.check_ring(
-                        node,
-                        node.lease().lease_time_to_live(question).await?.into_inner().header,
-                    )
-                    .await
+                    self.check_ring_without_lease(node, id, patience).await
                 }
                 Err(failure) => Err(failure),
             }
         })
         .await
+    }
+
+    /// Another ring would not know the lease either, and a refusal names no ring.
+    async fn check_ring_without_lease(&self, node: &Node, id: i64, patience: Duration) -> Result<(), Status> {
+        let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys: false }, patience);
+        self.check_ring(node, node.lease().lease_time_to_live(question).await?.into_inner().header).await
     }
 
     pub fn any_node(&self) -> Rc<Node> {
@@ -308,6 +342,14 @@ impl Store {
 
 pub fn is_compacted(failure: &Status) -> bool {
     failure.code() == Code::OutOfRange && failure.message().contains("has been compacted")
+}
+
+pub fn is_full(failure: &Status) -> bool {
+    failure.code() == Code::ResourceExhausted && failure.message().contains("database space exceeded")
+}
+
+pub fn is_lease_gone(failure: &Status) -> bool {
+    failure.message().contains("the lease in torc-request-id does not exist")
 }
 
 fn with_deadline<M: Clone>(message: &M, patience: Duration) -> Request<M> {

@@ -6,6 +6,7 @@ mod delete_range;
 mod folder;
 mod follow;
 mod import;
+mod late_writes;
 mod leases;
 mod links;
 mod merges;

@@ -29,6 +29,8 @@ pub struct Taps {
     pub released: usize,
     /// How long each piece of a request is under way.
     pub delay: Option<Duration>,
+    /// How long a node is kept from hearing that the command has hung up.
+    pub lingers: Option<Duration>,
     /// A connection whose request begins with this text is passed to that address instead of its node.
     pub diverts: Option<(&'static str, SocketAddr)>,
 }
@@ -141,10 +143,14 @@ async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>
         }
     };
     let has_swallowed_hold = tokio::select! {
-        ending = requests => ending?,
-        ending = answers => ending?,
+        ending = requests => ending,
+        ending = answers => ending,
     };
-    if has_swallowed_hold {
+    let lingers = taps().lingers;
+    if let Some(time) = lingers {
+        sleep(time).await;
+    }
+    if has_swallowed_hold? {
         client.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await?;
     }
     Ok(())

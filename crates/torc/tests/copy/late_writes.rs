@@ -1,0 +1,103 @@
+//! Writes that are held up on their way until their command has ended.
+
+use std::process::Stdio;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use etcd_client::Client;
+use nix::sys::signal::Signal;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::copy::plumbing::signal;
+use crate::copy::taps::{Taps, tapped_ring};
+use crate::copy::{command, contents, run};
+use crate::support::fleet::eventually;
+
+const TIME_TO_RUN: Duration = Duration::from_secs(2);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let file = &fleet.folder().join("backup").display().to_string();
+    run(node, &["backup", file]).await.unwrap();
+
+    let restore = &["restore", file, "--overwrite", "--yes"][..];
+    for (key, line, ending) in [
+        ("k/interrupted", restore, Signal::SIGINT),
+        ("k/hung up", restore, Signal::SIGHUP),
+        ("k/killed", restore, Signal::SIGKILL),
+        ("k/dropped", &["delete-range", "--prefix=k/", "--yes"], Signal::SIGINT),
+    ] {
+        client.put(key, "", None).await.unwrap();
+        taps.lock().unwrap().swallows = Some(key);
+        let mut child = command(proxy, line).stdout(Stdio::null()).spawn().unwrap();
+        let copy = || taps.lock().unwrap().connections_with(key).into_iter().next();
+        let copy = eventually(async || copy().ok_or("nothing has been sent".into())).await;
+        signal(&child, ending);
+        assert!(!child.wait().await.unwrap().success());
+        if ending == Signal::SIGKILL {
+            let mut has_lease = async || !client.leases().await.is_ok_and(|all| all.leases().is_empty());
+            eventually(async || if has_lease().await { Err("its lease lives on".into()) } else { Ok(()) })
+                .await;
+        }
+
+        let mut late = TcpStream::connect(node).await.unwrap();
+        late.write_all(&copy).await.unwrap();
+        sleep(TIME_TO_RUN).await;
+        assert_eq!(client.delete(key, None).await.unwrap().deleted(), 1, "{key}");
+    }
+}
+
+async fn await_parked(taps: &Mutex<Taps>, count: usize) {
+    let has_come = || taps.lock().unwrap().parked >= count;
+    eventually(async || has_come().then_some(()).ok_or(format!("there is no attempt {count}"))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_killed_over_a_busy_key_replaces_no_later_write() {
+    const ATTEMPTS: usize = 8;
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let file = &fleet.folder().join("backup").display().to_string();
+    client.put("busy", "restored", None).await.unwrap();
+    run(node, &["backup", file]).await.unwrap();
+    client.put("busy", "", None).await.unwrap();
+
+    taps.lock().unwrap().parks = Some("restored");
+    let mut restore = command(proxy, &["restore", file, "--overwrite", "--yes"]).spawn().unwrap();
+    for attempt in 1..ATTEMPTS {
+        await_parked(&taps, attempt).await;
+        client.put("busy", "", None).await.unwrap();
+        taps.lock().unwrap().released = attempt;
+    }
+    await_parked(&taps, ATTEMPTS).await;
+    restore.kill().await.unwrap();
+    sleep(Duration::from_millis(10)).await;
+    client.put("busy", "later", None).await.unwrap();
+    taps.lock().unwrap().lingers = Some(TIME_TO_RUN);
+    taps.lock().unwrap().released = usize::MAX;
+    sleep(TIME_TO_RUN).await;
+    assert_eq!(contents(node, 0).await[&b"busy"[..]], "later");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_loses_its_lease_goes_on() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let mut client = Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
+    let line = ["restore", concat!(env!("CARGO_MANIFEST_DIR"), "/src/copy/archive/format-2.torc")];
+    taps.lock().unwrap().parks = Some("bluestem");
+    let (said, ()) = tokio::join!(run(proxy, &line), async {
+        await_parked(&taps, 1).await;
+        for lease in client.leases().await.unwrap().leases() {
+            _ = client.lease_revoke(lease.id()).await;
+        }
+        taps.lock().unwrap().released = usize::MAX;
+    });
+    said.unwrap();
+    assert_eq!(contents(fleet.endpoint(), 0).await.len(), 3);
+}

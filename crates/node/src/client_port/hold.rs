@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use torc_etcd_api::{Backend, COMPACTED};
-use torc_protocol::api::{Detail, MAX_KEY_BYTES, Operation, Read, Refusal};
+use torc_protocol::api::{Detail, MAX_KEY_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::{CLIENT_KEYS, escape};
 use torc_protocol::time::Timestamp;
@@ -26,6 +26,8 @@ const CANNOT_READ: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "this 
 const CANNOT_WRITE: (StatusCode, &str) =
     (StatusCode::SERVICE_UNAVAILABLE, "this node cannot write to the ring");
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A hold makes every disk grow, whichever keys its holder may read.
+const LONGEST_HOLD_OF_READER: Duration = Duration::from_secs(24 * 3600);
 
 /// `node` must have the caller's rights.
 pub fn routes(node: Handle) -> Router {
@@ -54,6 +56,12 @@ async fn hold(
     if RELEASED.read(&node).await.is_ok_and(|released| Some(at) <= released) {
         return Err((StatusCode::GONE, COMPACTED));
     }
+    if !node.rights().may_write(&CLIENT_KEYS) {
+        let present = node.execute(Transaction::default(), READ_TIMEOUT).await.result.or(Err(CANNOT_READ))?;
+        if at < present.timestamp - LONGEST_HOLD_OF_READER {
+            return Err((StatusCode::GONE, COMPACTED));
+        }
+    }
     // The read may be slow or fail, and old versions are to be kept all the same.
     _ = node.hold(at, false).await;
     node.meters.holders.note(at, Client::current().map(|client| client.name.clone()).unwrap_or_default());
@@ -80,8 +88,9 @@ async fn release(State(node): State<Handle>, Path(revision): Path<u64>) -> impl 
 
 async fn backed_up(State(node): State<Handle>, Path(revision): Path<u64>, uri: Uri) -> impl IntoResponse {
     check_ring(&node, &uri)?;
-    if !node.rights().may_read(&CLIENT_KEYS) {
-        return Err((StatusCode::FORBIDDEN, "this certificate may not read all keys"));
+    // The node cannot check the claim, which silences an alert. So it believes only those who could delete every key anyway.
+    if !node.rights().may_write(&CLIENT_KEYS) {
+        return Err((StatusCode::FORBIDDEN, "this certificate may not write all keys"));
     }
     BACKED_UP.raise(&node, Timestamp(revision)).await.map_err(|_| CANNOT_WRITE)
 }

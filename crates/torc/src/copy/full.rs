@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::fmt;
 use std::fs::File;
+use std::sync::Once;
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +20,7 @@ use torc_etcd_api::COMPACTED;
 use torc_node::HOLD_OF_FUTURE;
 use torc_protocol::api::{HOLD_LASTS, MAX_KEY_BYTES};
 use torc_protocol::keys::{Key, KeyRange};
+use torc_tls::Forbidden;
 use torc_topology::Topology;
 
 use super::archive::{Origin, PackedPage, Summary, Writer, divide};
@@ -179,11 +181,17 @@ pub async fn keep_holding(caller: &Caller, ring: &Store, range: &KeyRange, revis
     }
 }
 
-/// Tells the ring that all its keys are backed up, for `torc status` and the alerts. Gives false if it could not be told.
+/// Tells the ring that all its keys are backed up, for `torc status` and the alerts. Gives false if it could not be reached.
 pub async fn report(caller: &Caller, ring: &Store, range: &KeyRange, revision: i64) -> bool {
     let path = format!("/backed-up/{revision}?{}", ring.in_era());
-    let tell =
-        async |node: &str| caller.tell(node, &path).await.map_err(|error| Status::from_error(error.into()));
+    static WARNING: Once = Once::new();
+    let tell = async |node: &str| match caller.tell(node, &path).await {
+        Err(error) if error.is::<Forbidden>() => {
+            WARNING.call_once(|| eprintln!("warning: `torc status` and the alerts count only backups whose certificate may write all keys"));
+            Ok(())
+        }
+        outcome => outcome.map_err(|error| Status::from_error(error.into())),
+    };
     *range != EVERY_KEY || matches!(timeout(REPORT_TIMEOUT, ring.at_any_node(tell)).await, Ok(Ok(())))
 }
 

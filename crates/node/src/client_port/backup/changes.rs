@@ -2,24 +2,28 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
+use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use futures_util::stream;
 use tokio::time::sleep;
-use torc_etcd_api::Backend;
+use torc_etcd_api::{Account, Backend};
 use torc_protocol::api::LeaseId;
 use torc_protocol::changes::{Follow, FollowError, FollowFrom, KeyChange, SweepRequest, Topic};
 use torc_protocol::reserved::unescape;
 
-use super::{Refused, admit, compress, respond, timestamp};
+use super::{FOLLOWERS, Refused, admit, compress, respond, timestamp};
 use crate::backup_calls::{Changes, Edit, Effect, LONGEST_WAIT, Present, Query};
 use crate::driver::Handle;
 
 const WAIT_FOR_WRITER: Duration = Duration::from_millis(100);
 
-pub async fn present(State(node): State<Handle>, Json(query): Json<Query>) -> Result<Response, Refused> {
+pub async fn present(
+    State(node): State<Handle>,
+    Extension(connection): Extension<Account>,
+    Json(query): Json<Query>,
+) -> Result<Response, Refused> {
     let find = |range| {
         let (node, topic) = (node.clone(), Topic { range, with_previous: false, with_ranges: true });
         async move {
@@ -33,17 +37,26 @@ pub async fn present(State(node): State<Handle>, Json(query): Json<Query>) -> Re
     };
     let each = try_join_all(admit(&node, &query)?.into_iter().map(find));
     let all = async { Ok(each.await?.into_iter().fold(Present::OF_NO_KEYS, Present::join)) };
-    respond(&node, stream::once(all))
+    respond(&node, &FOLLOWERS, connection, stream::once(all))
 }
 
-pub async fn changes(State(node): State<Handle>, Json(query): Json<Query>) -> Result<Response, Refused> {
+pub async fn changes(
+    State(node): State<Handle>,
+    Extension(connection): Extension<Account>,
+    Json(query): Json<Query>,
+) -> Result<Response, Refused> {
     let unread = SweepRequest {
         ranges: admit(&node, &query)?,
         after: timestamp(query.after),
         until: timestamp(query.until),
     };
     let span = Span { node: node.clone(), query, unread };
-    respond(&node, stream::try_unfold(span, async |mut span| Ok(span.next_batch().await?.zip(Some(span)))))
+    respond(
+        &node,
+        &FOLLOWERS,
+        connection,
+        stream::try_unfold(span, async |mut span| Ok(span.next_batch().await?.zip(Some(span)))),
+    )
 }
 
 struct Span {

@@ -5,6 +5,7 @@
 
 mod changes;
 mod pages;
+mod places;
 mod rest;
 
 use std::io;
@@ -19,8 +20,8 @@ use futures_util::{Stream, StreamExt};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use torc_etcd_api::Backend;
 use torc_etcd_api::json::IsStreamed;
+use torc_etcd_api::{Account, Backend};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use zstd::bulk::Compressor;
@@ -28,10 +29,12 @@ use zstd::bulk::Compressor;
 use super::given_up::{MAX_BODY_BYTES, readable};
 use crate::backup_calls::{BORDERS, CHANGES, Compressed, HIGHEST_LEVEL, MOST_RANGES, PAGES, PRESENT, Query};
 use crate::driver::Handle;
+use crate::usage::Client;
+use places::Places;
 
-/// Each holds a frame or two in memory.
-const MOST_STREAMS: usize = 16;
-static STREAMS: Semaphore = Semaphore::const_new(MOST_STREAMS);
+static SCANS: Places = Places::new();
+/// A follower has no other way to its changes, so full backups must not crowd it out.
+static FOLLOWERS: Places = Places::new();
 /// A donor gives only one core.
 static COMPRESSIONS: Semaphore = Semaphore::const_new(1);
 
@@ -65,13 +68,15 @@ fn timestamp(revision: i64) -> Timestamp {
 
 fn respond<T: Serialize>(
     node: &Handle,
+    places: &'static Places,
+    connection: Account,
     frames: impl Stream<Item = Result<T, String>> + Send + 'static,
 ) -> Result<Response, Refused> {
-    let place = STREAMS
-        .try_acquire()
-        .or(Err((StatusCode::SERVICE_UNAVAILABLE, "this node serves too many backups")))?;
+    let place = places
+        .take(&Client::current().unwrap_or_default().name, connection)
+        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node serves too many backups"))?;
     let encode = move |frame| {
-        _ = &place;
+        place.note_frame();
         let mut framed = postcard::to_extend(&frame, vec![0; 4])?;
         let length = framed.len() as u32 - 4;
         framed[..4].copy_from_slice(&length.to_be_bytes());

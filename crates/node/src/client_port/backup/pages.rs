@@ -2,20 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::stream;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use torc_etcd_api::Backend;
+use torc_etcd_api::{Account, Backend};
 use torc_protocol::api::{Effect, Entry, LeaseId, Operation, Page, Read, Refusal};
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::reserved::unescape;
 
 use super::rest::Activity;
-use super::{MOST_STREAMS, Refused, STREAMS, admit, compress, readable, respond, timestamp};
+use super::{Refused, SCANS, admit, compress, readable, respond, timestamp};
 use crate::backup_calls::{
     BordersQuery, CompressedPage, FIRST_KEYS, LONGEST_WAIT, PAGE_BYTES, Query, next_limit,
 };
@@ -36,10 +36,19 @@ pub async fn borders(
     Ok(Json(borders.into_iter().map(unescape).collect()))
 }
 
-pub async fn pages(State(node): State<Handle>, Json(query): Json<Query>) -> Result<Response, Refused> {
+pub async fn pages(
+    State(node): State<Handle>,
+    Extension(connection): Extension<Account>,
+    Json(query): Json<Query>,
+) -> Result<Response, Refused> {
     let unread = admit(&node, &query)?.swap_remove(0);
     let scan = Scan { node: node.clone(), query, unread, limit: FIRST_KEYS, rest: Duration::ZERO };
-    respond(&node, stream::try_unfold(scan, async |mut scan| Ok(scan.next_page().await?.zip(Some(scan)))))
+    respond(
+        &node,
+        &SCANS,
+        connection,
+        stream::try_unfold(scan, async |mut scan| Ok(scan.next_page().await?.zip(Some(scan)))),
+    )
 }
 
 struct Scan {
@@ -68,7 +77,7 @@ impl Scan {
         let last_key = (more || keys < entries.len()).then(|| entries[keys - 1].key.clone());
         entries.truncate(keys);
         let (now, count) = (Instant::now(), self.node.meters.requests_and_syncs());
-        let scans = MOST_STREAMS - STREAMS.available_permits();
+        let scans = SCANS.count_taken();
         self.rest = ACTIVITY.lock().get_or_insert(Activity::new(now, count)).rest(now, count, took, scans);
         self.limit = next_limit(keys, if self.rest > took { SMALLER_BY * bytes } else { bytes });
         self.unread = last_key

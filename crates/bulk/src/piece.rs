@@ -48,11 +48,20 @@ impl Piece {
         self.0.entries()
     }
 
+    /// For one that the ring refuses because it lies in too many segments.
+    pub fn halves(&self) -> Vec<Piece> {
+        let entries = self.entries();
+        Self::cut_anew(vec![entries[entries.len() / 2].0.clone()], entries.into_iter())
+    }
+
     /// The pieces that fill the gaps between these keys.
     pub fn without(&self, present: BTreeSet<Bytes>) -> Vec<Piece> {
         let missing = self.entries().into_iter().filter(|(key, _)| !present.contains(key));
-        let pieces = Cutter::new(present.iter().cloned().collect()).cut(missing);
-        pieces.collect::<Result<_, _>>().expect("the entries are those of a piece")
+        Self::cut_anew(present.iter().cloned().collect(), missing)
+    }
+
+    fn cut_anew(borders: Vec<Bytes>, entries: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Piece> {
+        Cutter::new(borders).cut(entries).collect::<Result<_, _>>().expect("the entries are those of a piece")
     }
 }
 

@@ -134,7 +134,17 @@ async fn send(pool: &Pool, piece: Piece) -> Result<(), Failure> {
     let mut unsent = vec![piece];
     while let Some(piece) = unsent.pop() {
         let request = piece.transaction();
-        if pool.persist(async |node| node.call(&request).await).await?.succeeded {
+        let answer = pool.persist(async |node| match node.call(&request).await {
+            Err(Failure::Status(status)) if status.message().contains("too large") && piece.keys() > 1 => {
+                Ok(None)
+            }
+            other => other.map(Some),
+        });
+        let Some(answer) = answer.await? else {
+            unsent.extend(piece.halves());
+            continue;
+        };
+        if answer.succeeded {
             continue;
         }
         let range = piece.range();

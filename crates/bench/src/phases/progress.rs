@@ -6,6 +6,8 @@ use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::Mutex;
 
 const LINE_EVERY: Duration = Duration::from_secs(5);
+/// The estimate for work that stands still has no bound.
+const LONGEST_ESTIMATE: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub struct Progress {
     bar: ProgressBar,
@@ -68,7 +70,7 @@ impl Progress {
             let line =
                 format!("{:>8} {share:4} {:>4}s  {}", bar.prefix(), bar.elapsed().as_secs(), bar.message());
             let is_under_way = bar.length().is_some_and(|length| (1..length).contains(&bar.position()));
-            let left = if is_under_way {
+            let left = if is_under_way && bar.eta() < LONGEST_ESTIMATE {
                 format!("  (about {} left)", HumanDuration(bar.eta()))
             } else {
                 String::new()

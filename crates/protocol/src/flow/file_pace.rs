@@ -15,7 +15,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(crate) struct FilePace {
     gap: Duration,
-    last_taken: Instant,
+    pub last_taken: Instant,
     next_at: Instant,
 }
 

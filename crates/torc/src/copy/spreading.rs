@@ -1,6 +1,9 @@
 //! Chooses the segments of a restore or an import, and has the ring spread those that are still empty.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, anyhow};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use torc_bench::Progress;
@@ -10,8 +13,10 @@ use torc_protocol::presplit::{PlannedSegment, Presplit, Readiness};
 use torc_tls::{Connector, Forbidden};
 use torc_topology::Topology;
 
+use super::borders::of_segments;
 use super::pager::glance;
 use super::part::Part;
+use super::selection::EVERY_KEY;
 use super::store::Store;
 
 /// Less is loaded sooner than it is spread.
@@ -41,6 +46,14 @@ impl Spreading {
             None => job * USUAL_REPLICAS / ring.addresses().len() as u64,
         };
         sizes.segments(range, segment_bytes(bytes_per_node))
+    }
+
+    /// Of the ring's segments and the `planned` ones, in order. A range that has just been emptied may still have many.
+    pub fn borders(&self, planned: &[PlannedSegment]) -> Vec<Bytes> {
+        let present = self.topology.iter().flat_map(|topology| of_segments(topology, &EVERY_KEY));
+        let all =
+            BTreeSet::from_iter(present.chain(planned.iter().map(|segment| segment.range.start.clone())));
+        all.into_iter().map(Bytes::from).collect()
     }
 
     /// Runs `load` once those of the `segments` that have no keys yet are in place.

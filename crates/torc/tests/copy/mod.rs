@@ -77,7 +77,7 @@ async fn import(
     run_with_input(endpoint, &["import", "-"], lines(numbers, length).as_bytes()).await
 }
 
-fn lines(numbers: impl Iterator<Item = usize>, length: usize) -> String {
+pub fn lines(numbers: impl Iterator<Item = usize>, length: usize) -> String {
     let value = || Alphanumeric.sample_string(&mut rand::rng(), length);
     numbers.map(|number| format!("{{\"key\":\"k/{number:06}\",\"value\":\"{}\"}}\n", value())).collect()
 }

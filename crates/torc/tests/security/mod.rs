@@ -1,5 +1,6 @@
 //! Who gets into a ring of real processes, what they may do there, and what a hostile caller cannot do.
 
+mod backups;
 mod caller;
 mod floods;
 mod followers;

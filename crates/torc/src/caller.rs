@@ -66,6 +66,7 @@ impl Caller {
 
     pub async fn look(&self, endpoints: &[String], only_once: bool) -> Result<Topology> {
         let (entrance, first) = self.choose_entrance(endpoints).await?;
+        let ring = ring_of(&first);
         let relayed = Arc::new(Mutex::new(HashSet::new()));
         let ask = |contact: &ContactReport| {
             let caller = self.clone();
@@ -73,7 +74,7 @@ impl Caller {
             let contact = contact.clone();
             let relayed = relayed.clone();
             async move {
-                let (report, way) = caller.reach(&contact, &entrance).await?;
+                let (report, way) = caller.reach(&contact, &entrance, ring).await?;
                 if let Way::Relayed = way {
                     relayed.lock().expect("nothing panics with it").insert(report.peer.id);
                 }
@@ -115,7 +116,12 @@ impl Caller {
     }
 
     /// A donor may have forwarded only the peer port. The entry node can then fetch the report.
-    async fn reach(&self, contact: &ContactReport, entrance: &str) -> Option<(Report, Way)> {
+    async fn reach(
+        &self,
+        contact: &ContactReport,
+        entrance: &str,
+        ring: Option<u64>,
+    ) -> Option<(Report, Way)> {
         let relay_path = format!("/node/{}", contact.peer.address);
         let mut contact = contact.clone();
         if contact.client_address == UNKNOWN_CLIENT_ADDRESS {
@@ -123,9 +129,12 @@ impl Caller {
         }
         let has_failed = Notify::new();
         let direct = async {
-            // A private address may lead to quite another node from here.
+            // A private address may lead to quite another node from here, even to one with the same addresses in another ring.
+            let is_ours = |report: &Report| report.peer.id == contact.peer.id || ring_of(report) == ring;
             match self.report(contact.client_address, "/node").await {
-                Ok(report) if report.peer.address == contact.peer.address => Ok((report, Way::Direct)),
+                Ok(report) if report.peer.address == contact.peer.address && is_ours(&report) => {
+                    Ok((report, Way::Direct))
+                }
                 _ => {
                     has_failed.notify_one();
                     Err(())
@@ -184,6 +193,11 @@ impl Caller {
         let answer = self.0.post(node, &path, "application/json", serde_json::to_vec(range)?);
         Ok(serde_json::from_slice(&timeout(2 * TIMEOUT, answer).await??)?)
     }
+}
+
+/// None for a node that has not reached its ring yet.
+pub fn ring_of(report: &Report) -> Option<u64> {
+    Some(report.ring_config?.ring?.0)
 }
 
 /// One error that tells why each endpoint failed. A refusal stays its cause, since callers look for that.

@@ -16,7 +16,7 @@ use torc_etcd_api::pb::{MemberListRequest, MemberListResponse, ResponseHeader};
 use torc_tls::Connector;
 use torc_topology::Topology;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, ring_of};
 use crate::flags;
 
 /// A larger answer is refused unread, and asked for again in smaller pages.
@@ -96,17 +96,23 @@ impl Nodes {
         Self::new(known.collect(), None)
     }
 
-    /// The `entrances` are called too, since through a tunnel they may be the only way in.
+    /// Also gives the id of the `entrances`' ring, if that is known. They are called too, since through a tunnel they may be the only way in.
     pub async fn of_ring(
         connector: Connector,
         entrances: &[String],
         topology: Option<&Topology>,
-    ) -> Result<Self> {
-        let mut addresses = of_one_ring(&connector, entrances).await?;
+    ) -> Result<(Self, Option<u64>)> {
+        let (mut addresses, ring) = match entrances {
+            [_] => (entrances.to_vec(), topology.and_then(|it| ring_of(it.report_of_entrance()))),
+            _ => of_one_ring(&connector, entrances).await.map(|(addresses, ring)| (addresses, Some(ring)))?,
+        };
         if let Some(topology) = topology {
             let mut nodes = Vec::from_iter(topology.nodes.iter().filter(|node| !topology.is_cut_off(node)));
             ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
-            nodes.retain(|node| !topology.relayed.contains(&node.peer.id));
+            // Nobody has tried where the entrance's own address leads from here.
+            nodes.retain(|node| {
+                !topology.relayed.contains(&node.peer.id) && node.peer.id != topology.entrance
+            });
             // Ids are random, so the first few are spread over hosts and sites.
             nodes.sort_by_key(|node| node.peer.id);
             addresses.extend(nodes.iter().take(MOST_NODES).map(|node| node.client_address.to_string()));
@@ -116,7 +122,7 @@ impl Nodes {
         let known = addresses.into_iter().map(|address| Node::reach(&connector, address));
         let nodes = Self::new(known.collect::<Result<_>>()?, Some(connector));
         nodes.wants_search.set(topology.is_none());
-        Ok(nodes)
+        Ok((nodes, ring))
     }
 
     #[cfg(test)]
@@ -250,10 +256,7 @@ impl Nodes {
 }
 
 /// Those of several `entrances` that answer. A command that spread its calls over two rings would damage both.
-async fn of_one_ring(connector: &Connector, entrances: &[String]) -> Result<Vec<String>> {
-    if entrances.len() == 1 {
-        return Ok(entrances.to_vec());
-    }
+async fn of_one_ring(connector: &Connector, entrances: &[String]) -> Result<(Vec<String>, u64)> {
     let ask = async |address: &String| {
         let (header, _) = Node::reach(connector, address.clone()).ok()?.members().await?;
         // A node that has not reached its ring yet has no id to give.
@@ -273,5 +276,5 @@ async fn of_one_ring(connector: &Connector, entrances: &[String]) -> Result<Vec<
             "{first} and {other} are nodes of different rings, which two recoveries have made of one"
         );
     }
-    Ok(answers.into_iter().map(|(address, _)| address).collect())
+    Ok((answers.iter().map(|(address, _)| address.clone()).collect(), ours.cluster_id))
 }

@@ -55,7 +55,7 @@ pub struct Store {
     nodes: Nodes,
     /// How long a call is repeated. It is short until the first answer, so that a wrong address is reported soon.
     time_limit: Cell<Duration>,
-    /// The cluster id in the first answer.
+    /// The endpoints' cluster id. Until that is known, no other node is called.
     ring: OnceCell<u64>,
     /// The term of the latest era that has answered. It passes only to a descendant.
     term: Cell<u64>,
@@ -86,8 +86,11 @@ impl Store {
             Err(error) if error.is::<Forbidden>() => None,
             Err(error) => return Err(error),
         };
-        let nodes = Nodes::of_ring(caller.0, &entrance.endpoint, topology.as_ref()).await?;
-        Ok((Self::new(nodes, HOLD_LASTS), topology))
+        let (nodes, ring) = Nodes::of_ring(caller.0, &entrance.endpoint, topology.as_ref()).await?;
+        Ok((
+            Self { ring: ring.map(OnceCell::from).unwrap_or_default(), ..Self::new(nodes, HOLD_LASTS) },
+            topology,
+        ))
     }
 
     /// If answers do not come in time, it asks for fewer keys than the limit.
@@ -232,7 +235,7 @@ impl Store {
     /// of a recovery is such a ring, although it has the same id.
     pub async fn check_ring(&self, node: &Node, header: Option<pb::ResponseHeader>) -> Result<(), Status> {
         let pb::ResponseHeader { cluster_id: ring, raft_term: term, .. } = header.unwrap_or_default();
-        if ring != 0 && self.ring.set(ring).is_ok() {
+        if ring != 0 && *self.ring.get_or_init(|| ring) == ring && self.term() == 0 {
             self.term.set(term);
         }
         if self.ring.get() != Some(&ring) {

@@ -15,7 +15,7 @@ use torc_protocol::api::LEAP;
 
 use crate::copy::folder::dump;
 use crate::copy::model::Model;
-use crate::copy::taps::tapped_ring;
+use crate::copy::taps::{await_parked, tapped_ring};
 use crate::copy::{Contents, command, contents, run};
 use crate::network::forwarder::{Forwarder, public_address};
 use crate::support::Ring;
@@ -657,4 +657,20 @@ async fn no_time_is_placed_while_a_later_segment_has_no_majority() {
     sleep(Duration::from_secs(12)).await;
     assert_eq!(readings(), before, "the clocks were read without that segment");
     stop(follower).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_is_stopped_saves_the_last_write_although_its_first_source_is_silent() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let folder = &fleet.folder().join("backups").display().to_string();
+    let follower = follow(proxy, folder, &[]);
+    await_file(folder, "full", 1).await;
+    taps.lock().unwrap().parks = Some("POST /changes");
+    await_parked(&taps, 1).await;
+    let last = write(fleet.endpoint(), "page", "").await;
+    tokio::join!(stop(follower), async {
+        await_parked(&taps, 2).await;
+        taps.lock().unwrap().parks = None;
+    });
+    assert!(last_revision(folder, "changes") >= last);
 }

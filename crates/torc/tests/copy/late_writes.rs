@@ -1,7 +1,6 @@
 //! Writes that are held up on their way until their command has ended.
 
 use std::process::Stdio;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use etcd_client::Client;
@@ -11,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::copy::plumbing::signal;
-use crate::copy::taps::{Taps, tapped_ring};
+use crate::copy::taps::{await_parked, tapped_ring};
 use crate::copy::{command, contents, run};
 use crate::support::fleet::eventually;
 
@@ -50,11 +49,6 @@ async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
         sleep(TIME_TO_RUN).await;
         assert_eq!(client.delete(key, None).await.unwrap().deleted(), 1, "{key}");
     }
-}
-
-async fn await_parked(taps: &Mutex<Taps>, count: usize) {
-    let has_come = || taps.lock().unwrap().parked >= count;
-    eventually(async || has_come().then_some(()).ok_or(format!("there is no attempt {count}"))).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -15,6 +15,7 @@ mod plumbing;
 mod restore;
 mod shared_loads;
 mod taps;
+mod tunnels;
 mod undo;
 
 use std::collections::BTreeMap;

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::support::fleet::Fleet;
+use crate::support::fleet::{Fleet, eventually};
 
 #[derive(Default)]
 pub struct Taps {
@@ -39,6 +39,11 @@ impl Taps {
     pub fn connections_with(&self, text: &str) -> Vec<Vec<u8>> {
         self.sent.iter().filter(|sent| contains(sent, text)).cloned().collect()
     }
+}
+
+pub async fn await_parked(taps: &Mutex<Taps>, count: usize) {
+    let has_come = || taps.lock().unwrap().parked >= count;
+    eventually(async || has_come().then_some(()).ok_or(format!("there is no attempt {count}"))).await;
 }
 
 fn contains(bytes: &[u8], text: &str) -> bool {

@@ -295,3 +295,15 @@ fn the_date_of_a_backup_that_was_merged_in_a_lag_places_no_time() {
     first.iter().for_each(|file| fs::remove_file(file).unwrap());
     assert!(find().unwrap_err().contains("give --until-revision 102000000"));
 }
+
+#[test]
+fn a_clock_that_was_wrong_for_a_moment_misplaces_no_other_time() {
+    let backups = Backups::new();
+    backups.full(10);
+    backups.changes(10, 20, &[(11, 11), (12, 7212), (13, 7213), (14, 14), (20, 20)]);
+    backups.changes(20, 40, &[(30, 30), (31, 31), (32, 2), (33, 33), (34, 34)]);
+    for second in [31, 34] {
+        assert_eq!(backups.find(&[&format!("--until=1970-01-01 00:00:{second}")]), Ok(second * SECOND));
+    }
+    assert!(backups.find(&["--until=1970-01-01 01:00:00"]).unwrap_err().contains("does not reach"));
+}

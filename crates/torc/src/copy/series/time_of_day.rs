@@ -19,23 +19,45 @@ pub struct Bracket {
 }
 
 impl Bracket {
-    /// Gives one if some reading is that late. `before` rises with the readings that are not.
-    pub fn find(unix_micros: i64, readings: &[ClockReading], before: &mut ClockReading) -> Option<Self> {
-        for &reading in readings {
-            if reading.unix_micros >= unix_micros {
-                return Some(Self { before: *before, after: reading, unix_micros });
+    /// Gives one if some reading is that late. `before` is the reading before them all.
+    ///
+    /// If the machine's clock has skipped the time, that may have been an outage, or the clock may have been ahead for a while. In
+    /// that case it comes back, and only its steady passing of the time counts.
+    pub fn find(
+        unix_micros: i64,
+        mut before: ClockReading,
+        readings: impl Iterator<Item = ClockReading>,
+    ) -> Option<Self> {
+        let (mut skip, mut has_come_back) = (None::<Self>, false);
+        for after in readings {
+            if after.unix_micros < unix_micros {
+                has_come_back |= skip.take().is_some();
+            } else if let Some(skip) = skip {
+                if after.revision.saturating_sub(skip.after.revision) > skip.width() {
+                    break;
+                }
+            } else {
+                let bracket = Self { before, after, unix_micros };
+                if before.unix_micros <= unix_micros && bracket.width() <= LONGEST_READ_MICROS {
+                    return Some(bracket);
+                }
+                skip = Some(bracket).filter(|_| !has_come_back);
             }
-            if reading.revision >= before.revision {
-                *before = reading;
+            if after.revision >= before.revision {
+                before = after;
             }
         }
-        None
+        skip
+    }
+
+    fn width(&self) -> i64 {
+        self.after.unix_micros - self.before.unix_micros
     }
 
     /// Counting forwards goes too far after a standstill, and counting backwards stops too soon before a jump. If there
     /// is room for both, only the earlier reading itself is certain.
     pub fn revision(&self) -> i64 {
-        let is_close = self.after.unix_micros - self.before.unix_micros <= CLOSE_MICROS;
+        let is_close = self.width() <= CLOSE_MICROS;
         if is_close { self.estimate() } else { self.before.revision }
     }
 
@@ -76,7 +98,7 @@ mod tests {
         let readings = [(10, 1010), (20, 1020), (30, 5030)];
         let readings = readings.map(|(revision, unix_micros)| ClockReading { revision, unix_micros });
         let full = ClockReading { revision: 5, unix_micros: 1000 };
-        let place = |time| Some(Bracket::find(time, &readings, &mut { full })?.revision());
+        let place = |time| Some(Bracket::find(time, full, readings.into_iter())?.revision());
         assert_eq!([1002, 1015, 3000, 5025, 5031].map(place), [Some(5), Some(15), Some(20), Some(25), None]);
     }
 }

@@ -172,3 +172,26 @@ fn a_leave_goes_before_balance() {
     let copied = ring.events().get(Event::BytesCopied) - before;
     assert!(copied < held * 3 / 2, "the leave has waited for other copies: {copied} bytes for {held}");
 }
+
+#[test]
+fn a_file_is_loaded_although_some_sync_is_always_late() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    ring.running().into_iter().for_each(|id| ring.cap_disk(id, 6.5));
+    let mut load = None;
+    for step in 0..400 {
+        ring.submit(
+            MachineId(step % 5),
+            step,
+            Request::of([put(&format!("a{step}"), step.to_string())]),
+            TIMEOUT,
+        );
+        if step == 60 {
+            let file = Request::load(vec![("k".into(), "loaded".into())]).unwrap();
+            load = Some(ring.submit(MachineId(0), 400, file, 120 * SECOND));
+        }
+        ring.run_for(SECOND / 20);
+    }
+    let outcome = ring.outcome(load.unwrap());
+    assert!(matches!(outcome, Some(Outcome::Answered(_))), "{outcome:?}");
+}

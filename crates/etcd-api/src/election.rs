@@ -24,7 +24,7 @@ use crate::watch::Cursor;
 pub async fn campaign(backend: impl Backend, request: pb::CampaignRequest) -> Reply<pb::CampaignResponse> {
     let pb::CampaignRequest { name, lease, value } = request;
     let Front { header, key, create_revision, lease } =
-        reach_front(backend, name.clone(), lease, value).await?;
+        reach_front(backend, name.clone(), lease, Some(value)).await?;
     let leader = pb::LeaderKey { name, key, rev: create_revision, lease };
     Ok(pb::CampaignResponse { header, leader: Some(leader) })
 }

@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::backend::Backend;
 use crate::pb;
 use crate::queue::{Front, reach_front};
 use crate::service::{Reply, Service};
 
 pub async fn lock(backend: impl Backend, request: pb::LockRequest) -> Reply<pb::LockResponse> {
-    let Front { header, key, .. } = reach_front(backend, request.name, request.lease, Bytes::new()).await?;
+    let Front { header, key, .. } = reach_front(backend, request.name, request.lease, None).await?;
     Ok(pb::LockResponse { header, key })
 }
 

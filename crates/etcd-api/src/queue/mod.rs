@@ -54,7 +54,13 @@ pub struct Front {
 }
 
 /// Joins the queue, and waits for as long as it takes. If the future is dropped, the waiter leaves the queue.
-pub async fn reach_front(backend: impl Backend, name: Bytes, lease: i64, value: Bytes) -> Reply<Front> {
+/// Without a `value`, a key that exists keeps its own.
+pub async fn reach_front(
+    backend: impl Backend,
+    name: Bytes,
+    lease: i64,
+    value: Option<Bytes>,
+) -> Reply<Front> {
     let (sender, result) = oneshot::channel();
     // A task of its own outlives the client's connection, and so can clear up.
     tokio::spawn(wait_on_behalf(backend, name, lease, value, sender));
@@ -65,10 +71,10 @@ async fn wait_on_behalf(
     backend: impl Backend,
     name: Bytes,
     lease: i64,
-    value: Bytes,
+    value: Option<Bytes>,
     mut sender: oneshot::Sender<Reply<Front>>,
 ) {
-    let waiter = match admit(&backend, &name, lease, &value).await {
+    let waiter = match admit(&backend, &name, lease, value.clone().unwrap_or_default()).await {
         Ok(waiter) => waiter,
         Err(status) => return drop(sender.send(Err(status))),
     };
@@ -94,7 +100,7 @@ async fn wait_on_behalf(
 /// repeated only if it is known to have had no effect, so the result of the last speaks for all.
 async fn join_in_turn(
     waiter: &Waiter<'_, impl Backend>,
-    value: Bytes,
+    value: Option<Bytes>,
     sender: &mut oneshot::Sender<Reply<Front>>,
 ) -> Option<Result<Timestamp, Refusal>> {
     let ticket = Ticket::new(waiter.backend.identity().node, waiter.queue.start.clone());
@@ -128,7 +134,7 @@ async fn admit<'a, B: Backend>(
     backend: &'a B,
     name: &Bytes,
     mut lease: i64,
-    value: &Bytes,
+    value: Bytes,
 ) -> Reply<Waiter<'a, B>> {
     // The key has the lease's id in it, and a call that is refused must leave no lease behind.
     let needs_lease = lease == 0;
@@ -136,7 +142,7 @@ async fn admit<'a, B: Backend>(
         lease = random_id(&OnRuntime(backend)).0;
     }
     let key = Bytes::from([&name[..], key_suffix(LeaseId(lease)).as_bytes()].concat());
-    let put = pb::PutRequest { key, value: value.clone(), lease, ..Default::default() };
+    let put = pb::PutRequest { key, value, lease, ..Default::default() };
     Service(backend).admit(&put)?;
     Service(backend).admit(&waiters_of(name))?;
     if needs_lease {

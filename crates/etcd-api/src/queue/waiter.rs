@@ -57,15 +57,14 @@ impl Place {
 }
 
 impl<B: Backend> Waiter<'_, B> {
-    /// Puts the key and claims it. A key that exists keeps its place. Returns the revision of its creation.
-    pub async fn join(&self, value: Value, timeout: Duration) -> Result<Timestamp, Refusal> {
+    /// Creates the key and claims it. A key that exists keeps its place. Returns the revision of its creation.
+    pub async fn join(&self, value: Option<Value>, timeout: Duration) -> Result<Timestamp, Refusal> {
         let mut place = Place::default();
         loop {
-            let claims = if place.own.is_some() { place.claims() } else { Some(Claims::default()) };
-            let claims = claims.map(|claims| Claims { generation: claims.generation + 1, ..claims });
-            let (key, value, lease) = (self.key.clone(), Some(value.clone()), Some(self.lease));
-            let mut then = vec![Operation::Update { key, value, lease }];
-            then.extend(claims.map(|claims| self.put(&claims.with(self.call))));
+            let then = match place.own {
+                Some(_) => vec![self.rejoin(value.clone(), place.claims())],
+                None => self.write_key(Some(value.clone().unwrap_or_default()), Some(Claims::default())),
+            };
             let otherwise = self.reads(KeyRange::single(&self.key));
             let transaction = Transaction { conditions: self.unchanged(&place), then, otherwise };
             let answer = OnRuntime(self.backend).execute(transaction, timeout).await?;
@@ -74,6 +73,22 @@ impl<B: Backend> Waiter<'_, B> {
             }
             place = Place::of(&self.key, answer);
         }
+    }
+
+    fn write_key(&self, value: Option<Value>, claims: Option<Claims>) -> Vec<Operation> {
+        let claims = claims.map(|claims| Claims { generation: claims.generation + 1, ..claims });
+        let mut writes = vec![Operation::Update { key: self.key.clone(), value, lease: Some(self.lease) }];
+        writes.extend(claims.map(|claims| self.put(&claims.with(self.call))));
+        writes
+    }
+
+    /// As in etcd, a key that exists is written only to change its value. If the lease has ended, that write refuses the call.
+    fn rejoin(&self, value: Option<Value>, claims: Option<Claims>) -> Operation {
+        let on = |key: &Key, relation, operand| Condition { range: KeyRange::single(key), relation, operand };
+        let mut conditions = vec![on(&self.lease.key(), Relation::Greater, Operand::Generation(0))];
+        conditions.extend(value.clone().map(|value| on(&self.key, Relation::Equal, Operand::Value(value))));
+        let then = Vec::from_iter(claims.as_ref().map(|claims| self.put(&claims.with(self.call))));
+        Operation::Nested(Transaction { conditions, then, otherwise: self.write_key(value, claims) })
     }
 
     /// Waits until one snapshot shows both that the key is at the front, and that this call has a claim on it or needs
@@ -90,17 +105,18 @@ impl<B: Backend> Waiter<'_, B> {
             }
             let Some(ahead) = &place.ahead else { return Ok(Some(place.revision)) };
             tokio::select! {
-                () = self.deletion_of(&ahead.key, place.revision) => {}
+                () = self.deletion_of(ahead, place.revision) => {}
                 result = self.loss_of_claim(), if place.claims().is_some() => result?,
             }
         }
     }
 
-    /// It also returns if the changes can no longer be followed.
-    async fn deletion_of(&self, key: &Key, after: Timestamp) {
-        let mut cursor = Cursor::after(KeyRange::single(key), after);
+    /// A key that one transaction deletes and creates again shows only as a put. This also returns if the changes can no
+    /// longer be followed.
+    async fn deletion_of(&self, entry: &Entry, after: Timestamp) {
+        let mut cursor = Cursor::after(KeyRange::single(&entry.key), after);
         while let Ok(batch) = cursor.next(self.backend).await
-            && !batch.changes.iter().any(|change| change.is_deletion())
+            && !batch.changes.iter().any(|it| it.is_deletion() || it.entry.created != entry.created)
         {}
     }
 

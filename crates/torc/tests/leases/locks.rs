@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
-use etcd_client::{Client, Error, GetOptions, LockOptions};
+use etcd_client::{Client, Error, GetOptions, LockOptions, PutOptions, Txn, TxnOp};
 use futures_util::future::try_join_all;
 
 use crate::leases::connect;
@@ -10,7 +10,7 @@ use crate::support::Ring;
 use crate::support::client::{self, number};
 use crate::support::fleet::eventually;
 
-async fn lock(mut client: Client, lease: i64) -> Result<Vec<u8>, Error> {
+pub async fn lock(mut client: Client, lease: i64) -> Result<Vec<u8>, Error> {
     Ok(client.lock("job", Some(LockOptions::new().with_lease(lease))).await?.key().to_vec())
 }
 
@@ -85,4 +85,41 @@ async fn a_candidate_may_have_as_large_a_value_as_any_key() {
     client.campaign("large", vec![7; 4 << 20], 0).await.unwrap();
     let error = client.campaign("too large", vec![7; (4 << 20) + 1], 0).await.unwrap_err();
     assert!(error.to_string().contains("value is too large"), "{error}");
+}
+
+#[tokio::test]
+async fn a_repeated_call_writes_its_key_only_for_a_new_value() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let lease = client.lease_grant(600, None).await?.id();
+    let key = lock(client.clone(), lease).await?;
+    client.put(&*key, "holder", Some(PutOptions::new().with_lease(lease))).await?;
+    let mut reader = client.clone();
+    let mut assert_stored = async |value: &str, version| {
+        let found = reader.get(&*key, None).await.unwrap();
+        assert_eq!((found.kvs()[0].value_str().unwrap(), found.kvs()[0].version()), (value, version));
+    };
+    lock(client.clone(), lease).await?;
+    assert_stored("holder", 2).await;
+    client.campaign("job", "holder", lease).await?;
+    assert_stored("holder", 2).await;
+    client.campaign("job", "", lease).await?;
+    assert_stored("", 3).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_waiter_wakes_when_one_transaction_sends_the_holder_to_the_back() -> Result<(), Error> {
+    const ADD: i64 = 0x61_64_64;
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let held = lock(client.clone(), client.lease_grant(600, None).await?.id()).await?;
+    let waiter = tokio::spawn(lock(client.clone(), client.lease_grant(600, None).await?.id()));
+    await_waiters(&mut client, 2).await;
+    // By then it has seen who is ahead.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let add = TxnOp::put(&*held, "1", Some(PutOptions::new().with_lease(ADD).with_ignore_lease()));
+    client.txn(Txn::new().and_then([TxnOp::delete(&*held, None), add])).await?;
+    eventually(async || waiter.is_finished().then_some(()).ok_or("the first waiter sleeps on".into())).await;
+    waiter.await.unwrap().map(drop)
 }

@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::leases::connect;
+use crate::leases::locks::lock;
 use crate::support::fleet::{Fleet, eventually};
 
 /// Longer than a withdrawal waits for other calls to claim the key again.
@@ -40,12 +41,17 @@ impl Queue {
         Self { fleet, client, held: held.key().to_vec(), lease, key: format!("job/{lease:x}") }
     }
 
-    /// Returns once the call has put the key.
+    /// Returns once the call has joined. Only a new value shows that of a later call, so it is a `Campaign`.
     async fn call(&mut self, node: usize) -> Call {
         let version = self.version().await;
         let mut client = connect(self.fleet.nodes[node].client).await;
-        let options = Some(LockOptions::new().with_lease(self.lease));
-        let call = tokio::spawn(async move { Ok(client.lock("job", options).await?.key().to_vec()) });
+        let lease = self.lease;
+        let call = tokio::spawn(async move {
+            if version == 0 {
+                return lock(client, lease).await;
+            }
+            Ok(client.campaign("job", version.to_string(), lease).await?.leader().unwrap().key().to_vec())
+        });
         self.await_version(version + 1).await;
         call
     }
@@ -111,6 +117,19 @@ async fn a_late_withdrawal_leaves_the_key_of_a_holder() {
     queue.signal([1], Signal::SIGCONT);
     sleep(UNTIL_WITHDRAWN).await;
     assert_eq!(queue.version().await, 2, "the holder's key is gone");
+}
+
+#[tokio::test]
+async fn a_repeated_lock_claims_the_key_without_writing_it() {
+    let mut queue = Queue::new().await;
+    let given_up = queue.call(1).await;
+    queue.signal([1], Signal::SIGSTOP);
+    given_up.abort();
+    queue.unlock().await;
+    eventually(async || lock(queue.client.clone(), queue.lease).await.map_err(|it| it.to_string())).await;
+    queue.signal([1], Signal::SIGCONT);
+    sleep(UNTIL_WITHDRAWN).await;
+    assert_eq!(queue.version().await, 1, "the holder's key is gone, or was written again");
 }
 
 /// Go's mutex and election send such a transaction, and from then on look only at the keys ahead.

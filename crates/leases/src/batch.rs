@@ -32,6 +32,11 @@ impl Batch {
         Self { rows, bytes: BYTES_OF_PART }
     }
 
+    /// What is left of it for other rows, if this one fits.
+    pub fn after(self, row: &Entry) -> Option<Self> {
+        Some(Self { rows: self.rows.checked_sub(1)?, bytes: self.bytes.checked_sub(weight(row))? })
+    }
+
     /// Gives all the rows in `range` if they fit, and otherwise a part, which has at least one.
     pub async fn list(self, call: &Call<'_, impl Host>, mut range: KeyRange) -> Result<Page, Refusal> {
         let (mut entries, mut bytes) = (Vec::new(), 0);

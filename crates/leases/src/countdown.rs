@@ -85,6 +85,9 @@ impl Countdown {
     /// Whether enough time has passed to write it down. That is not done while a live holder would soon renew the lease
     /// anyway, or so late that it would get in the way of the lease's end.
     pub fn needs_checkpoint(&self, scanned_at: Timestamp, step: Duration, grace: Duration) -> bool {
+        if self.renewal.ttl.is_zero() {
+            return false;
+        }
         // Clients are told the remaining time by the age of the row, and a leap of the ring's time has spoilt that.
         if is_leap_ahead(scanned_at, self.renewal.written) {
             return self.tries == 0 && self.remaining >= step / 8;

@@ -12,12 +12,13 @@ use std::time::Duration;
 use futures_channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt};
-use torc_protocol::api::{LeaseId, Refusal};
+use torc_protocol::api::LeaseId;
 
 use crate::call::Call;
-use crate::ending::Size;
 use crate::host::Host;
 use crate::rows::Renewal;
+
+const LANES: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
@@ -25,18 +26,19 @@ enum Lane {
     FirstTry,
     Retry,
     Large,
+    LargeRetry,
 }
 
 impl Lane {
-    const ALL: [Self; 4] = [Self::Crowd, Self::FirstTry, Self::Retry, Self::Large];
+    const ALL: [Self; LANES] = [Self::Crowd, Self::FirstTry, Self::Retry, Self::Large, Self::LargeRetry];
 
-    /// How many attempts run at once, for how long, and on which leases.
-    fn rules(self) -> (usize, Duration, Size) {
+    /// How many attempts run at once, and for how long. One that has claimed a large lease takes longer.
+    fn rules(self) -> (usize, Duration) {
         match self {
-            Self::Crowd => (4, Duration::from_secs(2), Size::Small),
-            Self::FirstTry => (32, Duration::from_secs(2), Size::Small),
-            Self::Retry => (32, Duration::from_secs(10), Size::Small),
-            Self::Large => (8, Duration::from_secs(30), Size::Any),
+            Self::Crowd => (4, Duration::from_secs(2)),
+            Self::FirstTry => (32, Duration::from_secs(2)),
+            Self::Retry => (32, Duration::from_secs(10)),
+            Self::Large | Self::LargeRetry => (4, Duration::from_secs(10)),
         }
     }
 }
@@ -49,23 +51,22 @@ type Rank = (Reverse<u32>, u64);
 struct State {
     /// Those that wait or are being tried. Each is there only once, which bounds the lanes.
     pending: BTreeSet<LeaseId>,
-    waiting: [BTreeMap<Rank, Vec<Renewal>>; 4],
+    waiting: [BTreeMap<Rank, Vec<Renewal>>; LANES],
     arrivals: u64,
 }
 
 pub(crate) struct Due {
     state: Mutex<State>,
     /// Each lane is sent one message for each lease or group that waits in it.
-    arrivals: [UnboundedSender<()>; 4],
+    arrivals: Vec<UnboundedSender<()>>,
 }
 
-pub(crate) struct Arrivals([UnboundedReceiver<()>; 4]);
+pub(crate) struct Arrivals(Vec<UnboundedReceiver<()>>);
 
 impl Due {
     pub fn new() -> (Self, Arrivals) {
-        let [crowd, first, retry, large] = Lane::ALL.map(|_| mpsc::unbounded());
-        let due = Self { state: Mutex::default(), arrivals: [crowd.0, first.0, retry.0, large.0] };
-        (due, Arrivals([crowd.1, first.1, retry.1, large.1]))
+        let (arrivals, receivers) = Lane::ALL.iter().map(|_| mpsc::unbounded()).unzip();
+        (Self { state: Mutex::default(), arrivals }, Arrivals(receivers))
     }
 
     /// Returns false if the lease is pending already.
@@ -97,7 +98,7 @@ impl Due {
     async fn try_next(&self, host: &impl Host, lane: Lane) {
         let next = self.state().waiting[lane as usize].pop_last();
         let ((Reverse(earlier_tries), _), renewals) = next.expect("there is one message for each");
-        let (_, timeout, size) = lane.rules();
+        let (_, timeout) = lane.rules();
         let call = Call::new(host, timeout);
         if lane == Lane::Crowd {
             // Those that are left come due again, as closed leases or as ones that have been tried.
@@ -105,17 +106,14 @@ impl Due {
             return renewals.iter().for_each(|renewal| _ = self.state().pending.remove(&renewal.id));
         }
         let renewal = renewals[0];
-        let result = match lane {
-            // It was closed in the lane from which it came.
-            Lane::Large => call.delete_keys(renewal.id, size).await.map(drop),
-            _ => call.expire(renewal, size).await,
-        };
-        match result {
-            Err(Refusal::TooLarge) if lane != Lane::Large => {
-                self.enqueue(Lane::Large, renewals, earlier_tries)
-            }
-            _ => _ = self.state().pending.remove(&renewal.id),
+        if matches!(lane, Lane::Large | Lane::LargeRetry) {
+            _ = call.expire_large(renewal).await;
+        } else if call.expire(renewal).await == Ok(true) {
+            // If it was closed before it came due, somebody has failed to end it.
+            let lane = if renewal.ttl.is_zero() { Lane::LargeRetry } else { Lane::Large };
+            return self.enqueue(lane, renewals, earlier_tries);
         }
+        self.state().pending.remove(&renewal.id);
     }
 
     fn enqueue(&self, lane: Lane, renewals: Vec<Renewal>, earlier_tries: u32) {

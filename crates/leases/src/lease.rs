@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction};
 use torc_protocol::changes::is_leap_ahead;
-use torc_protocol::keys::{Key, KeyRange, prefix_range, successor};
+use torc_protocol::keys::{Key, KeyRange, prefix_range};
 use torc_protocol::reserved::LEASES;
 use torc_protocol::time::Timestamp;
 
 use crate::call::{Call, Error, pages};
 use crate::expiry::scan_after_leap;
 use crate::host::Host;
-use crate::rows::{Lease, Renewal, attached_key, is_unchanged};
+use crate::rows::{Lease, Renewal, attached_key, is_unchanged, span_of};
 
 const SHORTEST_TTL: Duration = Duration::from_secs(1);
 /// The same as etcd's, which is some 285 years.
@@ -110,7 +110,7 @@ impl<H: Host> Call<'_, H> {
     }
 
     /// A key that is dropped with its range leaves its attachment behind. Gives such rows, each with its timestamp.
-    async fn stale_attachments(
+    pub(crate) async fn stale_attachments(
         &self,
         id: LeaseId,
         attachments: &[Entry],
@@ -119,9 +119,11 @@ impl<H: Host> Call<'_, H> {
         let mut stale = Vec::new();
         for some in attachments.chunks(KEYS_PER_CHECK) {
             let keys = Vec::from_iter(some.iter().map(|attachment| attached_key(id, attachment)));
-            let rows = KeyRange::new(some[0].key.clone(), successor(&some[some.len() - 1].key));
-            let then =
-                [rows].into_iter().chain(keys.iter().map(|key| KeyRange::single(key))).map(read).collect();
+            let then = span_of(some)
+                .into_iter()
+                .chain(keys.iter().map(|key| KeyRange::single(key)))
+                .map(read)
+                .collect();
             let mut pages = pages(self.execute(Transaction { then, ..Transaction::default() }).await?);
             let rows = pages.next().unwrap_or_default().entries;
             let detached =

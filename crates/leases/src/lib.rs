@@ -11,6 +11,7 @@ mod due;
 mod ending;
 mod expiry;
 mod host;
+mod large;
 mod lease;
 mod named;
 mod reach;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use torc_protocol::api::{Condition, Entry, LeaseId, Operand, Operation, Relation};
-use torc_protocol::keys::{Key, KeyRange, Value};
+use torc_protocol::keys::{Key, KeyRange, Value, successor};
 use torc_protocol::reserved::RENEWALS;
 use torc_protocol::time::Timestamp;
 
@@ -100,6 +100,21 @@ impl Renewal {
     }
 }
 
+/// The [`Renewal`] of a lease that has ended. Whoever deletes many keys writes it again and again, as a claim on that work.
+#[derive(Clone, Copy)]
+pub(crate) struct Closed {
+    pub row: Renewal,
+    /// When the lease was closed.
+    pub at: Timestamp,
+    pub is_claimed: bool,
+}
+
+impl Closed {
+    pub fn from_entry(entry: &Entry) -> Self {
+        Self { row: Renewal::from_entry(entry), at: entry.created, is_claimed: entry.generation > 1 }
+    }
+}
+
 /// Holds if `key` was last written at `written`, or is absent if that is zero.
 pub(crate) fn is_unchanged(key: &Key, written: Timestamp) -> Condition {
     let operand = Operand::Modified(written.0.cast_signed());
@@ -110,16 +125,31 @@ pub(crate) fn delete(key: &Key) -> Operation {
     Operation::Delete { range: KeyRange::single(key) }
 }
 
+/// From the first of these sorted rows to the last.
+pub(crate) fn span_of(rows: &[Entry]) -> Option<KeyRange> {
+    Some(KeyRange::new(rows.first()?.key.clone(), successor(&rows.last()?.key)))
+}
+
 /// The key that an entry in the list of a lease's keys stands for.
 pub(crate) fn attached_key(id: LeaseId, attachment: &Entry) -> Key {
     Key::copy_from_slice(&attachment.key[id.attachments().start.len()..])
+}
+
+/// The same for those of the rows that are in that list.
+pub(crate) fn attached_keys(id: LeaseId, rows: &[Entry]) -> impl Iterator<Item = Key> {
+    let list = id.attachments();
+    rows.iter().filter(move |row| list.contains(&row.key)).map(move |row| attached_key(id, row))
+}
+
+pub(crate) fn is_attached(key: &Key, id: LeaseId) -> Condition {
+    Condition { range: KeyRange::single(key), relation: Relation::Equal, operand: Operand::Lease(id) }
 }
 
 fn id_in(key: &Key) -> LeaseId {
     LeaseId(i64::from_be_bytes(*key.last_chunk().expect("the key ends in an id")))
 }
 
-fn encode(record: &impl Serialize) -> Value {
+pub(crate) fn encode(record: &impl Serialize) -> Value {
     postcard::to_stdvec(record).expect("a row is plain data").into()
 }
 

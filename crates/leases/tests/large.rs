@@ -10,14 +10,14 @@ use torc_protocol::api::{
     Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction,
 };
 use torc_protocol::keys::{Key, Value};
-use torc_protocol::reserved::RENEWALS;
+use torc_protocol::reserved::{CLIENT_KEYS, RENEWALS};
 use torc_protocol::time::{Instant, Timestamp};
 
 const LEASE: LeaseId = LeaseId(1);
 const BYTES_PER_MICROSECOND: usize = 8;
 const MAX_COMMIT_BYTES: usize = 24 << 20;
 
-/// Has only the rows of one closed lease.
+/// Has only the rows of one closed lease, and a key for each attachment.
 struct SlowRing(Mutex<State>);
 
 struct State {
@@ -34,7 +34,7 @@ impl SlowRing {
         Self(Mutex::new(State { rows, now: Instant::default(), commits: 0 }))
     }
 
-    /// Any call that finds the lease closed deletes its keys. Returns the number of commits.
+    /// Any call that finds the lease closed deletes its keys. Returns the number of commits that have deleted any.
     fn end_lease(self) -> usize {
         let find = || Call::new(&self, Duration::from_secs(10)).find(LEASE).now_or_never().unwrap();
         assert!((0..20).any(|_| matches!(find(), Err(Error::NotFound { .. }))), "the lease never ends");
@@ -51,9 +51,11 @@ impl State {
         let value = Value::from_static(&[0, 0]);
         let entry = |key: &Key| {
             let (key, value) = (key.clone(), value.clone());
-            Entry { key, value, created, modified, generation: 1, lease: LeaseId::NONE }
+            Entry { key, value, created, modified, generation: 1, lease: LEASE }
         };
-        let mut rows = self.rows.iter().filter(|key| read.range.contains(key));
+        let attached = read.range.only_key().filter(|key| self.rows.contains(&LEASE.attachment(key)));
+        let rows = self.rows.range(read.range.start.clone()..).take_while(|key| read.range.contains(key));
+        let mut rows = rows.chain(attached);
         let entries = rows.by_ref().take(read.limit.unwrap_or(usize::MAX)).map(entry).collect();
         Page { entries, more: rows.next().is_some(), count: 0 }
     }
@@ -71,7 +73,7 @@ impl Host for SlowRing {
                     bytes += weigh(&page);
                     effects.push(Effect::Read(page));
                 }
-                Operation::Delete { range } => {
+                Operation::Delete { range } if !CLIENT_KEYS.covers(range) => {
                     let page = state.read(&Read::of(range.clone()));
                     // A commit reads and writes both the row and the key that it stands for.
                     bytes += 4 * weigh(&page);
@@ -88,7 +90,7 @@ impl Host for SlowRing {
         if !doomed.is_empty() && bytes > MAX_COMMIT_BYTES {
             return Err(Refusal::TooLarge);
         }
-        state.commits += usize::from(!doomed.is_empty());
+        state.commits += usize::from(doomed.iter().any(|row| LEASE.attachments().contains(&row.key)));
         doomed.iter().for_each(|entry| _ = state.rows.remove(&entry.key));
         Ok(Answer { timestamp: Timestamp(2), outcome: Outcome { conditions_held: true, effects } })
     }

@@ -18,6 +18,7 @@ mod gateways;
 mod holds;
 mod hot_values;
 mod large_commits;
+mod large_leases;
 mod late_appends;
 mod learning_readers;
 mod lease_moves;

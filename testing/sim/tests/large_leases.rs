@@ -1,0 +1,101 @@
+//! The end of a lease with many keys, or with many rows that drops have left behind.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torc_checker::Span;
+use torc_checker::leases::{Reply, Request};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const VIA: MachineId = MachineId(0);
+const TTL: Duration = Duration::from_secs(30);
+
+fn done(ring: &mut Scenario, request: Request) {
+    let reply = ring.lease_call(VIA, request, PROMISE);
+    assert!(matches!(reply, Reply::Done { .. }), "{reply:?}");
+}
+
+/// Its lease has the keys `a` and `b`, and so many of 500 bytes under `m`, which do not compress.
+fn ring_with_lease(keys: usize, keys_per_commit: usize) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+    ring.lease_settings.keys_per_commit = keys_per_commit;
+    for id in ring.machines() {
+        ring.kill(id);
+        ring.start(id);
+    }
+    ring.settle();
+    done(&mut ring, Request::Grant { lease: 1, seconds: TTL.as_secs() });
+    let mut random = fastrand::Rng::with_seed(1);
+    let long =
+        (0..keys).map(|_| String::from_iter("m".chars().chain((1..500).map(|_| random.alphanumeric()))));
+    for key in long.chain(["a".into(), "b".into()]) {
+        done(&mut ring, Request::Put { key, value: String::new(), lease: 1 });
+    }
+    done(&mut ring, Request::Renew { lease: 1 });
+    ring
+}
+
+fn short_keys(ring: &mut Scenario) -> Option<usize> {
+    match ring.lease_call(VIA, Request::Scan(Span::new("a", "c")), SECOND) {
+        Reply::Entries { entries, .. } => Some(entries.len()),
+        _ => None,
+    }
+}
+
+fn await_end(ring: &mut Scenario, limit: Duration) {
+    let deadline = ring.now() + limit;
+    while short_keys(ring) != Some(0) {
+        assert!(ring.now() < deadline, "the lease does not end");
+        ring.run_for(SECOND / 10);
+    }
+}
+
+/// A tenth of the most keys that go together, on a tenth of a donor's link.
+#[test]
+fn a_large_lease_ends_on_slow_links_in_about_one_try() {
+    for revokers in [0, 5] {
+        let mut ring = ring_with_lease(1000, 10_000);
+        ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
+        ring.run_for(TTL - SECOND);
+        let sent = |ring: &Scenario| ring.machines().iter().map(|&id| ring.bytes_on_line(id)).sum::<u64>();
+        let before = sent(&ring);
+        for via in 0..revokers {
+            drop(ring.submit_lease_call(MachineId(via), Request::Revoke { lease: 1 }, PROMISE));
+        }
+        await_end(&mut ring, 5 * SECOND);
+        let megabytes = (sent(&ring) - before) >> 20;
+        assert!(megabytes < 12, "the nodes have sent {megabytes} MiB");
+    }
+}
+
+#[test]
+fn another_node_takes_over_from_one_that_dies_while_it_deletes() {
+    let mut ring = ring_with_lease(300, 10_000);
+    let ender = MachineId(1);
+    ring.limit_line(ender, 1_000_000);
+    drop(ring.submit_lease_call(ender, Request::Revoke { lease: 1 }, 6 * PROMISE));
+    let closed_row = Request::Scan(Span::key(&format!("\0\0renewal/{}\x01", "\0".repeat(15))));
+    let is_claimed =
+        |reply| matches!(reply, Reply::Entries { entries, .. } if entries.iter().any(|row| row.version > 1));
+    assert!((0..10_000).any(|_| is_claimed(ring.lease_call(VIA, closed_row.clone(), SECOND))));
+    ring.kill(ender);
+    assert_eq!(short_keys(&mut ring), Some(2));
+    await_end(&mut ring, 6 * SECOND);
+}
+
+#[test]
+fn the_keys_that_a_drop_has_left_go_at_one_revision() {
+    let mut ring = ring_with_lease(50, 10);
+    for key in ["y", "z"] {
+        done(&mut ring, Request::Put { key: key.into(), value: String::new(), lease: 1 });
+    }
+    write(&mut ring, VIA, |_| drop_of(Span::new("m", "n")));
+    drop(ring.submit_lease_call(MachineId(1), Request::Revoke { lease: 1 }, PROMISE));
+    let counts = (0..1000).map(|_| match ring.lease_call(VIA, Request::Scan(Span::new("a", "~")), PROMISE) {
+        Reply::Entries { entries, .. } => entries.len(),
+        other => panic!("a scan gets {other:?}"),
+    });
+    assert_eq!(BTreeSet::from_iter(counts), [0, 4].into(), "the keys have gone in parts");
+}

@@ -75,7 +75,7 @@ impl<H: Host> Call<'_, H> {
         }
     }
 
-    /// After a failure it rests for as long as that took, so that others get their share of the links.
+    /// It rests longer after a long failure, so that others get their share of the links.
     async fn delete_patiently(&self, closed: Closed) -> Result<Option<Timestamp>, Refusal> {
         loop {
             let began = self.host.now();
@@ -84,7 +84,8 @@ impl<H: Host> Call<'_, H> {
                 self.delete_rows(closed, closed.row.id.receipts()).await?;
                 Ok(keys_deleted)
             };
-            let (result, rest) = (result.await, AFTER_FAILURE.max(self.host.now() - began));
+            let (result, rest) =
+                (result.await, (self.host.now() - began).clamp(AFTER_FAILURE, next_claim(closed)));
             if result.is_ok() || rest >= self.time_left() {
                 return result;
             }
@@ -97,8 +98,7 @@ impl<H: Host> Call<'_, H> {
         let (id, mut rows) = (closed.row.id, self.host.settings().keys_per_commit);
         let mut batch = Batch::whole(rows);
         let mut page = batch.list(self, left.clone()).await?;
-        if page.more && left == id.attachments() {
-            self.delete_stale_attachments(id).await?;
+        if page.more && left == id.attachments() && self.delete_stale_attachments(id).await? {
             page = batch.list(self, left.clone()).await?;
         }
         let (mut deleted, mut misses) = (None, 0);
@@ -151,8 +151,8 @@ impl<H: Host> Call<'_, H> {
         deletion
     }
 
-    /// The rows of dropped keys must not keep the other keys from going together. It stops once those are too many anyway.
-    async fn delete_stale_attachments(&self, id: LeaseId) -> Result<(), Refusal> {
+    /// The rows of dropped keys must not keep the other keys from going together. Returns false once those are too many anyway.
+    async fn delete_stale_attachments(&self, id: LeaseId) -> Result<bool, Refusal> {
         let rows = self.host.settings().keys_per_commit;
         let (mut left, mut room) = (id.attachments(), Batch::whole(rows));
         loop {
@@ -169,7 +169,7 @@ impl<H: Host> Call<'_, H> {
                 .filter(|row| stale.binary_search_by(|(key, _)| key.cmp(&row.key)).is_err());
             match (live.try_fold(room, Batch::after), page.entries.last()) {
                 (Some(rest), Some(last)) if page.more => (room, left.start) = (rest, successor(&last.key)),
-                _ => return Ok(()),
+                (rest, _) => return Ok(rest.is_some()),
             }
         }
     }

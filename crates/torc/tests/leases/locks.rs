@@ -110,7 +110,7 @@ async fn a_repeated_call_writes_its_key_only_for_a_new_value() -> Result<(), Err
 
 #[tokio::test]
 async fn a_waiter_wakes_when_one_transaction_sends_the_holder_to_the_back() -> Result<(), Error> {
-    const ADD: i64 = 0x61_64_64;
+    const ADD: i64 = 0x0061_6464;
     let ring = Ring::start(5);
     let mut client = connect(ring.endpoints[0]).await;
     let held = lock(client.clone(), client.lease_grant(600, None).await?.id()).await?;

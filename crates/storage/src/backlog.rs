@@ -87,7 +87,10 @@ impl Backlog {
     pub fn stall(&self, pause: Duration) -> bool {
         let mut state = self.state.lock();
         if !mem::replace(&mut state.is_stalled, true) {
-            tracing::error!("the disk has no room for a checkpoint; only reads and deletes go on");
+            tracing::error!(
+                "the disk has no room for a checkpoint; only reads and deletes go on. Another program takes all that is \
+                 freed, or root has filled the disk, so deletes give no room back: delete other files"
+            );
         }
         self.changed.notify_all();
         self.changed.wait_while_for(&mut state, |state| !state.is_closing, pause);

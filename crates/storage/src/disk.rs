@@ -111,11 +111,17 @@ struct ActiveFile {
 impl Disk {
     /// Also gives the caches, with all that the engine lacks, and the end of the WAL.
     pub fn open(folder: Folder, sizes: Sizes) -> Result<(Self, Vec<Cache>, Lsn), OpenError> {
-        let Recovered { engine, is_opening, lock, reserve, caches, replayed, wal, empty_ends } =
+        let Recovered { engine, is_opening, lock, reserve, caches, mut replayed, wal, empty_ends } =
             recovery::open(&folder, sizes)?;
-        let (sync_point, written) = (SyncPointFile::open(&folder.store())?, wal.start());
+        let (sync_point, written) = (SyncPointFile::open(&folder.store())?, wal.end());
         let tables = Arc::new(Tables::new((engine, lock), is_opening, reserve, empty_ends, sizes, folder)?);
         tables.measure(written)?;
+        // On a full disk the last file goes on, in a packed copy.
+        let logged = replayed.pop_if(|last| last.contents.start() == wal.start()).unwrap_or_else(|| {
+            let mut empty = Logged::default();
+            empty.contents.begin_at(written);
+            empty
+        });
         let is_piling_up = replayed.len() > MOST_UNFINISHED_FILES;
         Backlog::add(
             &tables,
@@ -124,14 +130,12 @@ impl Disk {
         if is_piling_up {
             tables.backlog.wait();
         }
-        let mut logged = Logged::default();
-        logged.contents.begin_at(written);
         let active = ActiveFile {
+            weight: (written - wal.start()) as usize,
             wal,
             sync_point,
             taken: Unwritten::default(),
             logged,
-            weight: 0,
             began_at: Instant::now(),
             old_at: draw_old_age(),
             reclaimer: Reclaimer::default(),
@@ -267,6 +271,9 @@ impl Disk {
         if (is_full || wants_checkpoint) && synced.end > synced.file_start {
             // This holds syncs back, and so the writers, when the engine cannot keep up.
             self.tables.backlog.wait();
+            if self.tables.backlog.is_stalled() {
+                return;
+            }
             // A sync that has to grow its file costs the disk several times as much.
             let is_well_used = synced.offset as usize >= 2 * self.full_size(false);
             self.or_stop("write", self.begin_next_file(active, is_busy || is_well_used && !wants_checkpoint));
@@ -299,18 +306,30 @@ impl Disk {
             let mut written = self.write_out(active);
             failures += 1;
             // The room that was made after the first failure has gone to another program, or there was none.
-            if failures > 1
-                && written.as_ref().is_err_and(OpenError::is_lack_of_room)
-                && self.tables.reserve.hand_file_to_wal(bytes)?
+            if written.as_ref().is_err_and(OpenError::is_lack_of_room)
+                && (failures > 1 || self.tables.reserve.was_contested())
+                && self.go_on_in_a_kept_file(active, bytes)?
             {
-                // The frame may be whole although its write has failed, and must not be in both files.
-                active.cut_off_unused()?;
-                active.wal.sync()?;
-                self.begin_next_file(active, false)?;
                 written = self.write_out(active);
             }
             written
         })
+    }
+
+    /// Returns whether the WAL now has room for so many bytes.
+    fn go_on_in_a_kept_file(&self, active: &mut ActiveFile, bytes: u64) -> Result<bool, OpenError> {
+        if let Some(packed) = self.tables.reserve.pack_wal_file(&active.logged.contents, bytes)? {
+            active.wal = packed;
+            return Ok(true);
+        }
+        let has_file = self.tables.reserve.hand_file_to_wal(bytes)?;
+        if has_file {
+            // The frame may be whole although its write has failed, and must not be in both files.
+            active.cut_off_unused()?;
+            active.wal.sync()?;
+            self.begin_next_file(active, false)?;
+        }
+        Ok(has_file)
     }
 
     /// Repeats a write of about so many bytes until there is room for it. Meanwhile the disk looks hung to the node, which
@@ -364,7 +383,7 @@ impl Disk {
     /// The file that ends must be synced.
     fn begin_next_file(&self, active: &mut ActiveFile, is_busy: bool) -> Result<(), OpenError> {
         let (start, end) = (active.wal.start(), active.wal.end());
-        active.wal = self.insist(0, || Ok(files::create(&self.folder().store(), end)?))?;
+        active.wal = self.insist(0, || self.tables.reserve.create_wal_file(&self.folder().store(), end))?;
         let mut next = Logged { contents: self.tables.backlog.take_spare_memory(), ..Logged::default() };
         next.contents.begin_at(end);
         let logged = mem::replace(&mut active.logged, next);
@@ -386,7 +405,8 @@ impl Drop for Disk {
     fn drop(&mut self) {
         let active = &mut *self.active.lock();
         mem::swap(&mut *self.unwritten.lock(), &mut active.taken);
-        if self.write_out(active).is_ok() {
+        // While checkpoints lack room, the next run might not get the unused blocks back.
+        if self.write_out(active).is_ok() && !self.tables.room().is_stalled {
             let _ = active.cut_off_unused();
         }
         self.tables.backlog.close();

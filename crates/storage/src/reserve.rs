@@ -14,7 +14,9 @@ use nix::fcntl::posix_fallocate;
 use nix::sys::statvfs::fstatvfs;
 use parking_lot::Mutex;
 use torc_protocol::room::{Room, Space};
+use torc_wal::{Contents, DirectFile, Lsn, Writer, files};
 
+use crate::folder::OpenError;
 use crate::wal_reserve::{self, WalReserve};
 
 pub const BALLAST_FILE: &str = "RESERVE";
@@ -38,6 +40,10 @@ const PROBE_BYTES: u64 = 16 << 10;
 const PROBE_TIME: Duration = Duration::from_millis(100);
 /// While checkpoints lack room, the last files that are kept for the WAL are for the marks of reads.
 const FILES_FOR_READS: usize = wal_reserve::FILES / 4;
+/// While checkpoints lack room, the WAL stays in memory too. Deletes stop when it has so many bytes.
+const MOST_PENDING: u64 = 256 * MIB;
+/// A checkpoint makes some files for each table, and their parity.
+const INODES_FOR_WORK: u64 = 64;
 /// A deleted row passes through the history, both indexes and a transaction record.
 const PASSING_FACTOR: u64 = 4;
 
@@ -70,7 +76,7 @@ pub struct Measurement {
     pub usable: u64,
     pub free: u64,
     pub total: u64,
-    /// Whether a checkpoint is waiting for room.
+    /// Whether a checkpoint is waiting for room, or would have to.
     pub is_stalled: bool,
     has_files_for_deletes: bool,
     /// About how much room the writes so far will give back by themselves.
@@ -136,6 +142,8 @@ struct Ballast {
     for_wal: WalReserve,
     /// When the first and the last of the probes were made that have failed in a row.
     failed_probes: Option<(Instant, Instant)>,
+    /// As of the last measurement.
+    has_lacked_inodes: bool,
 }
 
 /// Keeps the ballast from growing back into room that was made for some work.
@@ -151,7 +159,9 @@ impl Reserve {
     pub fn open(store: &Path) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(store.join(BALLAST_FILE))?;
         let (length, for_wal) = (file.metadata()?.len(), WalReserve::open(store));
-        Ok(Self(Ballast { length, file, lent: 0, for_wal, failed_probes: None }.into()))
+        Ok(Self(
+            Ballast { length, file, lent: 0, for_wal, failed_probes: None, has_lacked_inodes: false }.into(),
+        ))
     }
 
     /// The most that can be lent.
@@ -182,13 +192,23 @@ impl Reserve {
         Ok(is_taken)
     }
 
+    /// Whether the last probe has said so.
+    pub fn was_contested(&self) -> bool {
+        self.0.lock().failed_probes.is_some()
+    }
+
     pub fn has_free(&self, bytes: u64) -> io::Result<bool> {
         Ok(self.0.lock().lacking(bytes)? == 0)
     }
 
-    /// Keeps the ballast for when the other program has given up.
+    /// Keeps the ballast for when the other program has given up. Gives nothing either while the work would lack inodes.
     pub fn lend_unless_contested(&self, bytes: u64) -> io::Result<Option<Loan<'_>>> {
-        if !self.has_free(bytes)? && self.is_contested()? { Ok(None) } else { self.lend(bytes).map(Some) }
+        if !self.has_free(bytes)? && self.is_contested()? {
+            return Ok(None);
+        }
+        let loan = self.lend(bytes)?;
+        let lacks_inodes = self.0.lock().lacks_inodes()?;
+        Ok(Some(loan).filter(|_| !lacks_inodes))
     }
 
     /// Sees to it that so many bytes are free, as far as the ballast reaches.
@@ -209,17 +229,42 @@ impl Reserve {
         self.0.lock().for_wal.hand_over(bytes)
     }
 
+    pub fn pack_wal_file(&self, contents: &Contents, more: u64) -> io::Result<Option<Writer<DirectFile>>> {
+        self.0.lock().for_wal.pack(contents, more)
+    }
+
+    /// Takes one of the files that are kept for the WAL if no new one can be made.
+    pub fn create_wal_file(&self, store: &Path, start: Lsn) -> Result<Writer<DirectFile>, OpenError> {
+        match files::create(store, start).map_err(OpenError::from) {
+            Err(error) if error.is_lack_of_room() && self.hand_file_to_wal(1)? => {
+                Ok(files::create(store, start)?)
+            }
+            created => created,
+        }
+    }
+
     /// Also brings the ballast to the size that these holdings call for, as far as there is room.
     pub fn measure(&self, holdings: Holdings) -> io::Result<Measurement> {
         let ballast = &mut *self.0.lock();
         let (free, total) = ballast.free_and_total()?;
-        let has_files_for_deletes = ballast.for_wal.files_left() > FILES_FOR_READS;
+        let has_files_for_deletes =
+            ballast.for_wal.files_left() > FILES_FOR_READS && holdings.pending < MOST_PENDING;
+        let lacks_inodes = ballast.lacks_inodes()?;
+        if lacks_inodes && !ballast.has_lacked_inodes {
+            tracing::error!("the disk has hardly any free inodes; only reads and deletes go on");
+        }
+        ballast.has_lacked_inodes = lacks_inodes;
+        ballast.failed_probes.take_if(|_| free >= STEP);
         let measurement = Measurement {
             free,
             has_files_for_deletes,
+            is_stalled: lacks_inodes,
             ..Measurement::new(free + ballast.length, total, holdings)
         };
         let wanted = (holdings.ballast() + holdings.pending).min(MOST_BALLAST);
+        if !measurement.is_short() {
+            ballast.for_wal.shrink(holdings.wal_reserve());
+        }
         let unused = ballast.for_wal.grow(holdings.wal_reserve(), free.saturating_sub(ballast.lent + STEP));
         let growth = wanted.saturating_sub(ballast.length).min(unused);
         let step = if measurement.is_short() { PROBE_BYTES } else { STEP };
@@ -240,6 +285,13 @@ impl Ballast {
             return Ok((u64::MAX / 2, u64::MAX));
         }
         Ok((system.blocks_available() * system.fragment_size(), system.blocks() * system.fragment_size()))
+    }
+
+    /// Some file systems count none, and some make them from free blocks, which the ballast can supply.
+    fn lacks_inodes(&self) -> io::Result<bool> {
+        let system = fstatvfs(&self.file)?;
+        let has_blocks = system.blocks_available() * system.fragment_size() >= STEP;
+        Ok(system.files() > 0 && system.files_available() < INODES_FOR_WORK && has_blocks)
     }
 
     fn lacking(&self, bytes: u64) -> io::Result<u64> {
@@ -278,5 +330,17 @@ mod tests {
             assert_eq!(at(holdings.ballast()), Space::Scarce, "the ballast alone must allow deletes");
             assert_eq!(at(ENGINE_OVERHEAD), Space::Exhausted);
         }
+    }
+
+    #[test]
+    fn the_reserve_shrinks_with_the_store() {
+        let store = tempfile::tempdir().unwrap();
+        let reserve = Reserve::open(store.path()).unwrap();
+        let mib_after = |tables| {
+            reserve.measure(Holdings { tables, ..Holdings::default() }).unwrap();
+            let files = store.path().read_dir().unwrap();
+            files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / MIB
+        };
+        assert_eq!([0, 14 * MIB, 0].map(mib_after), [3, 20, 3]);
     }
 }

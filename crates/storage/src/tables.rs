@@ -131,7 +131,7 @@ impl Tables {
     pub fn measure(&self, wal_end: Lsn) -> io::Result<Measurement> {
         let pending = wal_end - self.checkpointed.load(Ordering::Acquire);
         let mut measurement = self.reserve.measure(Holdings { pending, ..*self.holdings.lock() })?;
-        measurement.is_stalled = self.backlog.is_stalled();
+        measurement.is_stalled |= self.backlog.is_stalled();
         *self.measured.lock() = (wal_end, measurement);
         Ok(measurement)
     }

@@ -1,17 +1,17 @@
 //! Room for the WAL that is never free, not even for a moment.
 //!
-//! A program that goes on writing to a full disk gets whatever the ballast gives up. So some small files are kept beside
-//! that, each of which can become a file of the WAL by being renamed.
+//! A program that goes on writing to a full disk gets whatever the ballast gives up, and so does ext4 once root has used
+//! the blocks that it keeps for root. So some small files are kept beside that, each of which can become a file of the WAL by
+//! being renamed. That needs no inode either.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use nix::fcntl::posix_fallocate;
-use torc_wal::{GROWTH_BYTES, files};
+use torc_wal::{Contents, DirectFile, GROWTH_BYTES, Writer, files};
 
 pub const PREFIX: &str = "RESERVE-";
-/// Each start uses one up, since no file is appended to after a restart.
 pub const FILES: usize = 8;
 
 pub struct WalReserve {
@@ -32,7 +32,7 @@ impl WalReserve {
 
     /// Grows towards `wanted` by at most `free`. Returns what is left of that.
     pub fn grow(&mut self, wanted: u64, mut free: u64) -> u64 {
-        let each = (wanted / FILES as u64 / GROWTH_BYTES) * GROWTH_BYTES;
+        let each = share_of(wanted);
         for number in 0..FILES {
             let lacking = each.saturating_sub(self.lengths[number]);
             if (1..=free).contains(&lacking) {
@@ -44,6 +44,28 @@ impl WalReserve {
             }
         }
         free
+    }
+
+    /// Gives back what is far more than `wanted`.
+    pub fn shrink(&mut self, wanted: u64) {
+        for number in 0..FILES {
+            if self.lengths[number] > 2 * share_of(wanted) {
+                _ = File::options()
+                    .write(true)
+                    .open(self.path(number))
+                    .map(|file| file.set_len(share_of(wanted)));
+                self.note_length(number);
+            }
+        }
+    }
+
+    /// See [`files::pack`]. It uses no file up, since the WAL's takes the place of the one that it has taken.
+    pub fn pack(&mut self, contents: &Contents, more: u64) -> io::Result<Option<Writer<DirectFile>>> {
+        let longest = (0..FILES).filter(|&it| self.lengths[it] > 0).max_by_key(|&it| self.lengths[it]);
+        let Some(number) = longest else { return Ok(None) };
+        let packed = files::pack(&self.store, contents, &self.path(number), more);
+        self.note_length(number);
+        packed
     }
 
     /// Leaves one of at least this length for the next file of the WAL to take, if there is one.
@@ -61,4 +83,8 @@ impl WalReserve {
     fn path(&self, number: usize) -> PathBuf {
         self.store.join(format!("{PREFIX}{number:06}"))
     }
+}
+
+fn share_of(wanted: u64) -> u64 {
+    wanted / FILES as u64 / GROWTH_BYTES * GROWTH_BYTES
 }

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+
 use crate::block_file::DirectFile;
 use crate::frame::Lsn;
 use crate::reader::Contents;
@@ -12,6 +14,10 @@ use crate::writer::Writer;
 
 const SPARE: &str = "changes.spare";
 const READ_AT_ONCE: usize = 256 << 10;
+/// To pack a file is worth its while if this fraction of the other stays free.
+const FREE_AFTER_PACKING_DIVISOR: u64 = 8;
+/// Entries are not compressed merely to find that they are far too long.
+const BEST_COMPRESSION: u64 = 8;
 
 pub fn path(folder: &Path, start: Lsn) -> PathBuf {
     folder.join(format!("changes-{start:016x}.log"))
@@ -38,6 +44,39 @@ pub fn create(folder: &Path, start: Lsn) -> io::Result<Writer<DirectFile>> {
     let (contents, name) = crate::side_by_side(|| file.sync_all(), || File::open(folder)?.sync_all())?;
     contents.and(name)?;
     Ok(Writer::new(DirectFile::new(file)?, start))
+}
+
+/// Gets back the padding of the last file, which holds `contents`, without taking a block or an inode from the file system.
+/// It writes them into `other` as one frame, and has the two files change names. Gives nothing if that would not leave room for
+/// `more` bytes, or the file system cannot do it.
+pub fn pack(
+    folder: &Path,
+    contents: &Contents,
+    other: &Path,
+    more: u64,
+) -> io::Result<Option<Writer<DirectFile>>> {
+    let file = File::options().write(true).open(other)?;
+    let (start, length) = (contents.start(), file.metadata()?.len());
+    if !(1..=BEST_COMPRESSION * length).contains(&(contents.end() - start)) {
+        return Ok(None);
+    }
+    let entries = contents.to_buffer();
+    if entries.frame(start)?.len() as u64 + more + length / FREE_AFTER_PACKING_DIVISOR > length {
+        return Ok(None);
+    }
+    // An earlier run may have ended just after an exchange. A power cut must not give `other` its place in the WAL back.
+    let names = File::open(folder)?;
+    names.sync_all()?;
+    let mut packed = Writer::new(DirectFile::new(file)?, start);
+    packed.write(&entries)?;
+    packed.sync()?;
+    match renameat2(AT_FDCWD, other, AT_FDCWD, &path(folder, start), RenameFlags::RENAME_EXCHANGE) {
+        Err(nix::Error::EINVAL) => return Ok(None),
+        exchanged => exchanged?,
+    }
+    // The former writer is of no use any more, so this must not pass for a failure that can be waited out.
+    names.sync_all().map_err(io::Error::other)?;
+    Ok(Some(packed))
 }
 
 pub fn read(folder: &Path, start: Lsn) -> io::Result<Contents> {

@@ -62,6 +62,10 @@ impl Contents {
         frame::entries(&self.entries)
     }
 
+    pub(crate) fn to_buffer(&self) -> EntryBuffer {
+        EntryBuffer(self.entries.clone())
+    }
+
     pub fn start(&self) -> Lsn {
         self.start
     }

@@ -34,7 +34,7 @@ mod as_root {
             for number in 0..nodes {
                 let disk = ring.fleet.folder().join(format!("disk{number}"));
                 fs::create_dir(&disk).unwrap();
-                run(&format!("mount -t tmpfs -o size=48m none {}", disk.display()));
+                run(&format!("mount -t tmpfs -o size=48m,nr_inodes=2000 none {}", disk.display()));
                 ring.disks.push(disk.clone());
                 ring.fleet.prepare();
                 // The log lies beside the link, and not on the small disk.
@@ -216,6 +216,51 @@ mod as_root {
         eventually(async || ring.call(&put("more", "value")).await).await;
         assert_eq!((ring.rows_in(1).await, ring.rows_in(2).await), (0, 16));
         ring.fleet.await_whole().await;
+    }
+
+    /// `take` gives what ends the taking. Every file beside the nodes' folders is then deleted.
+    async fn deletes_and_starts_go_on<Stop: FnOnce()>(take: impl FnOnce(&SmallDisks) -> Stop) {
+        let mut ring = SmallDisks::found(5).await;
+        for batch in 0..=9 {
+            let request = txn((0..=40).map(|row| put(key(batch, row), noise(100))));
+            eventually(async || ring.call(&request).await).await;
+        }
+        let stop = take(&ring);
+        ring.await_text("refuse all writes but deletes").await;
+        // These take more starts than the WAL has files, and more syncs than those have blocks.
+        for batch in 0..9 {
+            for row in 0..40 {
+                ring.delete(key(batch, row), Bytes::new()).await;
+            }
+            ring.fleet.kill(0..5).await;
+            (0..5).for_each(|number| ring.fleet.start(number));
+            assert_eq!((ring.rows_in(batch).await, ring.rows_in(batch + 1).await), (1, 41));
+        }
+        stop();
+        let files = ring.disks.iter().flat_map(|disk| disk.read_dir().unwrap()).map(|it| it.unwrap().path());
+        files.filter(|path| path.is_file()).for_each(|file| fs::remove_file(file).unwrap());
+        eventually(async || ring.call(&put("more", "value")).await).await;
+        assert_eq!((ring.rows_in(0).await, ring.rows_in(8).await, ring.rows_in(9).await), (1, 1, 41));
+        ring.fleet.await_whole().await;
+    }
+
+    /// To a node that is no different from ext4 after root has filled it.
+    #[tokio::test]
+    async fn hundreds_of_deletes_and_many_starts_go_on_without_a_free_block() {
+        deletes_and_starts_go_on(SmallDisks::keep_taking_every_byte).await;
+    }
+
+    #[tokio::test]
+    async fn so_they_do_without_a_free_inode() {
+        deletes_and_starts_go_on(|ring| {
+            for disk in &ring.disks {
+                (0..u32::MAX)
+                    .try_for_each(|number| fs::write(disk.join(number.to_string()), ""))
+                    .unwrap_err();
+            }
+            || ()
+        })
+        .await;
     }
 
     #[tokio::test]

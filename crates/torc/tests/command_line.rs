@@ -60,3 +60,10 @@ fn unusable_data_folders() {
     holder.lock().unwrap();
     assert_refused(dir.path(), line, "another process is using it");
 }
+
+#[test]
+fn up_starts_no_node_while_one_of_its_ports_is_taken() {
+    let (dir, base) = (tempfile::tempdir().unwrap(), crate::support::free_ports(10));
+    let _other_ring = TcpListener::bind(("127.0.0.1", base + 9)).unwrap();
+    assert_refused(dir.path(), &format!("up --data . --nodes 5 --base-port {base}"), "cannot listen");
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -65,6 +65,15 @@ impl Layout {
             client: address(2 * index),
             peer: address(2 * index + 1),
         })
+    }
+
+    /// Another ring may have some of the ports. New nodes would take it for their own, and be given its data.
+    pub fn check_ports(&self) -> Result<()> {
+        for address in self.places().flat_map(|place| [place.client, place.peer]) {
+            let advice = if self.founded { "" } else { "; give another --base-port" };
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}{advice}"))?;
+        }
+        Ok(())
     }
 
     /// Reserves the folder for this process until the returned file is dropped.

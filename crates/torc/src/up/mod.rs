@@ -62,6 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         "{replicas} replicas need at least {replicas} nodes; raise --nodes or lower --replicas"
     );
     let _claim = layout.claim()?;
+    layout.check_ports()?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
 
@@ -82,6 +83,9 @@ async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -
     eprintln!("Starting {} nodes in {}", layout.nodes, args.data.display());
     for (index, place) in layout.places().enumerate() {
         nodes.push(NodeProcess::spawn(place, &node_flags(args, layout, index))?);
+        if !layout.founded {
+            wait_until_it_listens(&mut nodes[0]).await?;
+        }
     }
 
     wait_until_healthy(nodes, &Caller::new(&admin)?).await?;
@@ -107,9 +111,24 @@ fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
         flags.extend(["--found".into(), format!("--replicas={}", args.replicas)]);
     } else {
         let others = layout.places().enumerate().filter(|(other, _)| *other != index);
-        flags.extend(others.take(SEEDS).map(|(_, seed)| format!("--join={}", seed.peer)));
+        flags.extend(
+            others
+                .take(if layout.founded { SEEDS } else { 1 })
+                .map(|(_, seed)| format!("--join={}", seed.peer)),
+        );
     }
     flags
+}
+
+/// A node makes its folder only once it has its ports. Until then, whoever answers there may be of another ring.
+async fn wait_until_it_listens(node: &mut NodeProcess) -> Result<()> {
+    while !torc_node::has_data(&node.place.data) {
+        if let Some(news) = node.obituary() {
+            bail!(news);
+        }
+        sleep(HEALTH_INTERVAL / 10).await;
+    }
+    Ok(())
 }
 
 /// A node that ends this early could not start, and the list of endpoints would never be true.

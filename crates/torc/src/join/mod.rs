@@ -101,13 +101,17 @@ pub async fn run(args: Args) -> Result<()> {
     let site = args.site.as_ref().or(invitation.site.as_ref()).context(flags::NO_SITE)?;
 
     let (kind, unit) = if args.gateway { ("gateway", "torc-gateway") } else { ("node", "torc") };
-    let layout = match &args.dir {
+    let mut layout = match &args.dir {
         Some(dir) => Layout::within(dir, args.gateway)?,
         None => {
             service::check(unit)?;
             Layout::of_the_system(args.gateway)
         }
     };
+    let earlier = if args.replace { earlier_settings(&layout.settings)? } else { toml::Table::new() };
+    if let Some(data) = earlier.get("data").and_then(toml::Value::as_str) {
+        layout.data = data.into();
+    }
     layout.check(&invitation, args.replace)?;
 
     let addresses = Addresses {
@@ -139,7 +143,7 @@ pub async fn run(args: Args) -> Result<()> {
         link_mbit: args.link_mbit,
     };
     let mut table = toml::Table::try_from(&settings)?;
-    let kept = settings_to_keep(&layout.settings, &table)?;
+    let kept = settings_to_keep(earlier, &table);
     table.extend(kept.clone());
     let text = format!(
         "# Written by `torc join`. Any flag of `torc {kind} --help` may be added, and takes effect at the next start.\n\n{table}"
@@ -179,14 +183,14 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+fn earlier_settings(file: &Path) -> Result<toml::Table> {
+    if file.exists() { torc_tls::files::read(file, |text| Ok(text.parse()?)) } else { Ok(toml::Table::new()) }
+}
+
 /// What an earlier join or a person has set, and this join does not. Addresses belong together, so none of them is kept.
-fn settings_to_keep(file: &Path, new: &toml::Table) -> Result<toml::Table> {
-    if !file.exists() {
-        return Ok(toml::Table::new());
-    }
-    let mut earlier: toml::Table = torc_tls::files::read(file, |text| Ok(text.parse()?))?;
+fn settings_to_keep(mut earlier: toml::Table, new: &toml::Table) -> toml::Table {
     earlier.retain(|name, _| !new.contains_key(name) && name != "advertise-client");
-    Ok(earlier)
+    earlier
 }
 
 /// A misspelt site would count as one of its own.

@@ -126,6 +126,17 @@ fn an_earlier_join_is_replaced_only_on_request_and_only_for_the_same_ring() {
     assert_refused(folder, &format!("{join} --replace"), "another ring");
 }
 
+#[test]
+fn a_data_folder_that_was_moved_by_hand_outlasts_a_replacement() {
+    let folder = invitations(&["alice --site north --join localhost:1"]);
+    let (folder, join) = (folder.path(), format!("{} alice.invitation", join_on_free_ports()));
+    let settings = || fs::read_to_string(folder.join("home/torc.toml")).unwrap();
+    succeed(&mut torc_in(folder, &join));
+    fs::write(folder.join("home/torc.toml"), settings().replace("home/data", "larger-disk")).unwrap();
+    succeed(&mut torc_in(folder, &format!("{join} --replace")));
+    assert!(settings().contains("larger-disk"), "{}", settings());
+}
+
 #[tokio::test]
 async fn a_node_takes_its_site_from_its_invitation_unless_it_is_given_one() {
     let mut fleet = Fleet::found_with_tls(5).await;

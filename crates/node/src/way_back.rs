@@ -13,7 +13,8 @@ use crate::driver::Handle;
 use crate::{Error, Settings, Surroundings};
 
 const PEERS: usize = 16;
-const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE_WITHOUT_RING: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct WayBack {
@@ -58,7 +59,7 @@ pub fn of(report: &Report) -> Vec<SocketAddr> {
 
 /// Notes new peers whenever that would double the live ones, so a calm ring writes nothing.
 pub async fn keep(node: Handle, surroundings: Arc<Surroundings>) {
-    let mut pause = SHORTEST_PAUSE;
+    let mut pause = FIRST_PAUSE;
     while let Some(snapshot) = node.inspect().await {
         let report = &snapshot.report;
         if let Some(ring) = report.ring_config.and_then(|config| config.ring) {
@@ -69,6 +70,8 @@ pub async fn keep(node: Handle, surroundings: Arc<Surroundings>) {
                 (known.ring, known.peers) = (Some(ring), of(report));
             }
             pause = LONGEST_PAUSE.min(pause * 2);
+        } else {
+            pause = LONGEST_PAUSE_WITHOUT_RING.min(pause * 17 / 16);
         }
         drop(snapshot);
         surroundings.save_in_background().await;

@@ -135,7 +135,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                     authority.revocations_file().display()
                 );
             } else {
-                tell_any(&authority, &endpoint).await?;
+                tell_all(&authority, &endpoint).await?;
             }
         }
         Action::List => {
@@ -159,15 +159,17 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
     Ok(())
 }
 
-async fn tell_any(authority: &Authority, nodes: &[String]) -> Result<()> {
+/// One is enough, but any of them may be cut off from the ring.
+async fn tell_all(authority: &Authority, nodes: &[String]) -> Result<()> {
     let mut failures = Vec::new();
     for node in nodes {
-        match tell(authority, node).await {
-            Ok(()) => return Ok(()),
-            Err(failure) => failures.push(failure),
-        }
+        failures.extend(tell(authority, node).await.err());
     }
-    Err(caller::all_of(failures).context("the ring does not know yet"))
+    if failures.len() == nodes.len() {
+        return Err(caller::all_of(failures).context("the ring does not know yet"));
+    }
+    failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
+    Ok(())
 }
 
 async fn tell(authority: &Authority, node: &str) -> Result<()> {

@@ -123,5 +123,10 @@ pub fn revocations(trust: Arc<Trust>) -> Router {
 
 async fn adopt(State(trust): State<Arc<Trust>>, pem: String) -> Result<(), (StatusCode, String)> {
     trust.adopt(&pem).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-    trust.store().await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
+    trust.store().await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
+    let tls = trust.tls();
+    if tls.revocations.contains(&tls.certificate) {
+        return Err((StatusCode::CONFLICT, "this node is revoked itself, so no other listens to it".into()));
+    }
+    Ok(())
 }

@@ -236,7 +236,8 @@ impl Trust {
             }
             tokio::select! {
                 _ = changes.changed() => self.store().await.unwrap_or_else(|error| tracing::warn!("{error:#}")),
-                () = sleep(LOOK_FOR_RENEWAL_EVERY) => {}
+                // A disk that was full may have room again.
+                () = sleep(LOOK_FOR_RENEWAL_EVERY) => drop(self.store().await),
             }
         }
     }

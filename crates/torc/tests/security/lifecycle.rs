@@ -174,3 +174,19 @@ async fn expiry_cuts_a_connection_and_a_bad_invitation_is_explained() {
     }
     await_hang_up(stay).await;
 }
+
+#[tokio::test]
+async fn a_revocation_gets_past_a_revoked_node_and_a_disk_that_fails_at_first() {
+    let fleet = Fleet::found_with_tls(6).await;
+    let stored = fleet[0].data.join("revoked.crl");
+    fs::create_dir(&stored).unwrap();
+    let said = fleet.authority(&format!("revoke node5 --endpoint {},{}", fleet[5].client, fleet[1].client));
+    assert!(said.contains("revoked"), "{said}");
+    fleet[0].await_log("cannot write").await;
+    fs::remove_dir(&stored).unwrap();
+    eventually(async || fs::read(&stored).map_err(|error| error.to_string())).await;
+
+    let line = format!("authority revoke --endpoint {}", fleet[5].client);
+    let output = crate::support::torc().current_dir(fleet.folder()).args(line.split(' ')).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the ring does not know yet"), "{output:?}");
+}

@@ -93,7 +93,7 @@ pub enum Fact {
         range: KeyRange,
         epoch: u64,
     },
-    /// It now claims to have every write above `from` and up to `to`, unless one up to `history_gc_ts` has replaced it.
+    /// It now claims to have every write above `from` and up to `to`, or a later one of its key, unless a drop up to `history_gc_ts` hides it.
     Resolved {
         range: KeyRange,
         from: Timestamp,

@@ -76,7 +76,7 @@ impl ResolvedTimestamps {
         let passed = self.writes.range((from.next(), Key::new())..(to.next(), Key::new()));
         for (at, key) in passed.filter(|(_, key)| range.contains(key)) {
             let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
-            if newest < Some(*at) && !self.is_replaced(key, *at, history_gc_ts) {
+            if newest < Some(*at) && !self.is_dropped(key, *at, history_gc_ts) {
                 return Err(format!(
                     "its resolved timestamp is {to:?}, but it lacks the write of {key:?} at {at:?}"
                 ));
@@ -97,12 +97,10 @@ impl ResolvedTimestamps {
     }
 
     /// Nobody may read such a version, and the copy's source may have collected it.
-    fn is_replaced(&self, key: &Key, at: Timestamp, history_gc_ts: Timestamp) -> bool {
+    fn is_dropped(&self, key: &Key, at: Timestamp, history_gc_ts: Timestamp) -> bool {
         let mut drops = self.drops.iter().chain(&self.inherited_drops);
-        let later = self.writes.range((at.next(), Key::new())..);
-        later.take_while(|(at, _)| *at <= history_gc_ts).any(|(_, written)| written == key)
-            || drops.any(|(dropped_at, range)| {
-                at < *dropped_at && *dropped_at <= history_gc_ts && range.contains(key)
-            })
+        drops.any(|(dropped_at, range)| {
+            at < *dropped_at && *dropped_at <= history_gc_ts && range.contains(key)
+        })
     }
 }

@@ -364,6 +364,30 @@ fn a_source_that_is_replaced_between_two_chunks_gives_no_resolved_ts() {
     assert_eq!(group.nodes[1].replica(0).watermarks.resolved_ts, Timestamp::ZERO);
 }
 
+/// A stale read names the resolved timestamp, so a copy must not stay at a version that was replaced before that.
+#[test]
+fn a_pull_of_a_time_that_the_source_has_collected_brings_the_later_versions() {
+    let mut group = Group::new(Rng::with_seed(0));
+    let mut times = Vec::new();
+    for value in ["first", "second", "third"] {
+        let version = Version { created: group.now, generation: 1, ..Version::tombstone(group.now) };
+        group.undelivered.push(Row { key: Key::from_static(b"a"), version, value: value.into() });
+        group.now.0 += 4 * SECOND;
+        group.deliver_all();
+        times.push(whole_buckets(group.now.previous()));
+        if value == "first" {
+            group.pull_everything(1, 0, 0);
+        }
+    }
+    group.raise_floors(0, 0, 0);
+    while group.nodes[0].collect_garbage(0) {}
+
+    group.nodes[1].copies[0].pull = Some((Ingest::recent(times[1]), 0, BTreeSet::new()));
+    while group.pull(1, 0) {}
+    assert!(group.nodes[1].replica(0).watermarks.resolved_ts >= times[1]);
+    assert_eq!(group.nodes[1].read(&Key::from_static(b"a"), group.now).unwrap().value, "third");
+}
+
 /// A merge can end the wipe after any of its steps.
 #[test]
 fn an_open_record_stays_in_memory_for_as_long_as_it_is_on_the_disk() {

@@ -271,13 +271,19 @@ impl Sweep {
         } else if !cx.io.planted(Bug::ChangesEndWithFirstPage) {
             self.note_rest(cx, piece, reached, stops_before);
         }
-        if self.bytes > cx.io.tuning.chunk_bytes * CHUNKS_PER_BATCH
+        self.cut_down_to(cx.io.tuning.chunk_bytes * CHUNKS_PER_BATCH);
+        Ok(())
+    }
+
+    /// Keeps the first transaction in any case. The largest rows may all be early ones, so one halving may not do.
+    fn cut_down_to(&mut self, bytes: usize) {
+        while self.bytes > bytes
             && let Some(&(middle, _)) = self.rows.keys().nth(self.rows.len() / 2)
             && let Some(&(first, _)) = self.rows.keys().next()
+            && first < self.until
         {
             self.end_at(middle.previous().max(first), Limit::Size);
         }
-        Ok(())
     }
 
     /// The piece has been read up to `reached`, for its keys below `stops_before`.
@@ -340,6 +346,7 @@ impl Sweep {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::LeaseId;
     use crate::types::Value;
     use crate::wire::Version;
 
@@ -356,5 +363,28 @@ mod tests {
             });
         }
         assert!(sweep.bytes_held() > rows * size_of::<Row>(), "only {} bytes count", sweep.bytes_held());
+    }
+
+    #[test]
+    fn a_sweep_keeps_to_its_bytes_although_the_large_rows_come_first() {
+        let mut sweep = Sweep::new(Instant(0), Vec::new(), Timestamp::ZERO, Timestamp::MAX, false, false);
+        for at in 1..1000 {
+            let value = vec![0; if at <= 10 { 10_000 } else { 0 }].into();
+            sweep.add(Row {
+                key: "key".into(),
+                version: Version {
+                    at: Timestamp(at),
+                    created: Timestamp(1),
+                    generation: at,
+                    lease: LeaseId::NONE,
+                    is_packed: false,
+                },
+                value,
+            });
+        }
+        for (bytes, until) in [(50_000, 3), (1, 1)] {
+            sweep.cut_down_to(bytes);
+            assert_eq!(sweep.until, Timestamp(until));
+        }
     }
 }

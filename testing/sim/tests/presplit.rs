@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torc_checker::{Outcome, Request};
 use torc_protocol::RequestId;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -196,4 +197,17 @@ fn the_spreading_goes_on_when_its_steward_and_other_nodes_crash() {
         job.spread_within(2 * MINUTE);
         job.assert_even();
     }
+}
+
+#[test]
+fn a_file_whose_copies_would_swamp_a_member_is_refused_at_once() {
+    let mut job = Job::new(Layout::even(5, 5), 60, 1);
+    job.spread_within(2 * MINUTE);
+    let mut noise = fastrand::Rng::with_seed(1);
+    let entry =
+        |index| (format!("load/{index:05}"), String::from_iter((0..60_000).map(|_| noise.alphanumeric())));
+    let call =
+        job.ring.submit(MachineId(0), 1, Request::load((0..60).map(entry).collect()).unwrap(), 2 * MINUTE);
+    job.ring.run_for(SECOND / 2);
+    assert!(matches!(job.ring.outcome(call), Some(Outcome::Refused)));
 }

@@ -23,6 +23,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const LARGE_VALUE: usize = 64 << 10;
 /// A member that a commit leaves without its bulk file fetches the rows one by one, which costs far more than to wait for it.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(40);
+/// A member keeps and logs the whole file for each of its segments. This is a third of its room for all files.
+const MAX_COPIES_BYTES: usize = 64 << 20;
 /// One behind a full link is often doubted for a moment.
 const AWAY_AFTER: Duration = Duration::from_secs(2);
 
@@ -62,6 +64,14 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
+    /// Whether some member of these `views` would get too many copies of the file in `whole`.
+    pub fn would_swamp<'a>(whole: &TxnPart, views: impl Iterator<Item = &'a View>) -> bool {
+        let Some(file) = whole.file() else { return false };
+        let mut bytes = BTreeMap::<NodeId, usize>::new();
+        views.flat_map(View::peers).for_each(|peer| *bytes.entry(peer.id).or_default() += file.bytes().len());
+        bytes.into_values().any(|bytes| bytes > MAX_COPIES_BYTES)
+    }
+
     /// Begins whichever uploads `whole` needs, and ends those of an earlier plan. Ready once every view is known.
     pub fn plan(&mut self, cx: &mut Context, whole: &TxnPart, deadline: Instant) -> Poll<()> {
         let is_large = whole.file().is_some()

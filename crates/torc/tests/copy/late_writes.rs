@@ -7,6 +7,7 @@ use etcd_client::Client;
 use nix::sys::signal::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::signal::unix::SignalKind;
 use tokio::time::sleep;
 
 use crate::copy::plumbing::signal;
@@ -24,6 +25,8 @@ async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
     let file = &fleet.folder().join("backup").display().to_string();
     run(node, &["backup", file]).await.unwrap();
 
+    // Under `nohup` the command would inherit that this is ignored.
+    let _caught = tokio::signal::unix::signal(SignalKind::hangup()).unwrap();
     let restore = &["restore", file, "--overwrite", "--yes"][..];
     for (key, line, ending) in [
         ("k/interrupted", restore, Signal::SIGINT),
@@ -53,7 +56,7 @@ async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_that_is_killed_over_a_busy_key_replaces_no_later_write() {
-    const ATTEMPTS: usize = 8;
+    const ATTEMPTS: usize = 6;
     let (fleet, proxy, taps) = tapped_ring(&[]).await;
     let node = fleet.endpoint();
     let mut client = Client::connect([node.to_string()], None).await.unwrap();

@@ -15,13 +15,18 @@ use crate::world::{Envelope, Fate, MachineId, World};
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const PROMISE: Duration = Duration::from_secs(10);
 
-pub const LOSING_NOTHING: Operator =
-    Operator { accepts: None, even_if_healthy: false, patience: Duration::from_secs(2) };
+pub const LOSING_NOTHING: Operator = Operator {
+    accepts: None,
+    trusts_old_disks: false,
+    even_if_healthy: false,
+    patience: Duration::from_secs(2),
+};
 pub const LOSING_RECENT_WRITES: Operator =
     Operator { accepts: Some(LossKind::RecentWrites), ..LOSING_NOTHING };
-pub const TRUSTING_OLD_DISKS: Operator = Operator { accepts: Some(LossKind::RefutedDisks), ..LOSING_NOTHING };
+pub const TRUSTING_OLD_DISKS: Operator = Operator { trusts_old_disks: true, ..LOSING_RECENT_WRITES };
 pub const LOSING_OLDER_DATA: Operator = Operator { accepts: Some(LossKind::OlderData), ..LOSING_NOTHING };
-pub const LOSING_EVERYTHING: Operator = Operator { accepts: Some(LossKind::Everything), ..LOSING_NOTHING };
+pub const LOSING_EVERYTHING: Operator =
+    Operator { accepts: Some(LossKind::Everything), ..TRUSTING_OLD_DISKS };
 
 pub fn put(key: &str, value: impl Into<String>) -> Step {
     Step::Put { key: key.into(), value: value.into(), previous: false }

@@ -3,6 +3,7 @@
 //! This is the operator's side, and has no I/O, so `torc recover` and the simulator drive the same [`Recovery`]. The
 //! nodes' side is in `node/eras.rs`, and the merge is a catch-up.
 
+mod descent;
 mod findings;
 #[cfg(feature = "invariants")]
 mod inspection;
@@ -14,11 +15,13 @@ mod recovery;
 mod seating;
 mod signer;
 
-pub use findings::{Forecast, Loss, LossKind, Obstacle};
+pub use findings::{Forecast, Obstacle};
 #[cfg(feature = "invariants")]
 pub use inspection::IssuedPlan;
 pub use recovery::{Options, Recovery, RecoveryOutcome, Stage, Step};
 
+pub use crate::types::coverage::Coverage;
 pub use crate::types::identity::Era;
+pub use crate::types::loss::{Distrust, Loss, LossKind};
 pub use crate::types::report::EraReport;
 pub use crate::wire::{Order, Response};

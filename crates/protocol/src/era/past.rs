@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use super::findings::{LossKind, Obstacle};
+use super::descent::{Descent, Line};
+use super::findings::Obstacle;
 use super::signer::{Held, Signers};
-use crate::types::{KeyRange, NodeId, Timestamp, base_to_reach};
+use crate::types::{Coverage, Distrust, KeyRange, LossKind, NodeId, Timestamp};
 use crate::wire::{Attendance, Epoch, Member, OldQuorum, Origin, Predecessor, View};
 
 #[derive(Debug, PartialEq)]
@@ -18,6 +19,10 @@ pub(super) struct Past<'a> {
     pub sources: Vec<Held<'a>>,
     pub quorum: OldQuorum,
     pub loss: Option<LossKind>,
+    /// Set only with a loss.
+    pub distrust: Option<Distrust>,
+    /// Whether the signers' pedigrees or cached views could change the verdict.
+    pub needs_details: bool,
 }
 
 /// What the signers show of one seat.
@@ -29,8 +34,8 @@ enum Seat {
     Empty,
     /// A disk that may have its past has not signed.
     Silent,
-    /// A disk that should have its past is an old copy.
-    Refuted,
+    /// A disk that should have its past may be an old copy.
+    Distrusted(Distrust),
 }
 
 impl<'a> Past<'a> {
@@ -42,12 +47,14 @@ impl<'a> Past<'a> {
         signers: &Signers,
     ) -> Result<Self, Obstacle> {
         let Some(top) = held.iter().max_by_key(|it| (it.holding.has_stake, it.holding.view.epoch)) else {
-            return Ok(Self::lossy(None, Vec::new(), LossKind::Everything));
+            return Ok(Self::lossy(None, Vec::new(), LossKind::Everything, Timestamp::ZERO));
         };
-        rule_out_rivals(range, held)?;
+        let line = Line::of(top, held);
+        line.rule_out_rivals(range)?;
         let view = &top.holding.view;
-        let sources = sources(held, top);
-        let evidence = Evidence { view, held, sources: &sources, heard, signers };
+        let sources = sources(&line, top);
+        let is_source = |it: Held| sources.contains(&it);
+        let evidence = Evidence { view, line: &line, held, sources: &sources, heard, signers };
         let seats = Vec::from_iter(view.members.iter().map(|member| evidence.seat(member)));
         let found = Vec::from_iter(seats.iter().filter_map(|seat| match *seat {
             Seat::Found(node) => Some(node),
@@ -56,9 +63,6 @@ impl<'a> Past<'a> {
         let empty = view.members.iter().zip(&seats).filter(|&(_, &seat)| seat == Seat::Empty);
         let voteless = Vec::from_iter(empty.map(|(member, _)| member.peer.id));
         let has_majority = found.len() + voteless.len() >= view.majority();
-        let kept_to = kept_to(&sources);
-        let lacks_older_data =
-            kept_to < base_to_reach(view.bases(), |arc| matches!(seats[arc], Seat::Found(_)));
         // Another line, or views that the signers have missed, may have had writes too.
         let knows_of_rival = |Held { holding, .. }: &Held| {
             holding.halted_by.is_some()
@@ -70,6 +74,9 @@ impl<'a> Past<'a> {
             && !held.iter().any(knows_of_rival);
         // A view that nobody has merged for has only what the last plan found.
         let unserved = view.old_quorum().filter(|_| has_majority && found.is_empty() && is_last);
+        // The group is known to have written up to here. The bases of an era's first view only say which copy was the best.
+        let base = unserved.map_or(view.highest_base(), |old| old.base);
+        let lacks_older_data = kept_to(&sources) < base || line.with(Descent::GivenUp).any(is_source);
 
         let quorum = match unserved {
             Some(old) => {
@@ -77,98 +84,110 @@ impl<'a> Past<'a> {
                 left.speakers.retain(|&node| sources.iter().any(|it| it.node() == node));
                 left.voteless.retain(|node| signers.contains_key(node) && !left.speakers.is_empty());
                 let seats = left.speakers.len() + left.voteless.len();
-                (seats >= usize::from(old.needed) && kept_to >= old.base).then_some(left)
+                (seats >= usize::from(old.needed)).then_some(left)
             }
-            None if has_majority && is_last && !found.is_empty() && !lacks_older_data => Some(OldQuorum {
+            None if has_majority && is_last && !found.is_empty() => Some(OldQuorum {
                 needed: view.majority() as u8,
                 speakers: found.clone(),
                 voteless,
-                base: view.bases().map(|(_, base)| base).max().unwrap_or_default().min(kept_to),
+                base: base.min(best_resolved_ts(&sources)),
             }),
             None => None,
         };
-        if let Some(quorum) = quorum {
-            return Ok(Self { view: Some(view), sources, quorum, loss: None });
+        if let Some(quorum) = quorum.filter(|_| !lacks_older_data) {
+            let needs_details = line.with(Descent::Unknown).next().is_some();
+            return Ok(Self { view: Some(view), sources, quorum, loss: None, distrust: None, needs_details });
         }
+        let distrust = seats.iter().filter_map(|seat| match *seat {
+            Seat::Distrusted(distrust) => Some(distrust),
+            _ => None,
+        });
+        let distrust = distrust.max();
+        // Old disks and rival groups are owned to in other ways, and an earlier plan has judged the copies of an unserved view.
+        let may_be_former =
+            distrust.is_none() && !has_majority && held.iter().all(|it| it.holding.halted_by.is_none());
         let kind = if sources.is_empty() {
             LossKind::Everything
-        } else if unserved.map_or(lacks_older_data, |old| kept_to < old.base) {
+        } else if lacks_older_data || may_be_former && have_been_left_behind(&sources, range, top, signers) {
             LossKind::OlderData
-        } else if seats.contains(&Seat::Refuted) {
-            LossKind::RefutedDisks
         } else {
             LossKind::RecentWrites
         };
-        Ok(Self::lossy(Some(view), sources, kind))
+        Ok(Self { distrust, ..Self::lossy(Some(view), sources, kind, base) })
     }
 
-    fn lossy(view: Option<&'a Arc<View>>, sources: Vec<Held<'a>>, kind: LossKind) -> Self {
+    fn lossy(view: Option<&'a Arc<View>>, sources: Vec<Held<'a>>, kind: LossKind, base: Timestamp) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
-        let quorum =
-            OldQuorum { needed: speakers.len() as u8, speakers, voteless: Vec::new(), base: Timestamp::ZERO };
-        Self { view, sources, quorum, loss: Some(kind) }
+        let base = base.min(best_resolved_ts(&sources));
+        let quorum = OldQuorum { needed: speakers.len() as u8, speakers, voteless: Vec::new(), base };
+        Self { view, sources, quorum, loss: Some(kind), distrust: None, needs_details: view.is_some() }
     }
 }
 
-/// The best of the copies has every write up to this, and so will every full member once it has merged.
+/// The copies have every write up to this between them.
 pub(super) fn kept_to(sources: &[Held]) -> Timestamp {
-    sources.iter().map(|it| it.holding.resolved_ts).max().unwrap_or_default()
+    Coverage::kept_to(sources.iter().map(|it| it.holding.coverage))
 }
 
-/// To merge the copies of two lines, or to wipe those of one, would be to choose unasked.
-fn rule_out_rivals(range: &KeyRange, held: &[Held]) -> Result<(), Obstacle> {
-    let staked = || held.iter().filter(|it| it.holding.has_stake);
-    let is_rival = |one: &Held, other: &Held| {
-        let (ours, theirs) = (one.holding, &other.holding.view);
-        let is_in_line = |view: &Arc<View>| theirs.id() == view.id() || theirs.follows(view);
-        one.signer.era == other.signer.era
-            && (ours.view.contradicts(theirs)
-                || ours.halted_by.as_ref().is_some_and(is_in_line)
-                || ours.is_outlived && theirs.epoch > ours.view.epoch)
-    };
-    for one in staked() {
-        if let Some(other) = staked().find(|other| is_rival(one, other)) {
-            let opposing = |side: &Held| {
-                let rivals = staked().filter(|it| is_rival(side, it) || is_rival(it, side));
-                Vec::from_iter(rivals.map(|it| it.signer.peer))
-            };
-            return Err(Obstacle::TwoLines {
-                range: range.clone().into(),
-                sides: [opposing(other), opposing(one)],
-            });
-        }
-    }
-    Ok(())
+/// Every full member will have resolved this once it has merged.
+pub(super) fn best_resolved_ts(sources: &[Held]) -> Timestamp {
+    Coverage::kept_to(sources.iter().map(|it| it.holding.coverage).filter(|it| it.is_full()))
 }
 
-/// The whole copies of the nodes that the view names, and any one other that reaches further.
-fn sources<'a>(held: &[Held<'a>], top: &Held) -> Vec<Held<'a>> {
+/// Whether the group may have gone on for long without any of these copies.
+fn have_been_left_behind(sources: &[Held], range: &KeyRange, top: &Held, signers: &Signers) -> bool {
+    let view = &top.holding.view;
+    let cached =
+        signers.values().filter(|it| it.era == top.signer.era).flat_map(|it| &it.inventory.cached_views);
+    let later =
+        cached.filter(|it| it.epoch > view.epoch && it.range.overlaps(range) && !it.contradicts(view));
+    let is_replaced = |copy: &Held| later.clone().any(|it| !it.mentions(copy.node()));
+    sources.iter().all(|it| it.holding.has_been_away || !view.mentions(it.node()) || is_replaced(it))
+        || later.clone().any(|it| it.highest_base() > kept_to(sources))
+}
+
+/// The copies of the nodes that the view names, and any one other that reaches further.
+fn sources<'a>(line: &Line<'a>, top: &Held) -> Vec<Held<'a>> {
     let view = &top.holding.view;
     // A copy that the last plan would have wiped may have heard what its era has since decided otherwise.
-    let is_usable = |it: &&Held| {
-        it.holding.is_whole
-            && !it.holding.view.contradicts(view)
-            && (it.signer.era >= top.signer.era || view.merges_copy_of(it.node()))
+    let is_usable = |it: &Held| {
+        it.holding.coverage.is_copy() && (it.signer.era >= top.signer.era || view.merges_copy_of(it.node()))
     };
+    let resolved_ts = |it: &Held| it.holding.coverage.resolved_ts();
     let (mut sources, others): (Vec<_>, Vec<_>) =
-        held.iter().filter(is_usable).copied().partition(|it| view.mentions(it.node()));
-    let best = others.into_iter().max_by_key(|it| it.holding.resolved_ts);
-    let reach = sources.iter().map(|it| it.holding.resolved_ts).max();
+        line.with(Descent::Shown).filter(is_usable).partition(|it| view.mentions(it.node()));
+    let reach = sources.iter().filter_map(resolved_ts).max();
     // Such a copy comes and goes with every move of a seat, and adds nothing while a majority of the members has signed.
-    if sources.iter().filter(|it| view.arc_of(it.node()).is_some() && !it.holding.is_thin).count()
+    if sources.iter().filter(|it| view.arc_of(it.node()).is_some() && it.holding.coverage.is_full()).count()
         < view.majority()
     {
-        sources.extend(best.filter(|it| Some(it.holding.resolved_ts) > reach));
+        sources.extend(others.into_iter().max_by_key(resolved_ts).filter(|it| resolved_ts(it) > reach));
+    }
+    // One full copy cannot disagree with thin ones, which claim nothing, and it may be the last.
+    for descent in [Descent::Unknown, Descent::GivenUp] {
+        if sources.iter().all(|it| it.holding.coverage.is_thin()) {
+            let full = line.with(descent).filter(|it| is_usable(it) && it.holding.coverage.is_full());
+            sources.extend(full.max_by_key(resolved_ts));
+        }
+    }
+    // A thin learner is empty until it has pulled from the others.
+    let is_begun_afresh = |it: &Held| {
+        it.holding.coverage.is_thin() && it.holding.replica_id.is_none() && !view.merges_copy_of(it.node())
+    };
+    if sources.iter().all(is_begun_afresh) {
+        sources.clear();
     }
     // A copy that has missed deletions whose tombstones are gone would bring those keys back.
-    let collected = sources.iter().map(|it| it.holding.tombstone_gc_ts.min(it.holding.cursor)).max();
-    sources.retain(|it| Some(it.holding.cursor) >= collected);
+    let cursor = |it: &Held| it.holding.coverage.cursor();
+    let collected = sources.iter().filter_map(|it| cursor(it).min(Some(it.holding.tombstone_gc_ts))).max();
+    sources.retain(|it| cursor(it) >= collected);
     sources
 }
 
 /// What the seats of a view are judged by.
 struct Evidence<'a> {
     view: &'a View,
+    line: &'a Line<'a>,
     held: &'a [Held<'a>],
     sources: &'a [Held<'a>],
     heard: &'a [(NodeId, Epoch)],
@@ -177,7 +196,7 @@ struct Evidence<'a> {
 
 impl Evidence<'_> {
     fn seat(&self, member: &Member) -> Seat {
-        let &Self { view, held, sources, heard, signers } = self;
+        let &Self { view, line, held, sources, heard, signers } = self;
         // A ring may be moved as a whole, but one copied disk among originals may be a backup.
         let is_copied = |it: &Member| {
             signers.get(&it.peer.id).is_none_or(|signer| signer.is_copied_since(it.incarnation))
@@ -185,6 +204,10 @@ impl Evidence<'_> {
         let is_moved_whole = view.members.iter().all(is_copied);
         // It has not voted. But if it counted without signing, it would count on both sides of a cut.
         if member.is_lost() && !signers.contains_key(&member.peer.id) {
+            return Seat::Silent;
+        }
+        // In disk format 10 these are the members that were given up, and the view does not rest on them.
+        if member.is_lost() && !member.predecessors().is_empty() {
             return Seat::Silent;
         }
         if member.attendance == Attendance::Vacant && held.iter().any(|it| it.holding.has_accepted_newcomer) {
@@ -203,13 +226,20 @@ impl Evidence<'_> {
             let signature = signer.inventory.summary.signature_of(peer.id).filter(|_| heir && has_installed);
             let first_run = copy.map_or(signature.map(|it| it.sealed_in), |it| it.holding.caught_up_in);
             let mut runs = [incarnation].into_iter().chain(first_run);
-            if runs.any(|run| !signer.speaks_for(run) || signer.is_copied_since(run) && !is_moved_whole) {
-                return Seat::Refuted;
+            if signer.is_refuted {
+                return Seat::Distrusted(Distrust::Objection);
+            } else if runs.clone().any(|run| !signer.has_run(run)) {
+                return Seat::Distrusted(Distrust::OlderThanSeat);
+            } else if runs.any(|run| signer.is_copied_since(run)) && !is_moved_whole {
+                return Seat::Distrusted(Distrust::Copied);
             }
             let has_moved_on = heard.iter().any(|&(node, epoch)| node == peer.id && epoch > view.epoch);
             match copy {
+                Some(copy) if line.with(Descent::Shown).all(|it| it != *copy) => return Seat::Silent,
                 Some(copy) if sources.contains(copy) => return Seat::Found(peer.id),
-                Some(copy) if copy.holding.is_whole => return Seat::Refuted,
+                Some(copy) if copy.holding.coverage.is_copy() => {
+                    return Seat::Distrusted(Distrust::OlderThanSeat);
+                }
                 // It has voted, or may have let go of a copy with which it had.
                 _ if copy.is_some() || has_moved_on => return Seat::Silent,
                 // An earlier run may have voted, and a witness's objection ends once the next has been seated.
@@ -220,7 +250,7 @@ impl Evidence<'_> {
         }
         match member.origin {
             _ if member.vacant_until.is_some() => Seat::Empty,
-            Origin::Established => Seat::Refuted,
+            Origin::Established => Seat::Distrusted(Distrust::OlderThanSeat),
             Origin::Relieves { is_excused: false, .. } => Seat::Silent,
             _ => Seat::Empty,
         }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::findings::{Loss, Obstacle};
+use super::findings::Obstacle;
 use super::past::{Past, kept_to};
 use super::seating::Seating;
 use super::signer::{Held, Signers};
 use crate::replica::whole_buckets;
-use crate::types::{End, Era, Key, KeyRange, LEAP, Location, NodeId, Peer, Timestamp};
+use crate::types::{End, Era, Key, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
 use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, Signature, View};
 
 #[derive(Debug)]
@@ -20,6 +20,12 @@ pub(super) struct EraPlan {
     pub losses: Vec<Loss>,
     /// The members and witnesses that have not signed.
     pub silent: Vec<(Peer, Location)>,
+    /// Those of them that have a seat or a copy.
+    pub put_out: BTreeSet<NodeId>,
+    /// The signers' time, before any leap.
+    pub clock: Timestamp,
+    /// The plan holds only if the inventories have the details of these ranges.
+    pub needs_details: Vec<KeyRange>,
 }
 
 /// Keys that will be one segment. No source has a border within them.
@@ -89,14 +95,22 @@ impl EraPlan {
             began_at: assignments.iter().map(|it| it.view.ancestry.given_up_at).fold(clock, Ord::max),
             later_epochs: pieces.iter().flat_map(|it| it.later_epochs.iter().cloned()).collect(),
         });
+        let named = pieces.iter().filter_map(|it| it.past.view).flat_map(|view| view.mentioned());
+        let put_out = named.filter(|node| !signers.contains_key(node)).collect();
+        let needs_details =
+            pieces.iter().filter(|it| it.past.needs_details).map(|it| it.range.clone()).collect();
         let losses = pieces.into_iter().filter_map(|PlannedRange { range, past, .. }| {
-            Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources) })
+            Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources), distrust: past.distrust })
         });
-        Ok(Self { summary, assignments, losses: losses.collect(), silent: silent.into_values().collect() })
+        let (losses, silent) = (losses.collect(), silent.into_values().collect());
+        Ok(Self { summary, assignments, losses, silent, put_out, clock, needs_details })
     }
 
-    pub fn shares(&self) -> BTreeMap<NodeId, Share> {
-        let empty = || Share { summary: self.summary.clone(), assignments: Vec::new() };
+    /// `losses` are this plan's, and those of the unfinished ones that it builds on.
+    pub fn shares(&self, losses: &[Loss]) -> BTreeMap<NodeId, Share> {
+        let losses = Arc::<[Loss]>::from(losses);
+        let empty =
+            || Share { summary: self.summary.clone(), assignments: Vec::new(), losses: losses.clone() };
         let mut shares = BTreeMap::from_iter(self.summary.signatures.iter().map(|it| (it.node, empty())));
         for assignment in &self.assignments {
             for node in assignment.view.mentioned() {
@@ -168,10 +182,11 @@ fn overlapping(starts: &[Key], range: &KeyRange) -> Range<usize> {
 }
 
 fn silent(signers: &Signers, pieces: &[PlannedRange]) -> BTreeMap<NodeId, (Peer, Location)> {
-    let stays =
-        pieces.iter().filter_map(|it| it.past.view).flat_map(|view| &view.members).flat_map(|it| it.stays());
+    let members = pieces.iter().filter_map(|it| it.past.view).flat_map(|view| &view.members);
+    let stays = members.clone().flat_map(|it| it.stays()).map(|stay| (stay.peer, stay.location));
+    let holders = members.flat_map(|it| &it.thin).map(|thin| (thin.holder, thin.holder_location.clone()));
     let witnesses = signers.values().flat_map(|it| it.inventory.witnesses.iter().cloned());
-    let named = witnesses.chain(stays.map(|stay| (stay.peer, stay.location)));
+    let named = witnesses.chain(holders).chain(stays);
     named.filter(|(peer, _)| !signers.contains_key(&peer.id)).map(|it| (it.0.id, it)).collect()
 }
 

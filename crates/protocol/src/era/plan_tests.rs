@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use super::findings::{LossKind, Obstacle};
+use super::findings::Obstacle;
 use super::plan::EraPlan;
 use super::signer::signers;
-use crate::types::{Era, Incarnation, KeyRange, LEAP, Location, NodeId, Peer, ReplicaId, Timestamp};
+use crate::types::{
+    Coverage, Distrust, Era, Incarnation, KeyRange, LEAP, Location, LossKind, NodeId, Peer, ReplicaId,
+    Timestamp,
+};
 use crate::wire::{
-    DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone, Origin, PlanSummary, Response,
-    TxnId, View,
+    Ancestor, DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone, Origin, Pedigree,
+    PlanSummary, Response, TxnId, View,
 };
 
 const RUN: Incarnation = Incarnation(1);
@@ -47,6 +50,7 @@ fn first_view() -> View {
 /// Node 9 has taken the seat of node 0.
 fn relieved(base: Option<u64>) -> View {
     let mut view = view(KeyRange::ALL, 8, [9, 1, 2, 3, 4]);
+    view.ancestry.descend(ancestor(&first_view(), false));
     let predecessors = vec![member(0).as_predecessor()];
     view.members[0].origin =
         Origin::Relieves { predecessors, evicted: true, has_gap: false, is_excused: false };
@@ -68,6 +72,7 @@ impl Disks {
 
     fn inventory(&mut self, node: u64) -> &mut Inventory {
         let (summary, witnessed, witnesses, contacts, holdings, records, intents) = Default::default();
+        let (cached_views, losses) = Default::default();
         let inventory = Inventory {
             incarnation: RUN,
             location: Location::default(),
@@ -82,6 +87,8 @@ impl Disks {
             holdings,
             records,
             intents,
+            cached_views,
+            losses,
         };
         let seal = Era { number: 1, nonce: 1 };
         let response = Response {
@@ -105,18 +112,18 @@ impl Disks {
             range: view.range.clone(),
             view: Arc::new(view.clone()),
             has_stake: true,
-            is_whole: true,
-            is_thin: false,
+            coverage: full(50),
+            has_been_away: false,
             lacks_history: false,
             replica_id: Some(member(node).replica_id),
             caught_up_in: Some(RUN),
-            resolved_ts: Timestamp(50),
             tombstone_gc_ts: Timestamp(10),
-            cursor: Timestamp(50),
             halted_by: None,
             outranked_by: None,
             is_outlived: false,
             has_accepted_newcomer: false,
+            pedigree: None,
+            has_whole_pedigree: false,
         });
         holdings.last_mut().unwrap()
     }
@@ -136,7 +143,7 @@ impl Disks {
 
     fn try_plan(&self) -> Result<EraPlan, Obstacle> {
         let era = Era { number: self.1.era.number + 1, nonce: 1 };
-        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values()), &self.1), 5)
+        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values()), &self.1, false), 5)
     }
 
     fn plan(&self) -> EraPlan {
@@ -153,6 +160,10 @@ impl Disks {
         plan.losses.iter().map(|loss| loss.kind).max()
     }
 
+    fn distrust(&self) -> Option<Distrust> {
+        self.plan().losses.iter().filter_map(|loss| loss.distrust).max()
+    }
+
     /// As they are once the nodes that `installs` picks have installed a plan of one segment.
     fn installed(mut self, installs: impl Fn(u64) -> bool) -> Self {
         let plan = self.plan();
@@ -161,8 +172,8 @@ impl Disks {
             let was_empty = self.inventory(node).holdings.is_empty();
             if view.mentions(NodeId(node)) {
                 let copy = if was_empty { self.hold(node, view) } else { self.copy(node) };
-                (copy.view, copy.replica_id, copy.caught_up_in, copy.is_whole) =
-                    (view.clone(), None, None, !was_empty);
+                (copy.view, copy.replica_id, copy.caught_up_in) = (view.clone(), None, None);
+                copy.coverage = if was_empty { Coverage::Nothing } else { copy.coverage };
             }
             let inventory = self.inventory(node);
             (inventory.clock, inventory.summary) = (plan.summary.began_at, plan.summary.clone());
@@ -181,17 +192,30 @@ impl Disks {
     }
 }
 
+fn full(resolved_ts: u64) -> Coverage {
+    Coverage::Full { resolved_ts: Timestamp(resolved_ts) }
+}
+
+fn thin(base: u64, cursor: u64) -> Coverage {
+    Coverage::Thin { base: Timestamp(base), cursor: Timestamp(cursor) }
+}
+
 fn make_thin(copy: &mut Holding) {
-    (copy.is_thin, copy.resolved_ts, copy.tombstone_gc_ts) = (true, Timestamp::ZERO, Timestamp::ZERO);
+    (copy.coverage, copy.tombstone_gc_ts) = (thin(copy.view.highest_base().0, 70), Timestamp::ZERO);
+}
+
+fn ancestor(view: &View, was_given_up: bool) -> Ancestor {
+    Ancestor { id: view.id(), was_given_up, promisers: Default::default() }
+}
+
+fn objection(disks: &mut Disks) {
+    disks.inventory(20).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })]
 }
 
 #[test]
 fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
     use LossKind::*;
     let of = |nodes: &[u64]| Disks::of(&first_view(), nodes);
-    let objection = |disks: &mut Disks| {
-        disks.inventory(20).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })]
-    };
     let learner = |disks: &mut Disks| disks.copy(9).replica_id = None;
     let mut founding = first_view();
     founding.members[0].origin = Origin::Founder;
@@ -202,10 +226,10 @@ fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
         ("three", of(&[0, 1, 2]), None),
         ("two", of(&[0, 1]), Some(RecentWrites)),
         ("none", of(&[]), Some(Everything)),
-        ("three, one refuted", of(&[0, 1, 2]).with(objection), Some(RefutedDisks)),
+        ("three, one refuted", of(&[0, 1, 2]).with(objection), Some(RecentWrites)),
         ("four, one refuted", of(&[0, 1, 2, 3]).with(objection), None),
-        ("three, one copied", of(&[0, 1, 2]).with(|it| it.inventory(0).runs.copied = 1), Some(RefutedDisks)),
-        ("three, one from before its seat", of(&[1, 2]).with(|it| _ = it.inventory(0)), Some(RefutedDisks)),
+        ("three, one copied", of(&[0, 1, 2]).with(|it| it.inventory(0).runs.copied = 1), Some(RecentWrites)),
+        ("three, one from before its seat", of(&[1, 2]).with(|it| _ = it.inventory(0)), Some(RecentWrites)),
         (
             "a chosen view",
             of(&[0, 1, 2]).with(|it| it.inventory(20).records.push((KeyRange::ALL, Epoch(8)))),
@@ -224,7 +248,7 @@ fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
         ("a founder that has never heard of it", founder().with(|it| it.inventory(0).holdings.clear()), None),
         (
             "a founder whose copy is damaged",
-            founder().with(|it| it.copy(0).is_whole = false),
+            founder().with(|it| it.copy(0).coverage = Coverage::Nothing),
             Some(RecentWrites),
         ),
         ("a predecessor of a learner", Disks::of(&relieved(None), &[0, 9, 1, 2]).with(learner), None),
@@ -245,7 +269,99 @@ fn a_range_is_lossy_unless_a_majority_of_its_seats_has_signed_with_its_past() {
     ];
     for (name, disks, expected) in table {
         assert_eq!(disks.loss(), expected, "{name}");
+        let distrust = match name {
+            "three, one refuted" => Some(Distrust::Objection),
+            "three, one copied" => Some(Distrust::Copied),
+            "three, one from before its seat" => Some(Distrust::OlderThanSeat),
+            _ => None,
+        };
+        assert_eq!(disks.distrust(), distrust, "{name}");
     }
+}
+
+#[test]
+fn a_loss_of_older_data_does_not_hide_an_objection() {
+    let mut view = relieved(Some(60));
+    view.members[1] = member(0);
+    view.members[0].establish();
+    let disks = Disks::of(&view, &[9, 0]).with(|it| make_thin(it.copy(9))).with(objection);
+    assert_eq!((disks.loss(), disks.distrust()), (Some(LossKind::OlderData), Some(Distrust::Objection)));
+}
+
+/// The first has been down since it was seated, and its holder reaches only that base.
+#[test]
+fn a_thin_copy_bridges_the_gap_to_another_only_as_far_as_its_cursor() {
+    let mut view = relieved(Some(40));
+    view.members[1].thin = Some(member(8).thin_successor(Timestamp(60), NOW));
+    let outcome = |cursor| {
+        let disks = Disks::of(&view, &[9, 0, 1]).with(|it| make_thin(it.copy(1)));
+        let loss = disks.with(|it| it.copy(9).coverage = thin(40, cursor)).plan().losses.remove(0);
+        (loss.kind, loss.kept_to.0)
+    };
+    assert_eq!([outcome(40), outcome(60)], [(LossKind::OlderData, 50), (LossKind::RecentWrites, 70)]);
+}
+
+#[test]
+fn a_repeat_that_has_lost_the_last_full_copy_says_so() {
+    let beside_thin = Disks::of(&relieved(Some(40)), &[9, 1]).with(|it| make_thin(it.copy(9)));
+    assert_eq!(beside_thin.loss(), Some(LossKind::RecentWrites));
+    assert_eq!(beside_thin.installed(|_| true).without(1).loss(), Some(LossKind::OlderData));
+
+    let alone = Disks::of(&first_view(), &[0]).installed(|_| true);
+    let has_begun_afresh = |disks: &mut Disks| make_thin(disks.copy(20));
+    assert_eq!(alone.with(has_begun_afresh).without(0).loss(), Some(LossKind::Everything));
+
+    let two = Disks::of(&first_view(), &[0, 1]).with(|it| it.copy(1).coverage = full(45));
+    assert_eq!(two.installed(|_| true).without(0).loss(), Some(LossKind::RecentWrites));
+}
+
+#[test]
+fn copies_that_their_group_may_have_left_behind_do_not_pass_for_recent() {
+    let away = |disks: &mut Disks| disks.copy(0).has_been_away = true;
+    let replaced = |disks: &mut Disks| {
+        disks.inventory(20).cached_views = vec![view(KeyRange::ALL, 30, [9, 1, 2, 3, 4]).into()]
+    };
+    for evidence in [away, replaced] {
+        let loss = |nodes: &[u64]| Disks::of(&first_view(), nodes).with(evidence).loss();
+        assert_eq!([loss(&[0]), loss(&[0, 1])], [Some(LossKind::OlderData), Some(LossKind::RecentWrites)]);
+    }
+}
+
+/// As a recovery of disk format 10 has left it, which gave up the first three members. It names no ancestor of the first view's time.
+fn after_giving_up() -> View {
+    let mut view = view(KeyRange::ALL, 30, [9, 1, 2, 3, 4]);
+    for lost in &mut view.members[1..3] {
+        lost.origin = Origin::Lost { predecessors: vec![lost.as_predecessor()] };
+    }
+    view
+}
+
+#[test]
+fn a_higher_view_is_not_built_on_unless_it_descends_from_the_others() {
+    let stale = |live: &[u64]| Disks::of(&first_view(), live).with(|it| _ = it.hold(3, &after_giving_up()));
+    assert!(matches!(stale(&[0, 1, 2]).try_plan(), Err(Obstacle::TwoLines { .. })));
+    assert_eq!(stale(&[1, 2]).plan().needs_details, [KeyRange::ALL]);
+    let with_pedigree = |ancestors: &[Ancestor]| {
+        let mut pedigree = Pedigree::default();
+        pedigree.add(NOW, ancestors);
+        stale(&[4]).with(|it| (it.copy(3).pedigree, it.copy(3).has_whole_pedigree) = (Some(pedigree), true))
+    };
+    let refusal = with_pedigree(&[]).try_plan().unwrap_err().to_string();
+    assert!(refusal.contains("10.0.0.3:1") && refusal.contains("10.0.0.4:1"), "{refusal}");
+    let plan = with_pedigree(&[ancestor(&first_view(), false)]).plan();
+    assert!(plan.assignments[0].view.merges_copy_of(NodeId(4)));
+}
+
+#[test]
+fn copies_that_an_old_recovery_gave_up_are_used_only_if_no_other_is_left() {
+    let mut view = after_giving_up();
+    view.ancestry.descend(ancestor(&first_view(), true));
+    let disks = || Disks::of(&first_view(), &[1, 2]).with(|it| _ = it.hold(3, &view));
+    let merged =
+        |disks: Disks| [1, 2, 3].map(|it| disks.plan().assignments[0].view.merges_copy_of(NodeId(it)));
+    assert_eq!((disks().loss(), merged(disks())), (Some(LossKind::RecentWrites), [false, false, true]));
+    let damaged = || disks().with(|it| it.copy(3).coverage = Coverage::Nothing);
+    assert_eq!((damaged().loss(), merged(damaged())), (Some(LossKind::OlderData), [false, true, false]));
 }
 
 #[test]
@@ -266,9 +382,9 @@ fn a_repeat_remembers_the_objection_of_a_witness_that_has_installed_the_plan() {
             .with(|it| it.inventory(24).witnessed = vec![(NodeId(0), Milestone { run: RUN, count: 6 })])
             .installed(|node| node == 24)
     };
-    assert_eq!(of(&[0, 1, 2]).loss(), Some(LossKind::RefutedDisks));
-    assert_eq!(of(&[0, 1, 2, 3]).without(3).loss(), Some(LossKind::RefutedDisks));
-    assert_eq!(of(&[0, 1, 2]).installed(|node| node == 24).loss(), Some(LossKind::RefutedDisks));
+    assert_eq!(of(&[0, 1, 2]).distrust(), Some(Distrust::Objection));
+    assert_eq!(of(&[0, 1, 2, 3]).without(3).distrust(), Some(Distrust::Objection));
+    assert_eq!(of(&[0, 1, 2]).installed(|node| node == 24).distrust(), Some(Distrust::Objection));
     assert_eq!(of(&[0, 1, 2, 3]).loss(), None);
 }
 
@@ -338,10 +454,15 @@ fn a_repeat_leaps_again_unless_it_can_tell_that_it_loses_no_more() {
 fn half_a_split_stands_and_a_merge_that_a_source_has_missed_is_undone() {
     let [lower, upper] = [KeyRange::new("", "m"), KeyRange { start: "m".into(), ..KeyRange::ALL }];
     let half = |range: &KeyRange, epoch| view(range.clone(), epoch, [0, 1, 2, 3, 4]);
+    let mut split_off = half(&lower, 8);
+    split_off.ancestry.descend(ancestor(&first_view(), false));
     let split = Disks::of(&first_view(), &[0, 1])
-        .with(|it| _ = it.hold(2, &half(&lower, 8)))
+        .with(|it| _ = it.hold(2, &split_off))
         .with(|it| it.hold(2, &first_view()).range = upper.clone());
-    let mut merged = first_view();
+    let (mut merged, mut right) = (first_view(), first_view());
+    merged.ancestry.descend(ancestor(&half(&lower, 6), false));
+    right.ancestry.descend(ancestor(&half(&upper, 5), false));
+    merged.ancestry.merge(&right.ancestry);
     merged.members.iter_mut().for_each(|it| it.replica_id = ReplicaId::merged(it.replica_id, it.replica_id));
     let merge = Disks::of(&merged, &[0, 1])
         .with(|it| _ = it.hold(2, &half(&lower, 6)))
@@ -359,8 +480,7 @@ fn a_copy_that_has_missed_collected_deletions_is_not_merged() {
     let plan = Disks::of(&first_view(), &[0, 1, 2, 3])
         .with(|it| {
             let copy = it.copy(3);
-            (copy.resolved_ts, copy.cursor, copy.tombstone_gc_ts) =
-                (Timestamp(9), Timestamp(9), Timestamp::ZERO);
+            (copy.coverage, copy.tombstone_gc_ts) = (full(9), Timestamp::ZERO);
         })
         .plan();
     assert_eq!([2, 3].map(|node| plan.assignments[0].view.merges_copy_of(NodeId(node))), [true, false]);

@@ -3,18 +3,18 @@
 //! Seals are ordered like ballots, and a plan builds on the newest one that any signer has installed. So it does not matter
 //! whether an earlier round was this command's, a dead one's or a rival's. Timers decide only who is left out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::findings::{Forecast, Loss, Obstacle};
+use super::findings::{Forecast, Obstacle};
 #[cfg(feature = "invariants")]
 use super::inspection::IssuedPlan;
 use super::plan::EraPlan;
 use super::signer::signers;
-use crate::types::{End, Era, Instant, Key, KeyRange, NodeId, Peer, RingConfig};
-use crate::wire::{Action, Order, PlanSummary, Response, Share};
+use crate::types::{End, Era, Instant, Key, KeyRange, Loss, NodeId, Peer, RingConfig};
+use crate::wire::{Action, Holding, Order, PlanSummary, Response, Share};
 
 /// How often an order is repeated before its node counts as silent.
 const ORDERS_PER_PATIENCE: u32 = 10;
@@ -27,6 +27,10 @@ pub struct Options {
     pub seed: u64,
     /// A signer that is silent for so long is left out. It has to allow for a node's restart.
     pub patience: Duration,
+    /// How much longer to wait for a node that has answered, before asking whether to go on without it.
+    pub grace: Duration,
+    /// The operator's word that the originals of copied folders have not run since they were copied.
+    pub folders_were_moved: bool,
     /// Begins an era although every key is being served.
     pub even_if_healthy: bool,
 }
@@ -60,6 +64,7 @@ pub enum Stage {
 pub enum RecoveryOutcome {
     Recovered {
         era: Era,
+        /// With those of the interrupted commands that this one has finished.
         losses: Vec<Loss>,
         rounds: u32,
     },
@@ -75,13 +80,26 @@ enum State {
     Surveying,
     /// With the plan, if it has been made from sealed disks.
     Confirming {
-        losses: Vec<Loss>,
+        consent: Consent,
         plan: Option<EraPlan>,
     },
     Sealing(Era),
     Installing(Installation),
     Releasing(Era, RecoveryOutcome),
     Done,
+}
+
+/// What an operator has agreed to give up.
+#[derive(Debug, Default)]
+struct Consent {
+    losses: Vec<Loss>,
+    nodes: BTreeSet<NodeId>,
+}
+
+impl Consent {
+    fn covers(&self, plan: &EraPlan) -> bool {
+        plan.losses.iter().all(|it| it.is_among(&self.losses)) && plan.put_out.is_subset(&self.nodes)
+    }
 }
 
 #[derive(Debug)]
@@ -124,7 +142,10 @@ pub struct Recovery {
     /// The era of each plan that it has issued.
     issued: Vec<Era>,
     losses: Vec<Loss>,
-    confirmed: Option<Vec<Loss>>,
+    consent: Option<Consent>,
+    /// The ranges whose details it asks for, and whether it has added to those in this stage.
+    detailed: Vec<KeyRange>,
+    has_asked_again: bool,
 }
 
 impl Recovery {
@@ -143,8 +164,15 @@ impl Recovery {
             open_seal: None,
             issued: Vec::new(),
             losses: Vec::new(),
-            confirmed: None,
+            consent: None,
+            detailed: Vec::new(),
+            has_asked_again: false,
         }
+    }
+
+    /// Begins anew after a refusal. What has been confirmed stays so, and what has been lost is remembered.
+    pub fn try_again(&mut self, now: Instant) {
+        self.survey(now);
     }
 
     /// To be called about ten times a second.
@@ -208,11 +236,13 @@ impl Recovery {
     }
 
     pub fn confirm(&mut self, now: Instant, is_confirmed: bool) {
-        let State::Confirming { losses, plan } = &mut self.state else { return };
+        let State::Confirming { consent, plan } = &mut self.state else { return };
         if !is_confirmed {
             return self.finish(now, RecoveryOutcome::Declined);
         }
-        self.confirmed.get_or_insert_default().append(losses);
+        let given = self.consent.get_or_insert_default();
+        given.losses.append(&mut consent.losses);
+        given.nodes.append(&mut consent.nodes);
         match plan.take() {
             Some(plan) => self.install(now, plan),
             // Nodes may have returned while the operator was thinking.
@@ -226,6 +256,15 @@ impl Recovery {
     pub fn issued_plan(&self) -> Option<IssuedPlan> {
         let State::Installing(Installation { plan, .. }) = &self.state else { return None };
         Some(plan.into())
+    }
+
+    fn long_wait(&self) -> Duration {
+        self.options.patience + self.options.grace
+    }
+
+    fn note_losses<'a>(&mut self, losses: impl IntoIterator<Item = &'a Loss>) {
+        let further = Vec::from_iter(losses.into_iter().filter(|it| !it.is_among(&self.losses)).cloned());
+        self.losses.extend(further);
     }
 
     fn short_wait(&self) -> Duration {
@@ -271,14 +310,18 @@ impl Recovery {
         unheard.peek().is_none() || is_quiet && unheard.all(|(_, target)| target.awaited_until <= now)
     }
 
-    /// Begins a stage in which the nodes that answered in the last one get the first wait, and the others the second.
-    fn enter(&mut self, now: Instant, stage: Stage, state: State, waits: [Duration; 2]) {
+    /// Asks all the nodes anew. Those that have answered get the first wait, and the others the second.
+    fn ask_all(&mut self, now: Instant, waits: [Duration; 2]) {
         for (peer, target) in &mut self.targets {
             (target.next_order, target.next_share) = (now, now);
             target.awaited_until = now + waits[usize::from(!self.responses.contains_key(&peer.id))];
         }
         self.responses.clear();
-        (self.state, self.entered_at) = (state, now);
+    }
+
+    fn enter(&mut self, now: Instant, stage: Stage, state: State, waits: [Duration; 2]) {
+        self.ask_all(now, waits);
+        (self.state, self.entered_at, self.has_asked_again) = (state, now, false);
         self.steps.push(Step::Entered(stage));
     }
 
@@ -289,7 +332,7 @@ impl Recovery {
     fn seal(&mut self, now: Instant) {
         let highest = self.responses.values().map(|(it, _)| it.promised.number).max().unwrap_or_default();
         let seal = *self.open_seal.get_or_insert(Era { number: highest + 1, nonce: self.rng.u64(..) });
-        self.enter(now, Stage::Sealing, State::Sealing(seal), [self.options.patience, Duration::ZERO]);
+        self.enter(now, Stage::Sealing, State::Sealing(seal), [self.long_wait(), Duration::ZERO]);
     }
 
     fn install(&mut self, now: Instant, plan: EraPlan) {
@@ -298,10 +341,9 @@ impl Recovery {
             self.options.patience *= 2;
         }
         self.issued.extend(self.open_seal.take());
-        let further = Vec::from_iter(plan.losses.iter().filter(|it| !it.is_among(&self.losses)).cloned());
-        self.losses.extend(further);
+        self.note_losses(&plan.losses);
         let installation =
-            Installation { shares: plan.shares(), plan, is_merging: false, progress: (0, now) };
+            Installation { shares: plan.shares(&self.losses), plan, is_merging: false, progress: (0, now) };
         self.enter(now, Stage::Installing, State::Installing(installation), [Duration::ZERO; 2]);
     }
 
@@ -332,27 +374,42 @@ impl Recovery {
         if !is_forced && stuck.is_empty() && responses.iter().all(|it| it.seals.is_empty()) {
             return self.finish(now, self.success());
         }
-        let signers = signers(&responses, &self.last);
+        let signers = signers(&responses, &self.last, self.options.folders_were_moved);
         let plan =
             match EraPlan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas()) {
                 Ok(plan) => plan,
                 Err(obstacle) => return self.finish(now, RecoveryOutcome::Refused(obstacle)),
             };
-        if self
-            .confirmed
-            .as_ref()
-            .is_some_and(|confirmed| plan.losses.iter().all(|it| it.is_among(confirmed)))
-        {
+        let signers = signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect();
+        let earlier_losses = losses_of_unfinished_plan(&responses, self.last.era, &stuck).to_vec();
+        self.note_losses(&earlier_losses);
+        let is_new = |range: &&KeyRange| !self.detailed.iter().any(|it| it.covers(range));
+        let wanted = Vec::from_iter(plan.needs_details.iter().filter(is_new).cloned());
+        // Disks that are not sealed may raise new questions for ever.
+        if !wanted.is_empty() && (is_sealed || !self.has_asked_again) {
+            self.detailed.extend(wanted);
+            self.has_asked_again = true;
+            return self.ask_all(
+                now,
+                [if is_sealed { self.long_wait() } else { self.short_wait() }, Duration::ZERO],
+            );
+        }
+        if self.consent.as_ref().is_some_and(|it| it.covers(&plan)) {
             return if is_sealed { self.install(now, plan) } else { self.seal(now) };
         }
         self.steps.push(Step::Confirm(Forecast {
-            signers: signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect(),
+            signers,
             silent: plan.silent.clone(),
             losses: plan.losses.clone(),
+            earlier_losses: self.losses.clone(),
+            clock: plan.clock,
             stuck,
             is_sealed: self.open_seal.is_some(),
+            exceeds_consent: self.consent.is_some(),
         }));
-        self.state = State::Confirming { losses: plan.losses.clone(), plan: is_sealed.then_some(plan) };
+        let nodes = plan.silent.iter().map(|(peer, _)| peer.id).collect();
+        let consent = Consent { losses: plan.losses.clone(), nodes };
+        self.state = State::Confirming { consent, plan: is_sealed.then_some(plan) };
         self.entered_at = now;
     }
 
@@ -388,6 +445,7 @@ impl Recovery {
 
     fn watch_merge(&mut self, now: Instant) {
         let (replicas, short_wait, patience) = (self.replicas(), self.short_wait(), self.options.patience);
+        let long_wait = self.long_wait();
         let State::Installing(Installation { plan, shares, is_merging, progress }) = &mut self.state else {
             return;
         };
@@ -412,7 +470,7 @@ impl Recovery {
                 .is_some_and(|it| it.overlaps(range))
         };
         let is_missed = |(node, share): (&NodeId, &Share)| {
-            is_silent(node) && share.assignments.iter().any(|it| is_stuck(&it.view.range))
+            now - heard_at(node) > long_wait && share.assignments.iter().any(|it| is_stuck(&it.view.range))
         };
         if stuck.is_empty() && *is_merging {
             self.finish(now, self.success());
@@ -429,7 +487,11 @@ impl Recovery {
         let Some(ring) = self.ring else {
             if matches!(self.state, State::Surveying) && self.entrance.next_order <= now {
                 self.entrance.next_order = now + interval;
-                self.steps.push(Step::Send { to: None, client_address: None, order: Order(Action::Survey) });
+                self.steps.push(Step::Send {
+                    to: None,
+                    client_address: None,
+                    order: Order(Action::Survey(Vec::new())),
+                });
             }
             return;
         };
@@ -437,8 +499,10 @@ impl Recovery {
             let response = self.responses.get(&peer.id).map(|(it, _)| it);
             let action = match (&self.state, response) {
                 (_, Some(response)) if response.peer != peer => continue,
-                (State::Surveying, None) => Action::Survey,
-                (&State::Sealing(seal), None) => Action::Seal { seal, ring, era: self.last.era },
+                (State::Surveying, None) => Action::Survey(self.detailed.clone()),
+                (&State::Sealing(seal), None) => {
+                    Action::Seal { seal, ring, era: self.last.era, detailed: self.detailed.clone() }
+                }
                 (&State::Releasing(seal, _), None) => Action::Release(seal),
                 (State::Installing(Installation { shares, .. }), _) => match shares.get(&peer.id) {
                     None => continue,
@@ -459,6 +523,23 @@ impl Recovery {
             });
         }
     }
+}
+
+/// What the plan of `era` has given up, if some signer has yet to install it, or some group to merge. Its command may have died.
+fn losses_of_unfinished_plan<'a>(responses: &[&'a Response], era: Era, stuck: &[KeyRange]) -> &'a [Loss] {
+    let inventories = responses.iter().filter(|it| it.era == era).flat_map(|it| &it.inventory);
+    let owes_merge = |it: &Holding| {
+        it.view.old_quorum().is_some()
+            && it.replica_id.is_none()
+            && stuck.iter().any(|range| range.overlaps(&it.range))
+    };
+    let is_unfinished = responses.iter().any(|it| it.era != era)
+        || inventories.clone().flat_map(|it| &it.holdings).any(owes_merge);
+    // A node that has joined since has none.
+    inventories
+        .map(|it| &it.losses[..])
+        .find(|losses| is_unfinished && !losses.is_empty())
+        .unwrap_or_default()
 }
 
 /// The ranges in which fewer than a majority of `replicas` vote, in order.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::past::{Past, kept_to};
+use super::past::{Past, best_resolved_ts};
 use super::signer::{Signer, Signers};
 use crate::membership::Shortfall;
 use crate::types::{Incarnation, Location, NodeId, Peer, ReplicaId, Timestamp};
@@ -107,7 +107,7 @@ impl<'a> Seating<'a> {
                     let locations = seated.iter().flatten().map(|it| &it.inventory.location);
                     (
                         is_awaited(peer.id),
-                        !past.sources.iter().any(|it| it.node() == peer.id && !it.holding.is_thin),
+                        !past.sources.iter().any(|it| it.node() == peer.id && it.holding.coverage.is_full()),
                         inventory.is_unwilling,
                         Shortfall::of(locations.chain([&inventory.location]), self.replicas / 2),
                         self.seat_counts[&peer.id],
@@ -128,7 +128,9 @@ fn make_thin(members: &mut [Member], past: &Past) {
     let Some(view) = past.view.filter(|_| !past.sources.is_empty()) else { return };
     let copy_of = |member: &Member| past.sources.iter().find(|it| it.node() == member.peer.id);
     let mut arcs = Vec::from_iter(0..members.len());
-    arcs.retain(|&arc| !members[arc].is_lost() && copy_of(&members[arc]).is_none_or(|it| it.holding.is_thin));
+    arcs.retain(|&arc| {
+        !members[arc].is_lost() && copy_of(&members[arc]).is_none_or(|it| it.holding.coverage.is_thin())
+    });
     arcs.sort_by_key(|&arc| copy_of(&members[arc]).is_none());
     let mut room = view.slack();
     for arc in arcs {
@@ -154,11 +156,10 @@ fn make_thin(members: &mut [Member], past: &Past) {
 
 /// A timestamp that some copy will have resolved when they are merged. One that mends its history may fall back to another's.
 fn thin_base(past: &Past, view: &View) -> Timestamp {
-    let highest = kept_to(&past.sources);
+    let highest = best_resolved_ts(&past.sources);
     if past.loss.is_some() || !past.sources.iter().any(|it| it.holding.lacks_history) {
         return highest;
     }
-    let full = past.sources.iter().filter(|it| !it.holding.is_thin);
-    let lowest = full.map(|it| it.holding.resolved_ts).min().unwrap_or_default();
-    view.bases().map(|(_, base)| base).fold(lowest, Ord::max).min(highest)
+    let lowest = past.sources.iter().filter_map(|it| it.holding.coverage.resolved_ts()).min();
+    view.highest_base().max(lowest.unwrap_or(highest)).min(highest)
 }

@@ -14,6 +14,8 @@ pub(super) struct Signer<'a> {
     pub inventory: &'a Inventory,
     /// Whether another signer has witnessed a milestone that this disk never passed.
     pub is_refuted: bool,
+    /// So many of its oldest runs wrote to other files, which may have gone on.
+    copied_runs: usize,
 }
 
 pub(super) type Signers<'a> = BTreeMap<NodeId, Signer<'a>>;
@@ -26,7 +28,11 @@ pub(super) struct Held<'a> {
 }
 
 /// Leaves out the responses that have no inventory. `last` sums up the newest plan that any of them has installed.
-pub(super) fn signers<'a>(responses: &[&'a Response], last: &PlanSummary) -> Signers<'a> {
+pub(super) fn signers<'a>(
+    responses: &[&'a Response],
+    last: &PlanSummary,
+    folders_were_moved: bool,
+) -> Signers<'a> {
     let inventories = responses.iter().filter_map(|&response| Some((response, response.inventory.as_ref()?)));
     let by_id = BTreeMap::from_iter(inventories.map(|answer| (answer.0.peer.id, answer)));
     let mut refuted = BTreeSet::new();
@@ -52,6 +58,7 @@ pub(super) fn signers<'a>(responses: &[&'a Response], last: &PlanSummary) -> Sig
                 sealed_in: response.sealed_in.unwrap_or_default(),
                 inventory,
                 is_refuted,
+                copied_runs: if folders_were_moved { 0 } else { inventory.runs.copied },
             },
         )
     };
@@ -66,20 +73,19 @@ fn has_passed(response: &Response, inventory: &Inventory, milestone: Milestone) 
 }
 
 impl Signer<'_> {
-    /// Whether its disk has everything that `run` wrote, as far as any witness knows.
-    pub fn speaks_for(&self, run: Incarnation) -> bool {
-        !self.is_refuted && self.inventory.runs.runs.iter().any(|it| it.run == run)
+    /// Whether its disk has everything that `run` wrote, unless it is refuted. A disk that hears an objection forgets its runs.
+    pub fn has_run(&self, run: Incarnation) -> bool {
+        self.inventory.runs.runs.iter().any(|it| it.run == run)
     }
 
     /// Whether its disk has never been objected to or copied, as far as it can still tell.
     pub fn has_every_run(&self) -> bool {
-        (self.inventory.runs.floor, self.inventory.runs.copied) == (0, 0)
+        (self.inventory.runs.floor, self.copied_runs) == (0, 0)
     }
 
     /// Whether its files have been copied since `run`, so that the originals may have gone on.
     pub fn is_copied_since(&self, run: Incarnation) -> bool {
-        let disk = &self.inventory.runs;
-        disk.runs.iter().take(disk.copied).any(|it| it.run == run)
+        self.inventory.runs.runs.iter().take(self.copied_runs).any(|it| it.run == run)
     }
 }
 

@@ -16,13 +16,14 @@ use crate::io::{Output, RequestId, Stop};
 use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Change, Era, Instant, NodeId, Peer, RingConfig, Table};
+use crate::types::{Bug, Change, Era, Instant, KeyRange, Loss, NodeId, Peer, RingConfig, Table};
 use crate::wire::{
     Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
 };
 
 /// This node's share of the plan, for the signers that have missed theirs.
 const ASSIGNMENTS_KEY: &[u8] = b"era assignments";
+const LOSSES_KEY: &[u8] = b"era losses";
 
 impl Node {
     /// Carries out an order of a [`Recovery`](crate::era::Recovery), or passes it on `to` another node. If it is answered, it is
@@ -130,7 +131,10 @@ impl Node {
     }
 
     fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
-        let wants_inventory = matches!(action, Action::Survey | Action::Seal { .. });
+        let detailed = match &action {
+            Action::Survey(detailed) | Action::Seal { detailed, .. } => Some(detailed.clone()),
+            Action::Release(_) | Action::Install(_) | Action::Poll => None,
+        };
         // Its replicas in memory may no longer be those on its disk.
         if self.eras.has_ended {
             return None;
@@ -139,7 +143,7 @@ impl Node {
         match action {
             // It has no disk to speak for, and follows the ring once it hears of the next era.
             _ if io.is_gateway => {}
-            Action::Seal { seal, ring, era }
+            Action::Seal { seal, ring, era, .. }
                 if self.identity.ring_config == Some(ring)
                     && seal > row.promised
                     && (era == row.summary.era || row.seals.contains(&era)) =>
@@ -182,7 +186,7 @@ impl Node {
             sealed_in: self.eras.row.sealed_in,
             promised: self.eras.row.promised,
             serving: serving.map(|replica| replica.range.clone()).collect(),
-            inventory: wants_inventory.then(|| self.inventory()),
+            inventory: detailed.map(|detailed| self.inventory(&detailed)),
         }))
     }
 
@@ -199,7 +203,19 @@ impl Node {
         self.next_tick = io.now + io.tuning.probe_interval;
     }
 
-    fn inventory(&mut self) -> Inventory {
+    /// A sealed node misses nothing that its seal's plan would keep.
+    fn note_absence(&mut self) {
+        if !self.is_sealed() {
+            self.server.absence.look(&mut self.cx.io, &mut self.server.replicas);
+        }
+    }
+
+    fn losses(&self) -> Vec<Loss> {
+        self.cx.io.disk.load(Table::Meta, LOSSES_KEY).unwrap_or_default()
+    }
+
+    fn inventory(&mut self, detailed: &[KeyRange]) -> Inventory {
+        self.note_absence();
         let clock = self.server.latest_timestamp(&mut self.cx.io);
         let (io, me) = (&self.cx.io, &self.ring.descriptor);
         let lineage = &self.cx.witness_state.lineage;
@@ -218,13 +234,18 @@ impl Node {
             witnessed: self.witnessed_milestones().into_iter().map(|(peer, it)| (peer.id, it)).collect(),
             witnesses: lineage.witnesses().iter().map(|it| (it.peer, it.location.clone())).collect(),
             contacts: contacts.chain(self.eras.callers.values().map(|&peer| (peer, None))).collect(),
-            holdings: self.server.holdings(io),
+            holdings: self.server.holdings(io, detailed),
             records: self.server.records(io),
             intents: self.server.intent_names(),
+            cached_views: detailed
+                .iter()
+                .flat_map(|range| self.cx.peers.views.later_than(range, Default::default()))
+                .collect(),
+            losses: self.losses(),
         }
     }
 
-    fn hear_of_era(&mut self, from: Peer, ring: RingConfig, Share { summary, assignments }: Share) {
+    fn hear_of_era(&mut self, from: Peer, ring: RingConfig, Share { summary, assignments, losses }: Share) {
         let (io, row) = (&self.cx.io, &self.eras.row);
         if self.eras.has_ended || summary.era <= row.summary.era {
             return;
@@ -240,7 +261,7 @@ impl Node {
             self.eras.collected.extend(assignments.into_iter().map(|it| (it.view.range.start.clone(), it)));
             if self.eras.collected.len() == count {
                 let assignments = std::mem::take(&mut self.eras.collected).into_values().collect();
-                self.install(Share { summary, assignments });
+                self.install(Share { summary, assignments, losses });
             }
         } else if holds_nothing {
             // Whatever it has signed was for the era that has ended.
@@ -249,7 +270,7 @@ impl Node {
             if self.cx.io.is_gateway {
                 self.ring.remember(&mut self.cx.io, vec![from.address]);
             }
-            self.install(Share { summary, assignments: Vec::new() });
+            self.install(Share { summary, assignments: Vec::new(), losses });
         } else {
             // It must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.
             self.eras.row.is_out = true;
@@ -269,7 +290,7 @@ impl Node {
         seats().all(|seat| seat.owes_merge(io.me)) && seats().any(|seat| seat.view.peers().any(has_left))
     }
 
-    fn install(&mut self, Share { summary, assignments }: Share) {
+    fn install(&mut self, Share { summary, assignments, losses }: Share) {
         let io = &mut self.cx.io;
         io.disk.begin_batch();
         io.jump_with_history(summary.began_at);
@@ -283,6 +304,7 @@ impl Node {
             forget(PENDING_MILESTONES_KEY),
             forget(STARTS_KEY),
             Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
+            Change::put(Table::Meta, LOSSES_KEY, &losses),
         ]);
         self.identity.founding = Founding::NotByUs;
         self.identity.save(&mut io.disk);
@@ -304,17 +326,19 @@ impl Node {
             return;
         }
         let summary = self.eras.row.summary.clone();
-        let mut assignments = Vec::<Assignment>::new();
+        let (mut assignments, mut losses) = (Vec::<Assignment>::new(), Vec::new());
         if summary.has_signer(to.id) {
             assignments = self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
             assignments.retain(|it| it.view.mentions(to.id));
+            losses = self.losses();
         }
-        self.post(to, Message::EraShare(Share { summary, assignments }));
+        self.post(to, Message::EraShare(Share { summary, assignments, losses: losses.into() }));
     }
 
     /// Runs at every tick. A sealed node asks around, in case the others have gone on without telling it.
     pub(super) fn tend_era(&mut self) {
         self.eras.told.clear();
+        self.note_absence();
         if !self.is_sealed() || self.eras.has_ended {
             return;
         }
@@ -328,7 +352,8 @@ impl Node {
             .map(|peer| peer.address)
             .chain(self.ring.seeds().iter().copied());
         if let Some(address) = io.rng.choice(BTreeSet::from_iter(addresses)) {
-            let share = Share { summary: self.eras.row.summary.clone(), assignments: Vec::new() };
+            let (assignments, losses) = Default::default();
+            let share = Share { summary: self.eras.row.summary.clone(), assignments, losses };
             self.send_to(None, address, Message::EraShare(share));
         }
     }

@@ -8,7 +8,7 @@ use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
 use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
-use crate::types::{Bug, Direction, KeyRange, Timestamp};
+use crate::types::{Bug, Coverage, Direction, KeyRange, Timestamp};
 use crate::wire::{Assignment, Epoch, Holding, IntentName, View};
 
 impl Replica {
@@ -16,22 +16,33 @@ impl Replica {
     pub fn is_holding(&self, io: &Io) -> bool {
         self.has_stake(io.me) || self.contents == Contents::Whole
     }
+
+    /// What it has outside its holes.
+    pub fn coverage(&self, io: &Io) -> Coverage {
+        match self.thin_cursor {
+            _ if self.contents != Contents::Whole => Coverage::Nothing,
+            None => Coverage::Full { resolved_ts: self.watermarks.resolved_ts },
+            Some(cursor) => {
+                // Only a seat records where a thin copy begins.
+                let seat = self.view.member(io.me.peer.id).and_then(|seat| seat.thin.as_ref());
+                Coverage::Thin { base: seat.map_or(cursor, |thin| thin.base), cursor }
+            }
+        }
+    }
 }
 
 impl Server {
-    pub fn holdings(&self, io: &Io) -> Vec<Holding> {
+    pub fn holdings(&self, io: &Io, detailed: &[KeyRange]) -> Vec<Holding> {
         let holding = |replica: &Replica| Holding {
             range: replica.range.clone(),
             view: replica.view.clone(),
             has_stake: replica.has_stake(io.me),
-            is_whole: replica.contents == Contents::Whole,
-            is_thin: replica.is_thin(),
+            coverage: replica.coverage(io),
+            has_been_away: replica.cursor() < self.absence.returned_at,
             lacks_history: replica.holes.iter().any(Hole::is_in_history),
             replica_id: replica.replica_id,
             caught_up_in: replica.caught_up_in,
-            resolved_ts: replica.watermarks.resolved_ts,
             tombstone_gc_ts: replica.watermarks.tombstone_gc_ts,
-            cursor: replica.cursor(),
             halted_by: replica.halted_by.clone(),
             outranked_by: replica.outranked_by.clone(),
             is_outlived: replica.outlived.is_some()
@@ -41,6 +52,8 @@ impl Server {
             has_accepted_newcomer: replica
                 .accepted_views()
                 .any(|next| next.replaces_a_member_of(&replica.view)),
+            pedigree: detailed.iter().any(|it| it.overlaps(&replica.range)).then(|| replica.pedigree(io)),
+            has_whole_pedigree: replica.has_whole_pedigree,
         };
         // Only the keys in a hole are given up, since the rest may be their last copy.
         let stretches = |replica: &Replica| {
@@ -49,7 +62,7 @@ impl Server {
             for hole in replica.lost_keys() {
                 let (before, after) = rest.around(hole, Direction::Ascending);
                 stretches.push(Holding { range: before, ..whole.clone() });
-                stretches.push(Holding { range: hole.clone(), is_whole: false, ..whole.clone() });
+                stretches.push(Holding { range: hole.clone(), coverage: Coverage::Nothing, ..whole.clone() });
                 rest = after;
             }
             stretches.push(Holding { range: rest, ..whole });

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::epoch::Epoch;
+use super::pedigree::Pedigree;
 use super::txn::TxnId;
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::{
-    Era, Incarnation, Key, KeyRange, Location, NodeId, Peer, ReplicaId, RingConfig, Timestamp, Versioned,
-    Versions, WIRE,
+    Coverage, Era, Incarnation, Key, KeyRange, Location, Loss, NodeId, Peer, ReplicaId, RingConfig,
+    Timestamp, Versioned, Versions, WIRE,
 };
 
 /// The part of a plan that every node of the era keeps. That of the first era is empty.
@@ -67,6 +68,8 @@ pub(crate) struct Assignment {
 pub(crate) struct Share {
     pub summary: Arc<PlanSummary>,
     pub assignments: Vec<Assignment>,
+    /// All that the recovery has given up, for the command that finishes it.
+    pub losses: Arc<[Loss]>,
 }
 
 /// An intent that writes something, without its contents.
@@ -83,13 +86,14 @@ pub struct Order(pub(crate) Action);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
-    /// Asks for the inventory, and changes nothing.
-    Survey,
+    /// Asks for the inventory, with details of these ranges, and changes nothing.
+    Survey(Vec<KeyRange>),
     /// Asks the node to sign, if it is in `era` or has been sealed ever since it signed for that.
     Seal {
         seal: Era,
         ring: RingConfig,
         era: Era,
+        detailed: Vec<KeyRange>,
     },
     /// No plan will ever be issued under this seal.
     Release(Era),
@@ -139,6 +143,10 @@ pub(crate) struct Inventory {
     /// The newest views that it knows of segments in which it has nothing.
     pub records: Vec<(KeyRange, Epoch)>,
     pub intents: Vec<IntentName>,
+    /// The views that it has used as a coordinator, in the ranges whose details were asked for.
+    pub cached_views: Vec<Arc<View>>,
+    /// From the share with which it began its era.
+    pub losses: Vec<Loss>,
 }
 
 /// The runs for which a disk speaks.
@@ -158,21 +166,23 @@ pub(crate) struct Holding {
     pub range: KeyRange,
     pub view: Arc<View>,
     pub has_stake: bool,
-    pub is_whole: bool,
-    pub is_thin: bool,
+    pub coverage: Coverage,
+    /// Whether its node was stopped for longer than the history while the ring ran, and it has not caught up since.
+    pub has_been_away: bool,
     /// Whether it has yet to mend damaged history, which may lower its resolved timestamp.
     pub lacks_history: bool,
     pub replica_id: Option<ReplicaId>,
     pub caught_up_in: Option<Incarnation>,
-    pub resolved_ts: Timestamp,
     pub tombstone_gc_ts: Timestamp,
-    pub cursor: Timestamp,
     pub halted_by: Option<Arc<View>>,
     pub outranked_by: Option<Arc<View>>,
     /// Whether it has voted after its view's end, or has run on without remembering that end and has not been cleared of it.
     pub is_outlived: bool,
     /// Whether it has accepted a next view that replaces a member.
     pub has_accepted_newcomer: bool,
+    /// Only if details were asked for, since it is large.
+    pub pedigree: Option<Pedigree>,
+    pub has_whole_pedigree: bool,
 }
 
 impl Versioned for Order {

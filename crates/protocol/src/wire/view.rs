@@ -341,6 +341,11 @@ impl View {
         (0..).zip(&self.members).filter_map(|(arc, member)| Some((arc, member.thin.as_ref()?.base)))
     }
 
+    /// How far the thin seats show the group to have written.
+    pub fn highest_base(&self) -> Timestamp {
+        self.bases().map(|(_, base)| base).max().unwrap_or_default()
+    }
+
     /// Where the predecessors and the holders were when they last had their seats.
     pub fn former_locations(&self) -> Vec<(NodeId, Location)> {
         let mut locations = Vec::new();

@@ -2,8 +2,10 @@
 //! is named once, and neighbouring segments that are in the same state are named as one range.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use torc_protocol::era::{Forecast, LossKind};
+use torc_protocol::api::LEAP;
+use torc_protocol::era::{Distrust, Forecast, Loss, LossKind};
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{FormerCopy, Report};
@@ -14,18 +16,20 @@ use torc_topology::{LostPast, Segment, Topology, abridge};
 pub fn of(topology: &Topology, forecast: &Forecast) -> String {
     let stuck = Vec::from_iter(topology.segments.iter().filter(|segment| !segment.serves()));
     let mut text = paragraph("These nodes do not answer:", silent_nodes(topology, forecast, &stuck));
+    let heading = "This recovery HAS ALREADY GIVEN UP WRITES to these keys, and that cannot be undone:";
+    text += &paragraph(heading, what_is_kept(&forecast.earlier_losses, forecast.clock));
 
     let losing = |kind| forecast.losses.iter().filter(move |loss| loss.kind == kind).map(|loss| &loss.range);
     let segment_of =
         |range: &KeyRange| topology.segment_at(&range.start).map(|index| &topology.segments[index]);
-    let loss_in =
-        |range| forecast.losses.iter().filter(|it| it.range.overlaps(range)).map(|it| it.kind).max();
+    let losses_in = |range| forecast.losses.iter().filter(move |it| it.range.overlaps(range));
     let mut by_stakes = BTreeMap::<_, Vec<_>>::new();
     for range in topology.segments.iter().map(|segment| &segment.range).chain(&topology.uncovered) {
-        let (loss, segment) = (loss_in(range), segment_of(range));
+        let (loss, segment) = (losses_in(range).map(|it| it.kind).max(), segment_of(range));
+        let distrust = losses_in(range).filter_map(|it| it.distrust).max();
         let is_at_stake = loss.is_some() || segment.is_none_or(|segment| !segment.serves());
         if is_at_stake && (segment.is_some() || loss != Some(LossKind::Everything)) {
-            by_stakes.entry(stakes(loss, segment)).or_default().push(range);
+            by_stakes.entry(stakes(loss, distrust, segment)).or_default().push(range);
         }
     }
     for (stakes, ranges) in by_stakes {
@@ -37,9 +41,11 @@ pub fn of(topology: &Topology, forecast: &Forecast) -> String {
         None => abridge::range(range),
     };
     text += &paragraph(
-        "Thin members have only the recent writes, and no full copy has all the rest. OLDER DATA IS LOST:",
+        "The copies that are left are thin or out of date. OLDER DATA IS LOST, and deleted keys may come back:",
         losing(LossKind::OlderData).map(lost_past).collect(),
     );
+    let partly_kept = forecast.losses.iter().filter(|loss| loss.kind != LossKind::Everything);
+    text += &paragraph("These keys may lose writes:", what_is_kept(partly_kept, forecast.clock));
     let gone = Vec::from_iter(losing(LossKind::Everything));
     let heading =
         "No reachable node holds these ranges. ALL KEYS IN THEM ARE LOST, and transactions left in part:";
@@ -65,6 +71,28 @@ pub fn two_groups(topology: &Topology) -> String {
 
 fn name(peer: &Peer, Location { host, site }: &Location) -> String {
     format!("{host} (site {site}), {:?} at {}", peer.id, peer.address)
+}
+
+/// Neighbours are named together, with the earliest of their revisions.
+fn what_is_kept<'a>(losses: impl IntoIterator<Item = &'a Loss>, clock: Timestamp) -> Vec<String> {
+    let mut losses = Vec::from_iter(losses);
+    losses.sort_by_key(|loss| &loss.range.start);
+    let describe = |range: &KeyRange| {
+        let keys = abridge::range(range);
+        let kept_to = losses.iter().filter(|it| it.range.overlaps(range)).map(|it| it.kept_to).min();
+        let Some(Timestamp(revision @ 1..)) = kept_to else {
+            return format!("{keys}: any write may be lost");
+        };
+        let age = Duration::from_secs(clock.0.saturating_sub(revision).div_ceil(1_000_000));
+        // The time that has really passed is unknown if the ring's has leapt meanwhile.
+        let age = if age < LEAP {
+            format!(", which was {} ago", humantime::format_duration(age))
+        } else {
+            String::new()
+        };
+        format!("{keys}: every write is kept up to revision {revision}{age}")
+    };
+    abridge::combine_neighbours(losses.iter().map(|loss| &loss.range)).iter().map(describe).collect()
 }
 
 /// Revisions count microseconds of the ring's time.
@@ -118,12 +146,15 @@ fn paragraph(heading: &str, lines: Vec<String>) -> String {
     if lines.is_empty() { String::new() } else { format!("{heading}\n  {}\n\n", lines.join("\n  ")) }
 }
 
-fn stakes(loss: Option<LossKind>, segment: Option<&Segment>) -> &'static str {
+fn stakes(loss: Option<LossKind>, distrust: Option<Distrust>, segment: Option<&Segment>) -> &'static str {
     let is = |test: fn(&Segment) -> bool| segment.is_some_and(test);
-    if is(|it| it.is_refuted) || loss == Some(LossKind::RefutedDisks) && !is(|it| it.is_outdated) {
+    let is_older = distrust == Some(Distrust::OlderThanSeat) && !is(|it| it.is_outdated);
+    if is(|it| it.is_refuted) || distrust == Some(Distrust::Objection) || is_older {
         "Witnesses know of later copies of its members' disks. A LATER GROUP MAY BE SERVING THESE KEYS."
     } else if is(|it| it.is_outdated) {
         "Most of the disks are older than their seats, or are copies. ACKNOWLEDGED WRITES MAY BE LOST, and transactions left in part."
+    } else if distrust == Some(Distrust::Copied) {
+        "Some members run on copied folders. Unless those were only moved, ACKNOWLEDGED WRITES MAY BE LOST."
     } else if loss.is_some() && is(|it| !it.members.iter().any(|member| member.status.has_caught_up())) {
         "No reachable member has ever caught up. ANY OF THESE KEYS MAY BE LOST."
     } else if loss.is_some() {
@@ -137,7 +168,6 @@ fn stakes(loss: Option<LossKind>, segment: Option<&Segment>) -> &'static str {
 
 #[cfg(test)]
 pub mod tests {
-    use torc_protocol::era::Loss;
     use torc_protocol::report::SeatReport;
     use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
@@ -146,7 +176,21 @@ pub mod tests {
     pub fn forecast(signers: &[u16], silent: &[u16], losses: Vec<Loss>) -> Forecast {
         let [signers, silent] = [signers, silent]
             .map(|numbers| numbers.iter().map(|&at| node(at, [])).map(|it| (it.peer, it.location)).collect());
-        Forecast { signers, silent, losses, stuck: vec![KeyRange::ALL], is_sealed: false }
+        let (earlier_losses, is_sealed, exceeds_consent) = Default::default();
+        let (stuck, clock) = (vec![KeyRange::ALL], Timestamp(3_600_000_007));
+        Forecast { signers, silent, losses, earlier_losses, clock, stuck, is_sealed, exceeds_consent }
+    }
+
+    #[test]
+    fn says_up_to_which_moment_writes_are_kept_and_of_which_keys() {
+        let range = KeyRange::new("c", "d");
+        let loss = Loss { range, kind: LossKind::RecentWrites, kept_to: Timestamp(7), distrust: None };
+        let text =
+            of(&topology([node(1, [seat("", "", 1, [1, 2, 3])])]), &forecast(&[1], &[2, 3], vec![loss]));
+        assert!(
+            text.contains(r#""c" up to "d": every write is kept up to revision 7, which was 1h ago"#),
+            "{text}"
+        );
     }
 
     #[test]
@@ -156,11 +200,13 @@ pub mod tests {
             range: it.range,
             kind: LossKind::RecentWrites,
             kept_to: Default::default(),
+            distrust: None,
         }));
         losses.push(Loss {
             range: seat("t", "", 1, [2, 3, 4]).range,
             kind: LossKind::Everything,
             kept_to: Default::default(),
+            distrust: None,
         });
         let text = of(&topology([node(1, seats)]), &forecast(&[1], &[2, 3, 4], losses));
         assert_eq!(
@@ -182,6 +228,7 @@ pub mod tests {
             range: KeyRange::ALL,
             kind: LossKind::RecentWrites,
             kept_to: Default::default(),
+            distrust: None,
         }]);
         assert!(text.contains("MAY BE LOST") && !text.contains("Nothing is lost"), "{text}");
     }
@@ -194,8 +241,12 @@ pub mod tests {
                 let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(kept_to) };
                 nodes.push(Report { former_copies: vec![copy], ..node(6, []) });
             }
-            let losses =
-                vec![Loss { range: KeyRange::ALL, kind: LossKind::OlderData, kept_to: Default::default() }];
+            let losses = vec![Loss {
+                range: KeyRange::ALL,
+                kind: LossKind::OlderData,
+                kept_to: Default::default(),
+                distrust: None,
+            }];
             of(&topology(nodes), &forecast(&[3], &[1, 2], losses))
         };
         assert!(text(None).contains("EVERYTHING but"));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use torc_protocol::era::{Forecast, LossKind};
+use torc_protocol::era::{Distrust, Forecast, LossKind};
 use torc_protocol::formats::WIRE;
 use torc_topology::{Silence, Topology};
 
@@ -47,15 +47,25 @@ pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Res
     // Where all the members answer and no witness objects, the disks are merely copies, or older than their seats.
     let is_outdated =
         |key| topology.segment_at(key).is_some_and(|index| topology.segments[index].is_outdated);
-    let mut old_disks = forecast.losses.iter().filter(|loss| loss.kind == LossKind::RefutedDisks);
-    ensure!(
-        args.overrule_witnesses || !is_refuted && old_disks.all(|loss| is_outdated(&loss.range.start)),
-        "witnesses object to the members' disks. Look for the later group, and start these nodes \
-         on their latest disks or empty, or if no later disk will ever return, add --overrule-witnesses"
-    );
+    let distrust = forecast.losses.iter().filter_map(|loss| {
+        loss.distrust.filter(|&it| it == Distrust::Objection || !is_outdated(&loss.range.start))
+    });
+    match distrust.chain(is_refuted.then_some(Distrust::Objection)).max().filter(|_| !args.overrule_witnesses)
+    {
+        None => {}
+        Some(Distrust::Copied) => bail!(
+            "some members run on copies of their folders. If the originals have not run since and never will, add \
+             --folders-were-moved. If the copies are older, start the originals, or if those are lost, add \
+             --overrule-witnesses"
+        ),
+        Some(Distrust::OlderThanSeat | Distrust::Objection) => bail!(
+            "witnesses object to the members' disks. Look for the later group, and start these nodes \
+             on their latest disks or empty, or if no later disk will ever return, add --overrule-witnesses"
+        ),
+    }
     ensure!(
         args.give_up_older_data || !loses(LossKind::OlderData),
-        "bring back a node with a full copy, or if none ever will return, add --give-up-older-data"
+        "bring back a node with a full and recent copy, or if none ever will return, add --give-up-older-data"
     );
     ensure!(
         args.found_anew || !loses(LossKind::Everything),
@@ -72,7 +82,13 @@ pub fn check_flags(args: &Args, topology: &Topology, forecast: &Forecast) -> Res
     let gives_up_witnesses = awaited.any(|witness| silent.contains_key(&witness.id));
     let answering = Vec::from_iter(forecast.signers.iter().map(|(_, location)| &*location.site));
     let silence = Silence::if_wide(&answering, &Vec::from_iter(silent.into_values()));
-    rule_out_partition(args, silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()))
+    rule_out_partition(args, silence.filter(|_| gives_up_witnesses || !forecast.losses.is_empty()))?;
+    ensure!(
+        !args.yes || !forecast.exceeds_consent,
+        "--yes has confirmed only what was printed first. Bring back the nodes that have fallen silent, or if they \
+         are gone for good too, run this command again"
+    );
+    Ok(())
 }
 
 /// A majority that is only out of reach goes on acknowledging writes, and is stopped when the two sides meet.
@@ -111,7 +127,11 @@ mod tests {
     }
 
     fn losing(kind: LossKind) -> Vec<Loss> {
-        vec![Loss { range: KeyRange::ALL, kind, kept_to: Default::default() }]
+        vec![Loss { range: KeyRange::ALL, kind, kept_to: Default::default(), distrust: None }]
+    }
+
+    fn refuted(kind: LossKind) -> Vec<Loss> {
+        vec![Loss { distrust: Some(Distrust::Objection), ..losing(kind).remove(0) }]
     }
 
     #[test]
@@ -119,10 +139,10 @@ mod tests {
         let witnesses =
             Vec::from_iter((4..9).map(|number| node(number, [])).map(|it| (it.peer, it.location)));
         let objection = Some(WitnessVerdict::Objection);
-        let refuted = SeatReport { voting: false, witnesses: objection, ..seat("", "", 1, [1, 2, 3]) };
-        let member = |number| Report { witnesses: witnesses.clone(), ..node(number, [refuted.clone()]) };
+        let old = SeatReport { voting: false, witnesses: objection, ..seat("", "", 1, [1, 2, 3]) };
+        let member = |number| Report { witnesses: witnesses.clone(), ..node(number, [old.clone()]) };
         let topology = topology([1, 2, 3].map(member));
-        let forecast = forecast(&[1, 2, 3], &[], losing(LossKind::RefutedDisks));
+        let forecast = forecast(&[1, 2, 3], &[], refuted(LossKind::RecentWrites));
         assert!(!is_allowed(&topology, &forecast, &["--overrule-witnesses"]));
         assert!(is_allowed(&topology, &forecast, &["--overrule-witnesses", "--not-a-partition"]));
     }
@@ -131,14 +151,22 @@ mod tests {
     fn each_grave_loss_needs_its_own_flag() {
         let topology = topology([1, 2, 3].map(|number| node(number, [])));
         let flags = ["--overrule-witnesses", "--give-up-older-data", "--found-anew"];
-        for (needed, kind) in
-            flags.into_iter().zip([LossKind::RefutedDisks, LossKind::OlderData, LossKind::Everything])
-        {
-            let forecast = forecast(&[1, 2, 3], &[4], losing(kind));
+        let losses =
+            [refuted(LossKind::RecentWrites), losing(LossKind::OlderData), losing(LossKind::Everything)];
+        for (needed, losses) in flags.into_iter().zip(losses) {
+            let forecast = forecast(&[1, 2, 3], &[4], losses);
             for flag in flags {
                 assert_eq!(is_allowed(&topology, &forecast, &[flag]), flag == needed, "{flag} for {needed}");
             }
         }
+    }
+
+    #[test]
+    fn giving_up_older_data_does_not_overrule_the_witnesses() {
+        let topology = topology([1, 2, 3].map(|number| node(number, [])));
+        let forecast = forecast(&[1, 2, 3], &[4], refuted(LossKind::OlderData));
+        assert!(!is_allowed(&topology, &forecast, &["--give-up-older-data"]));
+        assert!(is_allowed(&topology, &forecast, &["--give-up-older-data", "--overrule-witnesses"]));
     }
 
     #[test]

@@ -22,6 +22,8 @@ use courier::Courier;
 const CONFIRMATION: &str = "recover";
 /// A node that is silent for so long is left out. One that is only restarting is back sooner.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// With `--yes` nobody can be asked about a node that falls silent, so it is given this much longer.
+const GRACE: Duration = Duration::from_secs(20);
 const RESTART_TIME: Duration = Duration::from_secs(3);
 /// Empty nodes that the operator has just started may take a moment to join.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -37,7 +39,7 @@ pub struct Args {
     // Lets a script recover. It is off because only a person can know that members will never return. Turn it
     // on if that has been made sure of. The gain was not measured. See journal/recover-in-partition.md for
     // the danger, and journal/holes-found-by-attack.md for what it does not confirm.
-    /// Confirm, without being asked, that the nodes which do not answer, or stop answering meanwhile, will never return
+    /// Confirm what the command first prints, without being asked. If more is at stake later, it stops
     #[arg(long)]
     yes: bool,
     // Makes a range without any copy serve again. It is off because all of that range's keys are lost. Turn
@@ -63,6 +65,12 @@ pub struct Args {
     /// Go on from disks that witnesses know to be old copies: you have seen that no later group has these keys
     #[arg(long)]
     overrule_witnesses: bool,
+    // Lets a moved folder count for its seat, so that its range keeps its history. It is off because a copy may
+    // be a backup, whose original has taken later writes. Turn it on if you have moved the folders yourself. The
+    // gain was not measured. See journal/moved-folder-in-a-recovery.md.
+    /// Trust folders that were moved by copying: their originals have not run since, and never will
+    #[arg(long)]
+    folders_were_moved: bool,
     /// Gone. It is known only so that whoever types it is told what to do.
     #[arg(long, hide = true, num_args = 0..)]
     keep_group_of: Option<Vec<String>>,
@@ -114,11 +122,14 @@ async fn look(caller: &Caller, endpoints: &[String]) -> Result<Topology> {
 
 async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Result<RecoveryOutcome> {
     let mut now = Instant::default();
-    let begin = |now| {
-        let options = Options { seed: getrandom::u64()?, patience: PATIENCE, even_if_healthy: false };
-        anyhow::Ok(Recovery::new(now, options))
+    let options = Options {
+        seed: getrandom::u64()?,
+        patience: PATIENCE,
+        grace: if args.yes { GRACE } else { Duration::ZERO },
+        folders_were_moved: args.folders_were_moved,
+        even_if_healthy: false,
     };
-    let (mut recovery, began) = (begin(now)?, WallInstant::now());
+    let (mut recovery, began) = (Recovery::new(now, options), WallInstant::now());
     let wait = Duration::from_secs(args.wait_secs.into());
     // The survey ends by itself, unless the entrance stops answering.
     let mut deadline = began + wait + 3 * PATIENCE;
@@ -156,7 +167,7 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
                     }
                     println!("Trying again, since {obstacle}.");
                     tokio::time::sleep(TRY_AGAIN_AFTER).await;
-                    recovery = begin(now)?;
+                    recovery.try_again(now);
                 }
                 Step::Done(outcome) => return Ok(outcome),
             }
@@ -178,6 +189,9 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
 fn ask(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
     if forecast.is_sealed {
         println!("THE RING IS PAUSED while this waits for an answer.\n");
+    }
+    if forecast.exceeds_consent {
+        println!("MORE IS AT STAKE than was confirmed.\n");
     }
     print!("{}", explanation::of(topology, forecast));
     guards::check_flags(args, topology, forecast)?;

@@ -217,7 +217,11 @@ impl Recovery {
     fn start(mut command: Command, endpoint: SocketAddr, flags: &[&str]) -> Self {
         let output = NamedTempFile::new().unwrap();
         let file = || output.as_file().try_clone().unwrap();
-        command.args(["recover", "--yes", &format!("--endpoint={endpoint}")]).args(flags);
+        command.args(["recover", &format!("--endpoint={endpoint}")]).args(flags);
+        // The operator confirms the first question, and a second.
+        let answers = NamedTempFile::new().unwrap();
+        fs::write(&answers, "recover\nrecover\n").unwrap();
+        command.stdin(answers.reopen().unwrap());
         Self { process: command.stdout(file()).stderr(file()).spawn().unwrap(), output }
     }
 
@@ -309,6 +313,31 @@ macro_rules! at_each_stage {
     )*};
 }
 at_each_stage!(kill_the_command, kill_a_signer, run_twice);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn yes_waits_for_a_slow_node_and_does_not_put_it_out() {
+    let scene = Scene::set().await;
+    let recovery = scene.recover_at(scene.fleet.endpoint(), &["--yes"], INSTALLING, 0).await;
+    scene.fleet[scene.rebooted].signal(Signal::SIGSTOP);
+    let wake = async {
+        sleep(Duration::from_secs(18)).await;
+        scene.fleet[scene.rebooted].signal(Signal::SIGCONT);
+    };
+    let said = tokio::join!(recovery.finish(), wake).0.unwrap();
+    assert_eq!(said.matches(SEALING).count(), 1, "{said}");
+    scene.assert_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn yes_does_not_confirm_that_a_further_node_is_out() {
+    let mut scene = Scene::set().await;
+    let recovery = scene.recover_at(scene.fleet.endpoint(), &["--yes"], SEALING, 0).await;
+    scene.fleet.kill([scene.rebooted]).await;
+    let said = recovery.finish().await.unwrap_err();
+    assert!(said.contains("nothing was changed; --yes has confirmed only"), "{said}");
+    scene.recover().finish_without_loss().await;
+    scene.assert_nothing_lost().await;
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_power_fails_again_while_the_nodes_are_sealed() {

@@ -41,7 +41,12 @@ impl Nemesis {
             Fault::Recovery if self.dice.chance(0.7) => accepts = None,
             _ => {}
         }
-        let operator = Operator { accepts, even_if_healthy: true, patience: self.dice.millis(700.0, 4e3) };
+        let operator = Operator {
+            accepts,
+            trusts_old_disks: true,
+            even_if_healthy: true,
+            patience: self.dice.millis(700.0, 4e3),
+        };
         self.plans.plan(world.now() + self.dice.millis(1.0, 3e3), Action::Recover(victim, operator));
         true
     }

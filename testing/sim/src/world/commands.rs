@@ -21,6 +21,8 @@ pub struct CommandId(usize);
 pub struct Operator {
     /// The worst loss that is confirmed. With `None`, only a recovery that loses nothing is.
     pub accepts: Option<LossKind>,
+    /// Whether it confirms a loss although some disks may be old copies.
+    pub trusts_old_disks: bool,
     pub even_if_healthy: bool,
     /// The silence after which a signer is taken for dead.
     pub patience: Duration,
@@ -57,8 +59,9 @@ impl World {
         let id = CommandId(self.commands.all.len());
         self.note(format_args!("{id:?} begins at {entrance:?}: {operator:?}"));
         let Operator { even_if_healthy, patience, .. } = operator;
-        let procedure =
-            Recovery::new(self.command_time(), Options { seed: self.dice.seed(), patience, even_if_healthy });
+        let (seed, grace) = (self.dice.seed(), Duration::ZERO);
+        let options = Options { seed, patience, grace, folders_were_moved: false, even_if_healthy };
+        let procedure = Recovery::new(self.command_time(), options);
         let command = Command {
             procedure: Some(procedure),
             operator,
@@ -154,7 +157,9 @@ impl World {
             }
             Step::Confirm(forecast) => {
                 let worst = forecast.losses.iter().map(|loss| loss.kind).max();
-                let is_confirmed = worst <= self.commands.all[id.0].operator.accepts;
+                let operator = self.commands.all[id.0].operator;
+                let is_confirmed = worst <= operator.accepts
+                    && (operator.trusts_old_disks || forecast.losses.iter().all(|it| it.distrust.is_none()));
                 self.note(format_args!("{id:?} is confirmed: {is_confirmed}, for {forecast:?}"));
                 let command = &mut self.commands.all[id.0];
                 command.procedure.as_mut().expect("it has just run").confirm(now, is_confirmed);

@@ -207,3 +207,28 @@ fn a_recovery_in_the_midst_of_a_split_loses_nothing() {
 fn a_recovery_in_the_midst_of_a_merge_loses_nothing() {
     recover_during(Event::SegmentsMerged, 1 << 20);
 }
+
+#[test]
+fn a_command_that_finishes_a_lossy_recovery_tells_of_the_loss() {
+    let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
+    let members = ring.settle().group_of("a").machines();
+    members[2..].iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    let command = ring.begin_recovery(members[0], LOSING_RECENT_WRITES);
+    let newcomer = |ring: &Scenario| {
+        let is_seated =
+            |&node: &MachineId| ring.report_from_disk(node).is_some_and(|it| !it.seats.is_empty());
+        ring.machines().into_iter().filter(|node| !members.contains(node)).find(is_seated)
+    };
+    assert!(ring.step_until(PROMISE, |ring| newcomer(ring).is_some()));
+    ring.kill_command(command);
+    let newcomer = newcomer(&ring).expect("there is one");
+    ring.destroy(newcomer);
+    ring.run_for(PROMISE);
+    let losses = |ring: &mut Scenario, operator| match ring.try_to_recover(members[0], operator) {
+        Some(era::RecoveryOutcome::Recovered { losses, .. }) => losses.len(),
+        outcome => panic!("it has ended with {outcome:?}"),
+    };
+    assert_eq!(losses(&mut ring, LOSING_NOTHING), 1);
+    assert_eq!(losses(&mut ring, Operator { even_if_healthy: true, ..LOSING_NOTHING }), 0);
+}

@@ -852,7 +852,8 @@ fn a_lone_survivor_that_has_missed_many_views_can_be_recovered() {
         heal(&mut ring);
         ring.run_for(3 * PROMISE);
         assert!(ring.report(survivor).expect("it runs").seats[0].dispute.is_some(), "it is in no doubt");
-        ring.recover(LOSING_RECENT_WRITES);
+        ring.assert_declined(LOSING_RECENT_WRITES);
+        ring.recover(LOSING_OLDER_DATA);
         let everyone = ring.running();
         let mut undivided = Divided { ring, inside: Vec::new(), outside: everyone };
         assert_eq!(undivided.keys_once_settled(), ["before"]);

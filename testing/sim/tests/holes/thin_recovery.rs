@@ -2,6 +2,7 @@
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
+use torc_protocol::era::{RecoveryOutcome, Stage};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -108,4 +109,40 @@ fn consent_to_the_loss_of_older_data_is_for_no_more_than_was_forecast() {
     ring.kill(holder);
     assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
     assert_eq!(ring.transcript(command).forecasts.len(), 2, "the operator has not been asked again");
+}
+
+#[test]
+fn a_second_round_without_the_last_full_copy_needs_consent_to_the_loss_of_older_data() {
+    let Wreck { mut ring, thin, full, .. } = Wreck::new(1, false);
+    full[1..].iter().for_each(|&machine| ring.destroy(machine));
+    ring.run_for(PROMISE);
+    let command = ring.begin_recovery(thin[0], LOSING_RECENT_WRITES);
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).stages.contains(&Stage::Installing)));
+    ring.destroy(full[0]);
+    assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    assert_eq!(ring.transcript(command).outcome, Some(RecoveryOutcome::Declined));
+}
+
+/// Every node restarts, so that no cache tells of the later group.
+#[test]
+fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
+    let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
+    let former = ring.settle().group_of("k").machines()[0];
+    write(&mut ring, former, |attempt| Request::of([put("old", format!("old {attempt}"))]));
+    ring.run_for(PROMISE);
+    ring.kill(former);
+    ring.run_for(6 * PROMISE);
+    let members = ring.settle().group_of("k").machines();
+    write(&mut ring, members[0], |attempt| Request::of([put("new", format!("new {attempt}"))]));
+    members.iter().for_each(|&machine| ring.destroy(machine));
+    ring.start(former);
+    ring.run_for(PROMISE);
+    for machine in ring.running() {
+        ring.kill(machine);
+        ring.start(machine);
+    }
+    ring.run_for(PROMISE);
+    ring.assert_declined(LOSING_RECENT_WRITES);
+    ring.recover(LOSING_OLDER_DATA);
+    assert_eq!(read(&mut ring, former, Span::new("a", "z")), ["old"]);
 }

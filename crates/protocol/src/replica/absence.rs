@@ -1,0 +1,49 @@
+//! When a node last came back from being stopped or paused for long, while the ring went on.
+//!
+//! A member that was replaced meanwhile may never hear of that, if its whole group is then lost. Its copy must not pass for a
+//! recent one. The resolved timestamp cannot tell, since it stands still in an idle segment, and in one without a majority.
+
+use super::replicas::Replicas;
+use crate::io::Io;
+use crate::types::{Change, Instant, Table, Timestamp};
+
+const KEY: &[u8] = b"returned at";
+
+#[derive(Debug)]
+pub(crate) struct Absence {
+    /// The ring's time at the last look, or as the disk had it at the start.
+    present_at: Timestamp,
+    looked_at: Instant,
+    /// Zero if it has never been away.
+    pub(super) returned_at: Timestamp,
+}
+
+impl Absence {
+    pub(super) fn load(io: &mut Io) -> Self {
+        Self {
+            present_at: io.clock.present(io.now),
+            looked_at: io.now,
+            returned_at: io.disk.load(Table::Meta, KEY).unwrap_or_default(),
+        }
+    }
+
+    /// Runs at every tick.
+    pub fn look(&mut self, io: &mut Io, replicas: &mut Replicas) {
+        let now = io.clock.present(io.now);
+        let long = io.tuning.history + 2 * io.tuning.probe_interval;
+        let was_paused = io.now - std::mem::replace(&mut self.looked_at, io.now) > long;
+        // The ring's time may also jump for a voter, which has missed nothing.
+        let was_stopped = now > std::mem::replace(&mut self.present_at, now) + long
+            && !replicas.iter().any(|it| it.is_voter(io.me));
+        if !was_paused && !was_stopped {
+            return;
+        }
+        let held =
+            Vec::from_iter(replicas.iter().filter(|it| it.is_holding(io)).map(|it| it.range.start.clone()));
+        if !held.is_empty() {
+            self.returned_at = now;
+            io.disk.write(vec![Change::put(Table::Meta, KEY, &now)]);
+            held.iter().for_each(|key| replicas.resolve_past(key, now));
+        }
+    }
+}

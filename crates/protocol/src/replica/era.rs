@@ -128,6 +128,12 @@ impl Server {
             }
             _ => {}
         }
+        // Its new base may lie below its old one, and the other copies may have writes in between.
+        if let Some(thin) = view.member(me).and_then(|seat| seat.thin.as_ref())
+            && thin.base < view.ancestry.given_up_at
+        {
+            replica.thin_cursor = replica.thin_cursor.min(Some(thin.base));
+        }
         if is_source && view.arc_of(me).is_none() {
             replica.replica_id = view.stays_of(me).next().map(|stay| stay.replica_id);
         }

@@ -21,8 +21,8 @@ use crate::replica::{
     Contents, Failed, Inheritance, Replica, SourceChoice, Sources, choose_sources, majority_of_heirs,
 };
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Instant, NodeId, Sender, Timestamp};
-use crate::wire::{Reply, Request, SourceStatus, View};
+use crate::types::{Bug, Coverage, Instant, NodeId, Sender, Timestamp};
+use crate::wire::{Reply, Request, SourceStatus, View, Watermarks};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the learner waits for other answers, before it makes do with a source that keeps restarting.
@@ -301,8 +301,10 @@ fn plan(
     unsteady: &BTreeSet<NodeId>,
 ) -> Result<Vec<Step>, Failed> {
     let replica = destination.server.replicas.get(destination.key).ok_or(Failed)?;
-    let mut others: Vec<_> =
-        sources.iter().filter(|(from, status)| status.whole && from.peer.id != io.me.peer.id).collect();
+    let mut others: Vec<_> = sources
+        .iter()
+        .filter(|(from, status)| status.coverage.is_copy() && from.peer.id != io.me.peer.id)
+        .collect();
     // The most complete source comes first. After it, a source with an old disk cannot bring back a deleted key.
     others.sort_by_key(|(from, status)| {
         (std::cmp::Reverse(status.watermarks.resolved_ts), unsteady.contains(&from.peer.id))
@@ -315,7 +317,20 @@ fn plan(
     let thin = replica.view.member(io.me.peer.id).ok_or(Failed)?.thin.as_ref();
     let is_thin = thin.is_some();
 
+    // A thin copy's change index may lack its rows up to its history GC timestamp. A full source has those too, unless a recovery
+    // has given up writes.
+    let reach =
+        sources.iter().filter_map(|(_, status)| status.coverage.resolved_ts()).max().unwrap_or_default();
+    let has_unlisted_rows = |coverage: Coverage, watermarks: Watermarks| {
+        coverage.is_thin()
+            && replica.owes_merge(io.me)
+            && reach < watermarks.history_gc_ts.min(replica.view.ancestry.given_up_at)
+    };
+
     let mut steps = Vec::new();
+    if has_unlisted_rows(replica.coverage(io), replica.watermarks) {
+        steps.push(Step::Versions(Pull::by_key(io, io.me)));
+    }
     match (thin, others.first()) {
         // A disk that has caught up in this seat may have voted since, and must keep what it voted for.
         (Some(_), _) if replica.is_complete(io.me) && !is_stale && !io.planted(Bug::ThinClearsAgain) => {}
@@ -329,6 +344,9 @@ fn plan(
     }
     let senders = others.iter().map(|&&(sender, _)| sender);
     steps.push(Step::TxnStates(senders.clone().map(TxnStateTransfer::of).collect()));
+    let half_filled =
+        others.iter().filter(|(_, status)| has_unlisted_rows(status.coverage, status.watermarks));
+    steps.extend(half_filled.map(|&&(sender, _)| Step::Versions(Pull::by_key(io, sender))));
     let is_urgent = is_thin || may_outrun_a_copy(io, replica.load());
     for sender in senders {
         let pull = if is_urgent { Pull::urgent(sender) } else { Pull::recent(sender, Timestamp::MAX) };

@@ -4,7 +4,7 @@
 //! hole's keys, and so is every other that has lost some of them. The sources are then chosen as for a catch-up.
 
 use crate::replica::{Hole, Replica, SourceChoice, Sources, choose_sources};
-use crate::types::{KeyRange, NodeId, Sender};
+use crate::types::{Coverage, KeyRange, NodeId, Sender};
 use crate::wire::{Member, SourceStatus, View};
 
 const HOLES_AT_ONCE: usize = 256;
@@ -47,7 +47,8 @@ impl<'a> HoleSources<'a> {
 
     fn supply_of_one(&self, replica: &Replica) -> Option<Supply> {
         self.statuses.iter().find_map(|answer @ (_, status)| {
-            let is_usable = status.whole && status.watermarks.tombstone_gc_ts <= replica.cursor();
+            let is_usable =
+                status.coverage.is_copy() && status.watermarks.tombstone_gc_ts <= replica.cursor();
             let is_there = |hole: &&Hole| {
                 is_usable && hole.until <= status.watermarks.resolved_ts && !status.has_hole_in(&hole.keys)
             };
@@ -83,7 +84,7 @@ impl<'a> HoleSources<'a> {
             let narrowed = SourceStatus {
                 is_trusted: status.is_trusted && is_sound,
                 replica_id: status.replica_id.filter(|_| is_sound),
-                whole: status.whole && is_sound,
+                coverage: if is_sound { status.coverage } else { Coverage::Nothing },
                 voteless_stays: status.voteless_stays.clone(),
                 holes: Box::default(),
                 ..*status
@@ -130,5 +131,5 @@ fn found(choice: SourceChoice) -> Option<Sources> {
 }
 
 fn sound_copies<'a>(sources: &'a Sources, keys: &KeyRange) -> impl Iterator<Item = &'a Answer> {
-    sources.iter().filter(move |(_, status)| status.whole && !status.has_hole_in(keys))
+    sources.iter().filter(move |(_, status)| status.coverage.is_copy() && !status.has_hole_in(keys))
 }

@@ -76,6 +76,11 @@ impl Pull {
         Self::new(source, Ingest::everything())
     }
 
+    /// Adds the versions that a thin source's change index may not list. If that is this node, it lists them.
+    pub fn by_key(io: &Io, source: Sender) -> Self {
+        Self::new(source, Ingest::by_key(source == io.me))
+    }
+
     fn new(source: Sender, ingest: Ingest) -> Self {
         Self {
             source,

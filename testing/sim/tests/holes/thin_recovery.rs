@@ -146,3 +146,30 @@ fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
     ring.recover(LOSING_OLDER_DATA);
     assert_eq!(read(&mut ring, former, Span::new("a", "z")), ["old"]);
 }
+
+/// Each thin member has copied another part of the old rows, which its change index does not list.
+#[test]
+fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys() {
+    for seed in 0..4 {
+        let tuning = Tuning { history: 3 * SECOND, chunk_rows: 2, ..Tuning::default() };
+        let mut ring = Scenario::calm(seed, Layout::even(12, 5), tuning);
+        let mut full = ring.settle().group_of("k").machines();
+        write(&mut ring, full[0], filler);
+        ring.run_for(3 * PROMISE);
+        full.drain(3..).for_each(|holder| ring.destroy(holder));
+        let keys_on = |ring: &Scenario, machine| ring.copy_disk(machine).expect("it has a disk").keys().len();
+        let thin_of = |ring: &Scenario| Topology::of(ring).group_of("k").thin_machines();
+        assert!(ring.step_until(PROMISE, |ring| thin_of(ring).len() == 2));
+        let thin = thin_of(&ring);
+        let most_keys = |ring: &Scenario| keys_on(ring, thin[0]).max(keys_on(ring, thin[1]));
+        assert!(ring.step_until(30 * PROMISE, |ring| most_keys(ring) >= 8));
+        full.iter().for_each(|&machine| ring.destroy(machine));
+        ring.run_for(PROMISE);
+        let survived = most_keys(&ring);
+        assert!(survived < 32, "the copy has ended");
+        ring.recover(LOSING_OLDER_DATA);
+        ring.settle();
+        ring.assert_equal_copies();
+        assert_eq!(read(&mut ring, thin[0], Span::new("a", "z")).len(), survived);
+    }
+}

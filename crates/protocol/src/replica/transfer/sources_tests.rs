@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use super::sources::{SourceChoice, choose_sources};
-use crate::types::{Incarnation, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp};
+use crate::types::{Coverage, Incarnation, KeyRange, Location, NodeId, Peer, ReplicaId, Sender, Timestamp};
 use crate::wire::{Epoch, Member, Merging, Origin, SourceStatus, View, Watermarks};
 use Answer::*;
 use Outcome::*;
@@ -77,7 +77,7 @@ fn status(node: u64, answer: Answer) -> (Sender, SourceStatus) {
         voteless_stays: if matches!(answer, NeverVoted) { vec![ReplicaId(node)] } else { Vec::new() }.into(),
         caught_up_this_run: matches!(answer, Voter | Replaced | AnotherSeat),
         replica_id,
-        whole: replica_id.is_some(),
+        coverage: replica_id.map_or(Coverage::Nothing, |_| Coverage::Full { resolved_ts: Timestamp::ZERO }),
         watermarks: Watermarks::default(),
         floor: Timestamp::ZERO,
         clock: Timestamp::ZERO,

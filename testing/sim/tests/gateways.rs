@@ -94,6 +94,28 @@ fn gateways_follow_a_recovery_without_signing_it_even_if_it_is_run_at_one() {
 }
 
 #[test]
+fn a_gateway_puts_nobody_out_and_follows_when_a_mistaken_recovery_is_undone() {
+    let (mut ring, gateway) = ring_with_gateway(5, Tuning::default());
+    let mistaken = vec![MachineId(3), MachineId(4), ring.add_machine()];
+    ring.run_for(PROMISE);
+    let kept = Vec::from_iter(
+        ring.settle().group_of("k").machines().into_iter().filter(|it| !mistaken.contains(it)),
+    );
+    cut_off(&mut ring, mistaken.clone());
+    ring.run_for(PROMISE);
+    ring.recover_via(mistaken[0], LOSING_RECENT_WRITES);
+    heal(&mut ring);
+    assert!(ring.step_until(12 * PROMISE, |ring| kept.iter().all(|&it| ring.is_out(it))));
+    assert_eq!(read(&mut ring, gateway, Span::key("k")), ["k"]);
+    let leapt = ring.report(gateway).unwrap().clock;
+
+    ring.go_back_to_earlier_era();
+    ring.run_for(3 * PROMISE);
+    assert_eq!(read(&mut ring, gateway, Span::key("k")), ["k"]);
+    assert!(ring.report(kept[0]).unwrap().clock < leapt, "the gateway has brought the discarded era's time");
+}
+
+#[test]
 fn whoever_is_cut_off_refuses_at_once_but_only_a_lone_node_sends_its_clients_away() {
     let (mut ring, gateway) = ring_with_gateway(9, Tuning::default());
     let site = [0, 3, 6].map(MachineId);

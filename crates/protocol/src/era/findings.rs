@@ -2,6 +2,8 @@
 
 use crate::types::{KeyRange, Location, Loss, Peer, Timestamp};
 
+const PAIRS_NAMED: usize = 12;
+
 /// What would happen if the operator confirmed.
 #[derive(Clone, Debug)]
 pub struct Forecast {
@@ -34,6 +36,12 @@ pub enum Obstacle {
     TwoEras,
     #[error("too few nodes answer to make a majority; start {needed} more, with empty folders")]
     TooFewNodes { needed: usize },
+    #[error(
+        "{} pairs of nodes run but do not reach each other, such as {}; mend the network, or stop the nodes on one side of the break",
+        .0.len(),
+        Vec::from_iter(.0.iter().take(PAIRS_NAMED).map(|pair| addresses(pair))).join(", ")
+    )]
+    BrokenLinks(Vec<[Peer; 2]>),
     #[error("the node has not joined a ring yet")]
     NoRing,
 }

@@ -7,6 +7,7 @@ mod descent;
 mod findings;
 #[cfg(feature = "invariants")]
 mod inspection;
+mod links;
 mod past;
 mod plan;
 #[cfg(test)]

@@ -10,7 +10,7 @@ use super::seating::Seating;
 use super::signer::{Held, Signers};
 use crate::replica::whole_buckets;
 use crate::types::{End, Era, Key, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
-use crate::wire::{Assignment, Epoch, IntentName, Merging, PlanSummary, Share, Signature, View};
+use crate::wire::{Assignment, Epoch, GivenUp, IntentName, Merging, PlanSummary, Share, Signature, View};
 
 #[derive(Debug)]
 pub(super) struct EraPlan {
@@ -22,6 +22,8 @@ pub(super) struct EraPlan {
     pub silent: Vec<(Peer, Location)>,
     /// Those of them that have a seat or a copy.
     pub put_out: BTreeSet<NodeId>,
+    /// Those that have put its signers out, now or before an earlier plan.
+    discarded_eras: BTreeSet<Era>,
     /// The signers' time, before any leap.
     pub clock: Timestamp,
     /// The plan holds only if the inventories have the details of these ranges.
@@ -103,17 +105,20 @@ impl EraPlan {
             Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources), distrust: past.distrust })
         });
         let (losses, silent) = (losses.collect(), silent.into_values().collect());
-        Ok(Self { summary, assignments, losses, silent, put_out, clock, needs_details })
+        let inventories = signers.values().map(|it| it.inventory);
+        let discarded = inventories.flat_map(|it| it.put_out_by.iter().chain(&it.given_up.eras)).copied();
+        let discarded_eras = discarded.filter(|it| *it != era && !summary.former.contains(it)).collect();
+        Ok(Self { summary, assignments, losses, discarded_eras, silent, put_out, clock, needs_details })
     }
 
     /// `losses` are this plan's, and those of the unfinished ones that it builds on.
-    pub fn shares(&self, losses: &[Loss]) -> BTreeMap<NodeId, Share> {
-        let losses = Arc::<[Loss]>::from(losses);
-        let empty =
-            || Share { summary: self.summary.clone(), assignments: Vec::new(), losses: losses.clone() };
+    pub fn shares(&self, losses: &[Loss], arbiter: NodeId) -> BTreeMap<NodeId, Share> {
+        let eras = self.discarded_eras.iter().copied().collect();
+        let given_up = Arc::new(GivenUp { losses: losses.to_vec(), eras });
+        let empty = || Share::without_assignments(self.summary.clone(), given_up.clone());
         let mut shares = BTreeMap::from_iter(self.summary.signatures.iter().map(|it| (it.node, empty())));
         for assignment in &self.assignments {
-            for node in assignment.view.mentioned() {
+            for node in &assignment.view.mentioned() | &[arbiter].into() {
                 shares.entry(node).and_modify(|share| share.assignments.push(assignment.clone()));
             }
         }

@@ -72,7 +72,7 @@ impl Disks {
 
     fn inventory(&mut self, node: u64) -> &mut Inventory {
         let (summary, witnessed, witnesses, contacts, holdings, records, intents) = Default::default();
-        let (cached_views, losses) = Default::default();
+        let (cached_views, given_up, put_out_by) = Default::default();
         let inventory = Inventory {
             incarnation: RUN,
             location: Location::default(),
@@ -88,10 +88,13 @@ impl Disks {
             records,
             intents,
             cached_views,
-            losses,
+            given_up,
+            put_out_by,
         };
         let seal = Era { number: 1, nonce: 1 };
         let response = Response {
+            incarnation: RUN,
+            unreached: None,
             is_gateway: false,
             peer: peer(node),
             client_address: peer(node).address,

@@ -1,7 +1,10 @@
-//! The operator's procedure: survey, confirm, seal, plan, install, and wait for the merge. If a signer dies, it begins again.
+//! The operator's procedure: survey, confirm, try the links, seal, plan, install, and wait for the merge. If a signer dies, it begins again.
 //!
 //! Seals are ordered like ballots, and a plan builds on the newest one that any signer has installed. So it does not matter
 //! whether an earlier round was this command's, a dead one's or a rival's. Timers decide only who is left out.
+//!
+//! A plan goes to one run of one signer first, the seal's *arbiter*. If the command dies before that, the arbiter releases the
+//! seal. If it dies afterwards, the arbiter hands the plan out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -11,9 +14,10 @@ use std::time::Duration;
 use super::findings::{Forecast, Obstacle};
 #[cfg(feature = "invariants")]
 use super::inspection::IssuedPlan;
+use super::links::Links;
 use super::plan::EraPlan;
 use super::signer::signers;
-use crate::types::{End, Era, Instant, Key, KeyRange, Loss, NodeId, Peer, RingConfig};
+use crate::types::{End, Era, Instant, Key, KeyRange, Loss, NodeId, Peer, RingConfig, Sender};
 use crate::wire::{Action, Holding, Order, PlanSummary, Response, Share};
 
 /// How often an order is repeated before its node counts as silent.
@@ -78,11 +82,13 @@ pub enum RecoveryOutcome {
 #[derive(Debug)]
 enum State {
     Surveying,
-    /// With the plan, if it has been made from sealed disks.
     Confirming {
         consent: Consent,
-        plan: Option<EraPlan>,
+        plan: EraPlan,
+        /// Whether the plan has been made from sealed disks. Otherwise it is only a forecast.
+        is_sealed: bool,
     },
+    TryingLinks(Links),
     Sealing(Era),
     Installing(Installation),
     Releasing(Era, RecoveryOutcome),
@@ -106,6 +112,8 @@ impl Consent {
 struct Installation {
     plan: EraPlan,
     shares: BTreeMap<NodeId, Share>,
+    /// How many of the recovery's losses there were before this plan.
+    earlier_losses: usize,
     is_merging: bool,
     /// The most replicas that have served so far, and since when.
     progress: (usize, Instant),
@@ -139,6 +147,10 @@ pub struct Recovery {
     responses: BTreeMap<NodeId, (Response, Instant)>,
     /// The seal that nodes may have signed, as long as no plan has been issued under it.
     open_seal: Option<Era>,
+    /// That of the latest seal. Before the first it is the operator's own node.
+    arbiter: Option<Sender>,
+    /// Earlier seals of which no plan will be installed. They are released if no later plan is either.
+    unused_seals: Vec<Era>,
     /// The era of each plan that it has issued.
     issued: Vec<Era>,
     losses: Vec<Loss>,
@@ -162,6 +174,8 @@ impl Recovery {
             targets: BTreeMap::new(),
             responses: BTreeMap::new(),
             open_seal: None,
+            arbiter: None,
+            unused_seals: Vec::new(),
             issued: Vec::new(),
             losses: Vec::new(),
             consent: None,
@@ -181,6 +195,15 @@ impl Recovery {
             State::Surveying | State::Sealing(_) if self.ring.is_some() && self.has_heard_enough(now) => {
                 self.make_plan(now)
             }
+            State::TryingLinks(links) => {
+                let (waited, short_wait) = (now - self.entered_at, self.short_wait());
+                let broken = links.broken(|at| now - at < short_wait);
+                if links.all_work() || broken.is_empty() && waited > short_wait {
+                    self.seal(now);
+                } else if waited > self.long_wait() {
+                    self.finish(now, RecoveryOutcome::Refused(Obstacle::BrokenLinks(broken)));
+                }
+            }
             State::Installing(_) => self.watch_merge(now),
             State::Releasing(_, outcome) if self.has_heard_enough(now) => self.finish(now, outcome.clone()),
             _ => {}
@@ -193,13 +216,20 @@ impl Recovery {
         if self.ring.is_none() && matches!(self.state, State::Surveying) {
             match (response.ring.filter(|it| it.ring.is_some()), &response.inventory) {
                 (Some(ring), Some(inventory)) => {
-                    (self.ring, self.last) = (Some(ring), inventory.summary.clone())
+                    (self.ring, self.last, self.arbiter) =
+                        (Some(ring), inventory.summary.clone(), Some(response.sender()))
                 }
                 _ => return self.finish(now, RecoveryOutcome::Refused(Obstacle::NoRing)),
             }
         }
         if response.ring != self.ring {
             return;
+        }
+        if let State::TryingLinks(links) = &mut self.state {
+            links.note(now, &response);
+        }
+        if self.shows_failed_arbiter(&response) {
+            return self.survey(now);
         }
         let counts = match &self.state {
             State::Surveying => response.inventory.is_some(),
@@ -226,28 +256,39 @@ impl Recovery {
                         && plan.summary.share_of(response.peer.id, response.sealed_in).is_some()
             }
             State::Releasing(seal, _) => response.promised >= *seal && !response.seals.contains(seal),
-            State::Confirming { .. } | State::Done => false,
+            State::Confirming { .. } | State::TryingLinks(_) | State::Done => false,
         };
         let known = self.responses.get(&response.peer.id);
         let is_late = known.is_some_and(|(it, _)| (it.era, it.promised) > (response.era, response.promised));
         if counts && !is_late {
+            // The others have been waiting for the first to install the plan.
+            if matches!(&self.state, State::Installing(it) if it.plan.summary.era == response.era)
+                && !self.has_committed(response.era)
+            {
+                self.targets.values_mut().for_each(|target| target.next_order = now);
+            }
             self.note(now, response);
         }
     }
 
     pub fn confirm(&mut self, now: Instant, is_confirmed: bool) {
-        let State::Confirming { consent, plan } = &mut self.state else { return };
+        let (mut consent, plan, is_sealed) = match std::mem::replace(&mut self.state, State::Done) {
+            State::Confirming { consent, plan, is_sealed } => (consent, plan, is_sealed),
+            other => return self.state = other,
+        };
         if !is_confirmed {
             return self.finish(now, RecoveryOutcome::Declined);
         }
         let given = self.consent.get_or_insert_default();
         given.losses.append(&mut consent.losses);
         given.nodes.append(&mut consent.nodes);
-        match plan.take() {
-            Some(plan) => self.install(now, plan),
+        if now - self.entered_at > self.short_wait() {
             // Nodes may have returned while the operator was thinking.
-            None if now - self.entered_at > self.short_wait() => self.survey(now),
-            None => self.seal(now),
+            self.survey(now);
+        } else if is_sealed {
+            self.install(now, plan);
+        } else {
+            self.try_links(now, &plan);
         }
     }
 
@@ -256,6 +297,37 @@ impl Recovery {
     pub fn issued_plan(&self) -> Option<IssuedPlan> {
         let State::Installing(Installation { plan, .. }) = &self.state else { return None };
         Some(plan.into())
+    }
+
+    /// Whether the arbiter has released the seal, or has restarted without the plan. Takes a released plan back.
+    fn shows_failed_arbiter(&mut self, response: &Response) -> bool {
+        let (seal, earlier_losses) = match &self.state {
+            &State::Sealing(seal) => (seal, None),
+            State::Installing(it) => (it.plan.summary.era, Some(it.earlier_losses)),
+            _ => return false,
+        };
+        let is_its_node = self.arbiter.is_some_and(|it| it.peer.id == response.peer.id);
+        if !is_its_node || response.promised != seal || response.era == seal || self.has_committed(seal) {
+            return false;
+        }
+        let has_released = !response.seals.contains(&seal);
+        if let Some(count) = earlier_losses.filter(|_| has_released) {
+            self.unused_seals.extend(self.issued.pop());
+            self.losses.truncate(count);
+        }
+        has_released || self.arbiter != Some(response.sender())
+    }
+
+    fn has_committed(&self, seal: Era) -> bool {
+        self.responses.values().any(|(it, _)| it.era == seal)
+    }
+
+    /// Whether the arbiter of the open seal has answered in this stage, and can still install its plan.
+    fn has_arbiter(&self) -> bool {
+        let Some((seal, arbiter)) = self.open_seal.zip(self.arbiter) else { return false };
+        self.responses
+            .get(&arbiter.peer.id)
+            .is_some_and(|(it, _)| it.sender() == arbiter && self.is_admitted(it) && it.seals.contains(&seal))
     }
 
     fn long_wait(&self) -> Duration {
@@ -329,9 +401,24 @@ impl Recovery {
         self.enter(now, Stage::Surveying, State::Surveying, [self.short_wait(); 2]);
     }
 
+    /// The survey's responses stay, since the sealing goes by them.
+    fn try_links(&mut self, now: Instant, plan: &EraPlan) {
+        let signers =
+            self.responses.values().map(|(it, _)| it.peer).filter(|it| plan.summary.has_signer(it.id));
+        (self.state, self.entered_at) = (State::TryingLinks(Links::of(plan, signers)), now);
+        self.targets.values_mut().for_each(|target| target.next_order = now);
+    }
+
     fn seal(&mut self, now: Instant) {
         let highest = self.responses.values().map(|(it, _)| it.promised.number).max().unwrap_or_default();
-        let seal = *self.open_seal.get_or_insert(Era { number: highest + 1, nonce: self.rng.u64(..) });
+        if !self.has_arbiter() {
+            self.unused_seals.extend(self.open_seal.take());
+            let signers = self.responses.values().map(|(it, _)| it).filter(|it| self.is_admitted(it));
+            let former = self.arbiter.map(|it| it.peer.id);
+            self.arbiter = signers.max_by_key(|it| Some(it.peer.id) == former).map(Response::sender);
+        }
+        let number = self.unused_seals.iter().map(|it| it.number).fold(highest, Ord::max) + 1;
+        let seal = *self.open_seal.get_or_insert(Era { number, nonce: self.rng.u64(..) });
         self.enter(now, Stage::Sealing, State::Sealing(seal), [self.long_wait(), Duration::ZERO]);
     }
 
@@ -341,15 +428,20 @@ impl Recovery {
             self.options.patience *= 2;
         }
         self.issued.extend(self.open_seal.take());
+        let earlier_losses = self.losses.len();
         self.note_losses(&plan.losses);
+        let shares = plan.shares(&self.losses, self.arbiter.expect("a seal has one").peer.id);
         let installation =
-            Installation { shares: plan.shares(&self.losses), plan, is_merging: false, progress: (0, now) };
+            Installation { shares, plan, earlier_losses, is_merging: false, progress: (0, now) };
         self.enter(now, Stage::Installing, State::Installing(installation), [Duration::ZERO; 2]);
     }
 
     /// Releases the nodes that have signed in vain, and then ends.
     fn finish(&mut self, now: Instant, outcome: RecoveryOutcome) {
-        if let Some(seal) = self.open_seal.take() {
+        let is_superseded = matches!(outcome, RecoveryOutcome::Recovered { era, .. } if Some(&era) > self.unused_seals.last());
+        if let Some(seal) =
+            self.open_seal.take().or_else(|| self.unused_seals.pop().filter(|_| !is_superseded))
+        {
             self.enter(now, Stage::Releasing, State::Releasing(seal, outcome), [self.short_wait(); 2]);
         } else {
             self.state = State::Done;
@@ -365,9 +457,12 @@ impl Recovery {
         let is_sealed = matches!(self.state, State::Sealing(_));
         let responses =
             Vec::from_iter(self.responses.values().map(|(it, _)| it).filter(|it| self.is_admitted(it)));
-        let own = self.open_seal.or(self.issued.last().copied());
+        let own = self.open_seal.iter().chain(&self.issued).chain(&self.unused_seals).copied().max();
         if own.is_some_and(|own| responses.iter().any(|it| it.promised > own)) {
             return self.finish(now, RecoveryOutcome::Overtaken);
+        }
+        if is_sealed && !self.has_arbiter() {
+            return self.survey(now);
         }
         let stuck = unserved(responses.iter().copied().filter(|it| it.era == self.last.era), self.replicas());
         let is_forced = self.options.even_if_healthy && self.issued.is_empty();
@@ -380,7 +475,7 @@ impl Recovery {
                 Ok(plan) => plan,
                 Err(obstacle) => return self.finish(now, RecoveryOutcome::Refused(obstacle)),
             };
-        let signers = signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect();
+        let signers: Vec<_> = signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect();
         let earlier_losses = losses_of_unfinished_plan(&responses, self.last.era, &stuck).to_vec();
         self.note_losses(&earlier_losses);
         let is_new = |range: &&KeyRange| !self.detailed.iter().any(|it| it.covers(range));
@@ -395,7 +490,7 @@ impl Recovery {
             );
         }
         if self.consent.as_ref().is_some_and(|it| it.covers(&plan)) {
-            return if is_sealed { self.install(now, plan) } else { self.seal(now) };
+            return if is_sealed { self.install(now, plan) } else { self.try_links(now, &plan) };
         }
         self.steps.push(Step::Confirm(Forecast {
             signers,
@@ -409,7 +504,7 @@ impl Recovery {
         }));
         let nodes = plan.silent.iter().map(|(peer, _)| peer.id).collect();
         let consent = Consent { losses: plan.losses.clone(), nodes };
-        self.state = State::Confirming { consent, plan: is_sealed.then_some(plan) };
+        self.state = State::Confirming { consent, plan, is_sealed };
         self.entered_at = now;
     }
 
@@ -446,7 +541,8 @@ impl Recovery {
     fn watch_merge(&mut self, now: Instant) {
         let (replicas, short_wait, patience) = (self.replicas(), self.short_wait(), self.options.patience);
         let long_wait = self.long_wait();
-        let State::Installing(Installation { plan, shares, is_merging, progress }) = &mut self.state else {
+        let State::Installing(Installation { plan, shares, is_merging, progress, .. }) = &mut self.state
+        else {
             return;
         };
         let heard_at = |node: &NodeId| self.responses.get(node).map_or(self.entered_at, |&(_, at)| at);
@@ -472,9 +568,11 @@ impl Recovery {
         let is_missed = |(node, share): (&NodeId, &Share)| {
             now - heard_at(node) > long_wait && share.assignments.iter().any(|it| is_stuck(&it.view.range))
         };
+        let lacks_arbiter = !shares.keys().any(has_installed)
+            && self.arbiter.is_some_and(|it| now - heard_at(&it.peer.id) > long_wait);
         if stuck.is_empty() && *is_merging {
             self.finish(now, self.success());
-        } else if shares.iter().any(is_missed) || now - progress.1 > patience * MAX_STALL {
+        } else if lacks_arbiter || shares.iter().any(is_missed) || now - progress.1 > patience * MAX_STALL {
             if shares.keys().any(has_installed) {
                 self.last = plan.summary.clone();
             }
@@ -484,7 +582,7 @@ impl Recovery {
 
     fn send_orders(&mut self, now: Instant) {
         let interval = self.options.patience / ORDERS_PER_PATIENCE;
-        let Some(ring) = self.ring else {
+        let Some((ring, arbiter)) = self.ring.zip(self.arbiter) else {
             if matches!(self.state, State::Surveying) && self.entrance.next_order <= now {
                 self.entrance.next_order = now + interval;
                 self.steps.push(Step::Send {
@@ -495,27 +593,46 @@ impl Recovery {
             }
             return;
         };
+        let awaits_commit =
+            matches!(&self.state, State::Installing(it) if !self.has_committed(it.plan.summary.era));
         for (&peer, target) in self.targets.iter_mut().filter(|(_, target)| target.next_order <= now) {
             let response = self.responses.get(&peer.id).map(|(it, _)| it);
             let action = match (&self.state, response) {
                 (_, Some(response)) if response.peer != peer => continue,
                 (State::Surveying, None) => Action::Survey(self.detailed.clone()),
                 (&State::Sealing(seal), None) => {
-                    Action::Seal { seal, ring, era: self.last.era, detailed: self.detailed.clone() }
+                    Action::Seal { seal, ring, era: self.last.era, detailed: self.detailed.clone(), arbiter }
                 }
+                (State::Sealing(_), Some(_)) if peer == arbiter.peer => Action::Poll,
+                (State::TryingLinks(links), _) => match links.unreached_by(peer.id) {
+                    Some(peers) => Action::Reach(peers),
+                    None => continue,
+                },
                 (&State::Releasing(seal, _), None) => Action::Release(seal),
                 (State::Installing(Installation { shares, .. }), _) => match shares.get(&peer.id) {
                     None => continue,
                     Some(share) if response.is_some_and(|it| it.era == share.summary.era) => Action::Poll,
-                    Some(_) if now < target.next_share => Action::Poll,
+                    Some(_) if now < target.next_share || awaits_commit && peer.id != arbiter.peer.id => {
+                        Action::Poll
+                    }
                     Some(share) => {
                         target.next_share = now + 2 * interval;
-                        Action::Install(share.clone())
+                        if awaits_commit {
+                            Action::Commit(share.clone())
+                        } else {
+                            Action::Install(share.clone())
+                        }
                     }
                 },
                 _ => continue,
             };
-            target.next_order = now + if matches!(action, Action::Poll) { interval / 2 } else { interval };
+            target.next_order = now
+                + match &action {
+                    Action::Poll if awaits_commit && peer.id == arbiter.peer.id => interval / 10,
+                    Action::Reach(peers) if !peers.is_empty() => interval / 5,
+                    Action::Poll => interval / 2,
+                    _ => interval,
+                };
             self.steps.push(Step::Send {
                 to: Some(peer),
                 client_address: target.client_address,
@@ -535,9 +652,8 @@ fn losses_of_unfinished_plan<'a>(responses: &[&'a Response], era: Era, stuck: &[
     };
     let is_unfinished = responses.iter().any(|it| it.era != era)
         || inventories.clone().flat_map(|it| &it.holdings).any(owes_merge);
-    // A node that has joined since has none.
     inventories
-        .map(|it| &it.losses[..])
+        .map(|it| &it.given_up.losses[..])
         .find(|losses| is_unfinished && !losses.is_empty())
         .unwrap_or_default()
 }

@@ -122,6 +122,12 @@ impl Io {
         self.clock.hear(self.now, theirs);
     }
 
+    /// The next run will know of no hold and no compaction.
+    pub fn forget_history(&mut self) {
+        let deletion = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
+        self.disk.write([HOLDS_KEY, COMPACTED_KEY].map(deletion).into());
+    }
+
     fn store_holds(&mut self) {
         if self.holds != self.stored_holds {
             self.stored_holds = self.holds.clone();

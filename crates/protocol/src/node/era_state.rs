@@ -7,10 +7,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::io::{Disk, Output, SyncTicket};
-use crate::types::{Change, Era, Incarnation, Key, NodeId, Peer, Table};
-use crate::wire::{Assignment, Message, PlanSummary};
+use crate::types::{Change, Era, Incarnation, Instant, Key, NodeId, Peer, Sender, Table};
+use crate::wire::{Assignment, GivenUp, Message, PlanSummary};
 
 const KEY: &[u8] = b"era";
+pub(super) const GIVEN_UP_KEY: &[u8] = b"era given up";
+pub(super) const RELEASED_KEY: &[u8] = b"era released";
 
 /// A disk that has no such row is in the first era.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -46,6 +48,16 @@ pub(super) struct Eras {
     pub(super) callers: BTreeMap<NodeId, Peer>,
     /// The part of its share that peers have sent, by first key.
     pub(super) collected: BTreeMap<Key, Assignment>,
+    /// Its own share, once a peer has asked for a part of that.
+    pub(super) assignments: Option<Vec<Assignment>>,
+    pub(super) given_up: Arc<GivenUp>,
+    /// The seals of which it has been released in this era, for the signers that have missed that.
+    pub(super) released: Vec<Era>,
+    /// Of the seals that it has been ordered to sign in this run.
+    pub(super) arbiters: BTreeMap<Era, Sender>,
+    pub(super) last_order_at: Instant,
+    /// When each peer last answered a ping.
+    pub(super) reached_at: BTreeMap<NodeId, Instant>,
 }
 
 impl EraRow {
@@ -65,7 +77,12 @@ impl EraRow {
 
 impl Eras {
     pub fn load(disk: &Disk) -> Self {
-        Self { row: disk.load(Table::Meta, KEY).unwrap_or_default(), ..Self::default() }
+        Self {
+            row: disk.load(Table::Meta, KEY).unwrap_or_default(),
+            given_up: disk.load(Table::Meta, GIVEN_UP_KEY).unwrap_or_default(),
+            released: disk.load(Table::Meta, RELEASED_KEY).unwrap_or_default(),
+            ..Self::default()
+        }
     }
 
     pub fn present(&self) -> Era {

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use super::era_state::{EraRow, Pending};
+use super::era_state::{EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY};
 use super::identity::Founding;
 use super::pending_milestones::PENDING_MILESTONES_KEY;
 use super::restarts::STARTS_KEY;
@@ -16,14 +17,19 @@ use crate::io::{Output, RequestId, Stop};
 use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Change, Era, Instant, KeyRange, Loss, NodeId, Peer, RingConfig, Table};
+use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
 use crate::wire::{
     Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
 };
 
 /// This node's share of the plan, for the signers that have missed theirs.
 const ASSIGNMENTS_KEY: &[u8] = b"era assignments";
-const LOSSES_KEY: &[u8] = b"era losses";
+/// A command that has given its arbiter no order for so long is taken to have died. Safety does not depend on that.
+const ABANDONED_AFTER: Duration = Duration::from_secs(30);
+/// A peer counts as reached for so long after its answer.
+const REACHED_FOR: Duration = Duration::from_secs(5);
+/// Marks the orders with which a node tries its links.
+const PING: u64 = u64::MAX;
 
 impl Node {
     /// Carries out an order of a [`Recovery`](crate::era::Recovery), or passes it on `to` another node. If it is answered, it is
@@ -78,7 +84,7 @@ impl Node {
             Some(_) => {}
         }
         let is_foreign = packet.era != self.eras.present();
-        let mut has_summary = false;
+        let (mut has_summary, mut may_await_release) = (false, false);
         let is_for_eras = |message: &mut Message| {
             use Message::*;
             matches!(message, EraOrder { .. } | EraResponse { .. } | EraShare(_) | AskReport | Report(_))
@@ -90,12 +96,20 @@ impl Node {
                         self.post(from, Message::EraResponse { request, response });
                     }
                 }
+                Message::EraResponse { request: PING, .. } => {
+                    _ = self.eras.reached_at.insert(from.id, self.cx.io.now)
+                }
                 Message::EraResponse { request, response } => {
                     self.notices.push(Output::Ordered { request: RequestId(request), response })
                 }
                 Message::EraShare(share) => {
                     has_summary = true;
-                    self.hear_of_era(from, ring, share);
+                    may_await_release = share.released.is_empty() && !self.eras.released.is_empty();
+                    // A gateway may outlive an era that an operator has discarded.
+                    if !packet.is_from_gateway {
+                        share.released.iter().for_each(|&seal| self.release(seal));
+                        self.hear_of_era(from, ring, share);
+                    }
                 }
                 Message::AskReport => {
                     self.send_to(Some(from.id), from.address, Message::Report(Box::new(self.report())))
@@ -109,9 +123,10 @@ impl Node {
         if (self.is_sealed() || may_be_waiting) && !packet.is_from_gateway {
             self.eras.callers.insert(from.id, from);
         }
-        if is_foreign
-            && (!packet.messages.is_empty()
-                || has_summary && self.eras.row.summary.former.contains(&packet.era))
+        if may_await_release && !is_foreign
+            || is_foreign
+                && (!packet.messages.is_empty()
+                    || has_summary && self.eras.row.summary.former.contains(&packet.era))
         {
             self.tell_era(from);
         }
@@ -120,11 +135,13 @@ impl Node {
 
     /// A new node enrols only together with the summary, so that every node of an era can name the former ones.
     fn join_era(&mut self, packet: &Packet) -> bool {
-        let [Message::EraShare(Share { summary, .. })] = &packet.messages[..] else { return false };
+        let [Message::EraShare(Share { summary, given_up, .. })] = &packet.messages[..] else { return false };
         self.cx.io.disk.begin_batch();
         if self.is_welcome(packet) {
             self.eras.row = EraRow::of(summary.clone(), summary.era);
             self.eras.row.save(&mut self.cx.io.disk);
+            self.eras.given_up = given_up.clone();
+            self.cx.io.disk.write(vec![Change::put(Table::Meta, GIVEN_UP_KEY, given_up)]);
         }
         self.cx.io.disk.end_batch();
         false
@@ -133,39 +150,38 @@ impl Node {
     fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
         let detailed = match &action {
             Action::Survey(detailed) | Action::Seal { detailed, .. } => Some(detailed.clone()),
-            Action::Release(_) | Action::Install(_) | Action::Poll => None,
+            Action::Reach(_) | Action::Release(_) | Action::Commit(_) | Action::Install(_) | Action::Poll => {
+                None
+            }
         };
         // Its replicas in memory may no longer be those on its disk.
         if self.eras.has_ended {
             return None;
         }
+        self.eras.last_order_at = self.cx.io.now;
         let (io, row) = (&mut self.cx.io, &mut self.eras.row);
+        let mut unreached = None;
         match action {
             // It has no disk to speak for, and follows the ring once it hears of the next era.
             _ if io.is_gateway => {}
-            Action::Seal { seal, ring, era, .. }
+            Action::Seal { seal, ring, era, arbiter, .. }
                 if self.identity.ring_config == Some(ring)
                     && seal > row.promised
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
-                self.sign(seal)
+                self.sign(seal);
+                self.eras.arbiters.insert(seal, arbiter);
             }
-            Action::Release(seal) if row.seals.contains(&seal) => {
-                row.seals.retain(|&signed| signed != seal);
-                row.sealed_in.take_if(|_| row.seals.is_empty());
-                self.eras.row.save(&mut io.disk);
-                self.eras.collected.clear();
-                io.log(Transition::SealReleased { era: seal });
-                if self.eras.row.seals.is_empty() {
-                    self.end_run(Stop::Restart);
-                }
-            }
+            Action::Reach(peers) => unreached = Some(self.try_links(peers)),
+            Action::Release(seal) if row.seals.contains(&seal) => self.release(seal),
             // The order to sign may yet arrive.
             Action::Release(seal) if seal > row.promised && self.identity.ring_config.is_some() => {
                 row.promised = seal;
                 self.eras.row.save(&mut io.disk);
             }
-            Action::Install(share)
+            // Another run of this disk may have released the seal.
+            Action::Commit(share) if self.eras.arbiters.get(&share.summary.era) != Some(&io.me) => {}
+            Action::Commit(share) | Action::Install(share)
                 if row.seals.last() == Some(&share.summary.era)
                     && row.share_in(&share.summary, self.identity.id).is_some() =>
             {
@@ -178,6 +194,7 @@ impl Node {
         let serving = self.server.replicas.iter().filter(|replica| replica.is_voting(io));
         Some(Box::new(Response {
             peer: io.me.peer,
+            incarnation: io.me.incarnation,
             is_gateway: io.is_gateway,
             client_address: self.ring.descriptor.client_address,
             ring: self.identity.public_ring_config(&io.disk),
@@ -187,7 +204,43 @@ impl Node {
             promised: self.eras.row.promised,
             serving: serving.map(|replica| replica.range.clone()).collect(),
             inventory: detailed.map(|detailed| self.inventory(&detailed)),
+            unreached,
         }))
+    }
+
+    /// Returns the peers that have not answered lately.
+    fn try_links(&mut self, mut peers: Vec<Peer>) -> Vec<Peer> {
+        let now = self.cx.io.now;
+        self.eras.reached_at.retain(|_, at| now - *at < REACHED_FOR);
+        peers.retain(|peer| !self.eras.reached_at.contains_key(&peer.id));
+        for &peer in &peers {
+            self.send_to(
+                Some(peer.id),
+                peer.address,
+                Message::EraOrder { request: PING, order: Order(Action::Poll) },
+            );
+        }
+        peers
+    }
+
+    fn release(&mut self, seal: Era) {
+        let (io, row) = (&mut self.cx.io, &mut self.eras.row);
+        if self.eras.has_ended || !row.seals.contains(&seal) {
+            return;
+        }
+        row.seals.retain(|&signed| signed != seal);
+        row.sealed_in.take_if(|_| row.seals.is_empty());
+        self.eras.released.push(seal);
+        io.disk.begin_batch();
+        row.save(&mut io.disk);
+        io.disk.write(vec![Change::put(Table::Meta, RELEASED_KEY, &self.eras.released)]);
+        io.disk.end_batch();
+        self.eras.collected.clear();
+        self.eras.arbiters.remove(&seal);
+        io.log(Transition::SealReleased { era: seal });
+        if self.eras.row.seals.is_empty() {
+            self.end_run(Stop::Restart);
+        }
     }
 
     fn sign(&mut self, seal: Era) {
@@ -208,10 +261,6 @@ impl Node {
         if !self.is_sealed() {
             self.server.absence.look(&mut self.cx.io, &mut self.server.replicas);
         }
-    }
-
-    fn losses(&self) -> Vec<Loss> {
-        self.cx.io.disk.load(Table::Meta, LOSSES_KEY).unwrap_or_default()
     }
 
     fn inventory(&mut self, detailed: &[KeyRange]) -> Inventory {
@@ -241,11 +290,13 @@ impl Node {
                 .iter()
                 .flat_map(|range| self.cx.peers.views.later_than(range, Default::default()))
                 .collect(),
-            losses: self.losses(),
+            given_up: self.eras.given_up.clone(),
+            put_out_by: if self.eras.row.is_out { self.eras.row.seals.clone() } else { Vec::new() },
         }
     }
 
-    fn hear_of_era(&mut self, from: Peer, ring: RingConfig, Share { summary, assignments, losses }: Share) {
+    fn hear_of_era(&mut self, from: Peer, ring: RingConfig, mut heard: Share) {
+        let (summary, assignments) = (heard.summary.clone(), std::mem::take(&mut heard.assignments));
         let (io, row) = (&self.cx.io, &self.eras.row);
         if self.eras.has_ended || summary.era <= row.summary.era {
             return;
@@ -253,7 +304,9 @@ impl Node {
         let holds_nothing = !self.server.replicas.iter().any(|replica| replica.is_holding(io));
         let is_successor = summary.former.contains(&row.summary.era);
         let share = row.share_in(&summary, self.identity.id).filter(|_| is_successor);
-        if !is_successor && !self.is_stranded_by(&summary, holds_nothing) {
+        if io.is_gateway && !is_successor && self.eras().iter().any(|era| heard.given_up.eras.contains(era)) {
+            self.follow_other_side(from, heard);
+        } else if !is_successor && !self.is_stranded_by(&summary, holds_nothing) {
             // The two are rings of their own.
         } else if row.seals.last() > Some(&summary.era) && share.is_some() {
             // A later recovery is under way, and may count on this node as it is.
@@ -261,7 +314,7 @@ impl Node {
             self.eras.collected.extend(assignments.into_iter().map(|it| (it.view.range.start.clone(), it)));
             if self.eras.collected.len() == count {
                 let assignments = std::mem::take(&mut self.eras.collected).into_values().collect();
-                self.install(Share { summary, assignments, losses });
+                self.install(Share { assignments, ..heard });
             }
         } else if holds_nothing {
             // Whatever it has signed was for the era that has ended.
@@ -270,12 +323,29 @@ impl Node {
             if self.cx.io.is_gateway {
                 self.ring.remember(&mut self.cx.io, vec![from.address]);
             }
-            self.install(Share { summary, assignments: Vec::new(), losses });
+            self.install(heard);
         } else {
             // It must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.
             self.eras.row.is_out = true;
             self.sign(summary.era);
             self.end_run(Stop::Out(from.address));
+        }
+    }
+
+    /// For a gateway whose era an operator has discarded. As long as that still answers, the other side may have been recovered
+    /// only to save its writes.
+    fn follow_other_side(&mut self, from: Peer, Share { summary, .. }: Share) {
+        let io = &mut self.cx.io;
+        let has_listened = io.now - self.restarts.started_at > REACHED_FOR;
+        if has_listened && self.cx.peers.detector.count_heard_within(io.now, REACHED_FOR) == 0 {
+            io.disk.begin_batch();
+            self.ring.remember(io, vec![from.address]);
+            // That era's time may have leapt, and would end the other's history.
+            self.server.forget_time(io);
+            EraRow::of(summary.clone(), summary.era).save(&mut io.disk);
+            io.disk.end_batch();
+            io.log(Transition::EraBegun { era: summary.era });
+            self.end_run(Stop::Restart);
         }
     }
 
@@ -290,11 +360,12 @@ impl Node {
         seats().all(|seat| seat.owes_merge(io.me)) && seats().any(|seat| seat.view.peers().any(has_left))
     }
 
-    fn install(&mut self, Share { summary, assignments, losses }: Share) {
+    fn install(&mut self, Share { summary, assignments, given_up, .. }: Share) {
         let io = &mut self.cx.io;
         io.disk.begin_batch();
         io.jump_with_history(summary.began_at);
-        self.server.begin_era(io, &assignments);
+        let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
+        self.server.begin_era(io, &own);
         // The plan has judged the disks as they are now, so only their future needs witnesses.
         self.cx.witness_state.lineage.keep_witnesses(|node| summary.has_signer(node));
         self.cx.witness_state.lineage.save(&mut io.disk);
@@ -304,7 +375,8 @@ impl Node {
             forget(PENDING_MILESTONES_KEY),
             forget(STARTS_KEY),
             Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
-            Change::put(Table::Meta, LOSSES_KEY, &losses),
+            Change::put(Table::Meta, GIVEN_UP_KEY, &given_up),
+            forget(RELEASED_KEY),
         ]);
         self.identity.founding = Founding::NotByUs;
         self.identity.save(&mut io.disk);
@@ -325,23 +397,37 @@ impl Node {
         if self.eras.has_ended || !self.eras.told.insert(to.id) {
             return;
         }
-        let summary = self.eras.row.summary.clone();
-        let (mut assignments, mut losses) = (Vec::<Assignment>::new(), Vec::new());
-        if summary.has_signer(to.id) {
-            assignments = self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
-            assignments.retain(|it| it.view.mentions(to.id));
-            losses = self.losses();
+        let mut share = Share::without_assignments(self.eras.row.summary.clone(), self.eras.given_up.clone());
+        share.released.clone_from(&self.eras.released);
+        if share.summary.has_signer(to.id) {
+            let load = || self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
+            let known = self.eras.assignments.get_or_insert_with(load);
+            share.assignments.extend(known.iter().filter(|it| it.view.mentions(to.id)).cloned());
         }
-        self.post(to, Message::EraShare(Share { summary, assignments, losses: losses.into() }));
+        self.post(to, Message::EraShare(share));
     }
 
-    /// Runs at every tick. A sealed node asks around, in case the others have gone on without telling it.
+    /// Runs at every tick.
     pub(super) fn tend_era(&mut self) {
         self.eras.told.clear();
         self.note_absence();
         if !self.is_sealed() || self.eras.has_ended {
             return;
         }
+        let (me, unordered_for) = (self.cx.io.me, self.cx.io.now - self.eras.last_order_at);
+        let own = self.eras.arbiters.iter().find(|&(_, &arbiter)| arbiter == me);
+        match own {
+            Some((&seal, _)) if unordered_for > ABANDONED_AFTER => self.release(seal),
+            // It can hand nothing over while it is sealed.
+            _ if self.ring.descriptor.leaving && unordered_for > 2 * ABANDONED_AFTER => {
+                self.end_run(Stop::NobodyToTakeOver)
+            }
+            _ => self.ask_around(unordered_for > REACHED_FOR),
+        }
+    }
+
+    /// The others may have gone on without telling this node, in the next era or in this one.
+    fn ask_around(&mut self, is_command_silent: bool) {
         let io = &mut self.cx.io;
         let members = self.server.replicas.iter().flat_map(|replica: &Replica| replica.view.peers());
         let witnesses = self.cx.witness_state.lineage.witnesses().iter().map(|witness| witness.peer);
@@ -351,9 +437,11 @@ impl Node {
             .chain(contacts)
             .map(|peer| peer.address)
             .chain(self.ring.seeds().iter().copied());
-        if let Some(address) = io.rng.choice(BTreeSet::from_iter(addresses)) {
-            let (assignments, losses) = Default::default();
-            let share = Share { summary: self.eras.row.summary.clone(), assignments, losses };
+        let arbiters = self.eras.arbiters.values().filter(|&&it| is_command_silent && it != io.me);
+        let mut asked = Vec::from_iter(arbiters.map(|it| it.peer.address));
+        asked.extend(io.rng.choice(BTreeSet::from_iter(addresses)));
+        for address in asked {
+            let share = Share::without_assignments(self.eras.row.summary.clone(), self.eras.given_up.clone());
             self.send_to(None, address, Message::EraShare(share));
         }
     }

@@ -52,3 +52,7 @@ pub(super) fn resume_from_first_time(io: &mut Io) {
     let first_time = io.disk.load(Table::Meta, FIRST_TIME_KEY).unwrap_or_default();
     io.clock.hear(io.now, first_time);
 }
+
+pub(super) fn deletion_of_times() -> Vec<Change> {
+    [KEY, FIRST_TIME_KEY].map(|key| Change::Delete { table: Table::Meta, key: key.to_vec() }).into()
+}

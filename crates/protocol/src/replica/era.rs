@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::ceiling::log_first_time;
+use super::ceiling::{deletion_of_times, log_first_time};
 use super::outliving::Suspicion;
 use super::pedigrees::deletion_of_pedigrees;
 use super::server::Server;
@@ -86,6 +86,12 @@ impl Server {
     pub fn latest_timestamp(&self, io: &mut Io) -> Timestamp {
         let intents = self.participant.intents.iter().map(|intent| intent.id.at);
         intents.fold(io.timestamp().max(self.participant.ceiling_at_start), Ord::max)
+    }
+
+    /// For a gateway that goes over to a ring with another time. It must restart afterwards.
+    pub fn forget_time(&self, io: &mut Io) {
+        io.disk.write(deletion_of_times());
+        io.forget_history();
     }
 
     /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.

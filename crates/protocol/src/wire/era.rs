@@ -11,7 +11,7 @@ use super::txn::TxnId;
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::{
-    Coverage, Era, Incarnation, Key, KeyRange, Location, Loss, NodeId, Peer, ReplicaId, RingConfig,
+    Coverage, Era, Incarnation, Key, KeyRange, Location, Loss, NodeId, Peer, ReplicaId, RingConfig, Sender,
     Timestamp, Versioned, Versions, WIRE,
 };
 
@@ -63,13 +63,29 @@ pub(crate) struct Assignment {
     pub unconfirmed: Vec<IntentName>,
 }
 
-/// A plan as far as it concerns one node: the assignments whose views mention it.
+/// A plan as far as it concerns one node: the assignments whose views mention it. The arbiter's has them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub summary: Arc<PlanSummary>,
     pub assignments: Vec<Assignment>,
-    /// All that the recovery has given up, for the command that finishes it.
-    pub losses: Arc<[Loss]>,
+    pub given_up: Arc<GivenUp>,
+    /// Seals of the sender's era under which no plan will ever be installed.
+    pub released: Vec<Era>,
+}
+
+impl Share {
+    pub fn without_assignments(summary: Arc<PlanSummary>, given_up: Arc<GivenUp>) -> Self {
+        Self { summary, assignments: Vec::new(), given_up, released: Vec::new() }
+    }
+}
+
+/// What an operator has given up in order to begin an era.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GivenUp {
+    /// Of all the recovery's rounds, for the command that finishes it.
+    pub losses: Vec<Loss>,
+    /// The eras that had put its signers out, or those of an era before it.
+    pub eras: Vec<Era>,
 }
 
 /// An intent that writes something, without its contents.
@@ -94,9 +110,15 @@ pub(crate) enum Action {
         ring: RingConfig,
         era: Era,
         detailed: Vec<KeyRange>,
+        /// The run that installs the plan before anybody else is sent it. So it may release the seal if the command dies first.
+        arbiter: Sender,
     },
-    /// No plan will ever be issued under this seal.
+    /// Asks which of these peers have not answered it lately, and has it ask them.
+    Reach(Vec<Peer>),
+    /// No plan will ever be installed under this seal.
     Release(Era),
+    /// An `Install` that only the seal's arbiter obeys.
+    Commit(Share),
     Install(Share),
     /// Asks for a response without the inventory.
     Poll,
@@ -106,6 +128,7 @@ pub(crate) enum Action {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
     pub(crate) peer: Peer,
+    pub(crate) incarnation: Incarnation,
     /// A gateway may be the operator's own node. It only names its contacts.
     pub(crate) is_gateway: bool,
     pub(crate) client_address: SocketAddr,
@@ -120,6 +143,8 @@ pub struct Response {
     /// The segments in which it votes, or did when it signed.
     pub(crate) serving: Vec<KeyRange>,
     pub(crate) inventory: Option<Inventory>,
+    /// The answer to a `Reach`.
+    pub(crate) unreached: Option<Vec<Peer>>,
 }
 
 /// All that a plan needs to know of one disk.
@@ -146,7 +171,9 @@ pub(crate) struct Inventory {
     /// The views that it has used as a coordinator, in the ranges whose details were asked for.
     pub cached_views: Vec<Arc<View>>,
     /// From the share with which it began its era.
-    pub losses: Vec<Loss>,
+    pub given_up: Arc<GivenUp>,
+    /// The seals that it has signed, if one of them is that of an era which has put it out.
+    pub put_out_by: Vec<Era>,
 }
 
 /// The runs for which a disk speaks.
@@ -210,6 +237,10 @@ impl Response {
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         from_bytes(bytes)
+    }
+
+    pub(crate) fn sender(&self) -> Sender {
+        Sender { peer: self.peer, incarnation: self.incarnation }
     }
 
     pub fn peer(&self) -> Peer {

@@ -26,6 +26,8 @@ const RELAY_AGAIN_AFTER: Duration = Duration::from_millis(1500);
 const DIRECT_AT_ONCE: usize = 64;
 const CHECK_RELAY_EVERY: Duration = Duration::from_millis(100);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Installing a plan restarts the relay too. Another may reach other nodes, so it takes over only after this long.
+const RELAY_RESTART_TIME: Duration = Duration::from_secs(3);
 
 pub struct Courier {
     caller: Caller,
@@ -33,6 +35,9 @@ pub struct Courier {
     client_ports: HashMap<NodeId, String>,
     /// The first is in use. The others have been heard through it, so a recovery stays on one side of a partition.
     relays: VecDeque<NodeId>,
+    relay_answered_at: Instant,
+    /// The operator's own node, which is the relay whenever it answers.
+    entrance: NodeId,
     /// The nodes that have answered their last order.
     heard: HashSet<NodeId>,
     /// The orders that are on their way, and when each may be sent again all the same.
@@ -53,6 +58,8 @@ impl Courier {
             caller,
             client_ports: ids.filter_map(|id| Some((id, topology.client_port_of(id)?))).collect(),
             relays: [topology.entrance].into(),
+            relay_answered_at: Instant::now(),
+            entrance: topology.entrance,
             heard: HashSet::new(),
             on_the_way: BTreeMap::new(),
             direct_slots: Semaphore::new(DIRECT_AT_ONCE).into(),
@@ -94,7 +101,10 @@ impl Courier {
         loop {
             match self.errands.join_next().await.expect("the relay is always being checked")? {
                 Errand::RelayCheck { has_answered } => {
-                    self.relays.rotate_left((!has_answered).into());
+                    if has_answered || self.relay_answered_at.elapsed() > RELAY_RESTART_TIME {
+                        self.relays.rotate_left((!has_answered).into());
+                        self.relay_answered_at = Instant::now();
+                    }
                     self.check_relay();
                     return Ok((responses, if has_answered { CHECK_RELAY_EVERY } else { Duration::ZERO }));
                 }
@@ -116,6 +126,11 @@ impl Courier {
     fn note_heard(&mut self, node: NodeId) {
         if self.heard.insert(node) && self.client_ports.contains_key(&node) && !self.relays.contains(&node) {
             self.relays.push_back(node);
+        }
+        if let Some(place) =
+            self.relays.iter().position(|&relay| relay == node).filter(|_| node == self.entrance)
+        {
+            self.relays.rotate_left(place);
         }
     }
 

@@ -23,8 +23,8 @@ pub fn check_ring(topology: &Topology) -> Result<()> {
     let misfits = Vec::from_iter(BTreeSet::from_iter(misfits.map(|(address, _)| address.to_string())));
     ensure!(
         misfits.is_empty(),
-        "another release of torc runs at {}. Give all the nodes this command's release, or stop \
-         those and wait for a minute",
+        "another release of torc runs at {}. Give those nodes this command's release, which loses nothing. Otherwise stop \
+         them, EMPTY THEIR FOLDERS, and wait for a minute. They would never hear that they are out, and would serve on",
         misfits.join(", ")
     );
     if let Some(node) = topology.later_era() {

@@ -30,7 +30,7 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The whole ring pauses for some seconds. Nodes that do not answer are out for good, and can \
+    after_help = "The whole ring pauses meanwhile. Nodes that do not answer are out for good, and can \
                         return only with empty folders. If the command is interrupted, run it again."
 )]
 pub struct Args {
@@ -188,14 +188,16 @@ async fn recover(args: &Args, mut courier: Courier, topology: &Topology) -> Resu
 /// Fails with the reason not to go ahead.
 fn ask(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
     if forecast.is_sealed {
-        println!("THE RING IS PAUSED while this waits for an answer.\n");
+        println!("THE RING IS PAUSED. Without an answer, it takes this round back after half a minute.\n");
     }
     if forecast.exceeds_consent {
         println!("MORE IS AT STAKE than was confirmed.\n");
     }
     print!("{}", explanation::of(topology, forecast));
     guards::check_flags(args, topology, forecast)?;
-    println!("This pauses the whole ring for some seconds.");
+    println!(
+        "This pauses the whole ring: for seconds if it is small, and for a minute or more if it has hundreds of nodes."
+    );
     if !forecast.silent.is_empty() {
         println!("Nodes that do not answer are out for good, and can return only with empty folders.");
         if !args.yes {
@@ -207,7 +209,9 @@ fn ask(args: &Args, topology: &Topology, forecast: &Forecast) -> Result<()> {
 
 fn refusal(reason: Error, is_committed: bool) -> Error {
     match is_committed {
-        true => anyhow!("the ring stays paused until this command is run again; {reason}"),
+        true => anyhow!(
+            "the recovery is unfinished, and some ranges may stay down until this command is run again; {reason}"
+        ),
         false => anyhow!("nothing was changed; {reason}"),
     }
 }

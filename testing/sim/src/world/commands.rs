@@ -44,6 +44,7 @@ struct Command {
     /// The entrance, and then the other machines that have answered, which take its place while it is down.
     relays: Vec<MachineId>,
     transcript: Transcript,
+    suspended_until: Duration,
 }
 
 #[derive(Default)]
@@ -67,6 +68,7 @@ impl World {
             operator,
             relays: vec![entrance],
             transcript: Transcript::default(),
+            suspended_until: Duration::ZERO,
         };
         self.commands.all.push(command);
         self.schedule.plan(self.now, WorldEvent::Poll(id));
@@ -77,6 +79,11 @@ impl World {
         if self.commands.all[id.0].procedure.take().is_some() {
             self.note(format_args!("{id:?} is killed"));
         }
+    }
+
+    /// It gives no orders for so long, as while it waits for its operator.
+    pub fn suspend_command(&mut self, id: CommandId, span: Duration) {
+        self.commands.all[id.0].suspended_until = self.now + span;
     }
 
     pub fn transcript(&self, id: CommandId) -> &Transcript {
@@ -114,7 +121,7 @@ impl World {
     }
 
     pub(super) fn poll_command(&mut self, id: CommandId) {
-        if self.advance_command(id) {
+        if self.now < self.commands.all[id.0].suspended_until || self.advance_command(id) {
             self.schedule.plan(self.now + POLL_INTERVAL, WorldEvent::Poll(id));
         }
     }

@@ -232,6 +232,7 @@ fn a_survey_finds_a_spare_that_has_missed_the_release_of_its_seal() {
             ring.kill(member);
             ring.start(member);
         }
+        lose(&mut ring, move |it| it.to == spare && it.carries(MessageKind::EraShare));
         ring.start(spare);
         ring.run_for(SECOND);
         assert!(is_sealed(&ring, spare));
@@ -239,4 +240,74 @@ fn a_survey_finds_a_spare_that_has_missed_the_release_of_its_seal() {
         assert_eq!(read(&mut ring, spare, Span::key("a")), ["a"]);
         assert_whole(ring);
     }
+}
+
+#[test]
+fn the_nodes_call_off_or_finish_a_recovery_whose_command_has_died() {
+    let mut eras = Vec::new();
+    for turns in (0..600).step_by(25) {
+        let mut ring = Scenario::calm(turns, Layout::even(12, 5), small_and_forgetful());
+        write(&mut ring, ENTRANCE, filler);
+        write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
+        ring.settle();
+        let command = ring.begin_recovery(ENTRANCE, FORCED);
+        run_to(&mut ring, command, Stage::Sealing);
+        let until = ring.now() + PROMISE;
+        (0..turns).for_each(|_| _ = ring.step(until));
+        ring.kill_command(command);
+        ring.run_for(4 * PROMISE);
+        assert!(
+            ring.machines()
+                .into_iter()
+                .all(|it| !is_sealed(&ring, it) && ring.era_of(it) == ring.latest_era())
+        );
+        eras.push(ring.latest_era() == Some(Era::FIRST));
+        assert_whole(ring);
+    }
+    assert!(eras.contains(&true) && eras.contains(&false), "{eras:?}");
+}
+
+#[test]
+fn a_plan_that_comes_after_its_seal_was_called_off_is_installed_by_nobody() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, Operator { patience: 10 * PROMISE, ..FORCED });
+    run_to(&mut ring, command, Stage::Sealing);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    let seal = ring.report(LAST).and_then(|it| it.era.seal);
+    ring.suspend_command(command, 4 * PROMISE + 5 * SECOND);
+    ring.run_for(4 * PROMISE);
+    write(&mut ring, LAST, |_| Request::of([put("b", "meanwhile")]));
+    assert!(ring.step_until(20 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    assert!(ring.latest_era() > seal);
+    assert_eq!(read(&mut ring, ENTRANCE, Span::key("b")), ["b"]);
+    assert_whole(ring);
+}
+
+#[test]
+fn a_sealed_node_that_is_told_to_leave_does_not_wait_for_ever() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| is_sealed(ring, LAST)));
+    ring.kill_command(command);
+    ring.destroy(ENTRANCE);
+    ring.leave(LAST);
+    assert!(ring.step_until(7 * PROMISE, |ring| !ring.running().contains(&LAST)));
+}
+
+fn break_link(ring: &mut Scenario) {
+    lose(ring, |it| [it.from, it.to].iter().all(|end| [MachineId(3), LAST].contains(end)));
+}
+
+#[test]
+fn nothing_is_sealed_while_two_signers_do_not_reach_each_other() {
+    let mut ring = ring_of_five();
+    break_link(&mut ring);
+    let outcome = ring.try_to_recover(ENTRANCE, FORCED);
+    let Some(era::RecoveryOutcome::Refused(era::Obstacle::BrokenLinks(pairs))) = outcome else {
+        panic!("it has ended with {outcome:?}")
+    };
+    let mut ends = Vec::from_iter(pairs.concat().iter().map(|peer| MachineId::at(peer.address)));
+    ends.sort();
+    assert_eq!((ends, ring.latest_era()), (vec![MachineId(3), LAST], Some(Era::FIRST)));
+    assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
 }

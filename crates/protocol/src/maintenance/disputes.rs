@@ -82,6 +82,8 @@ impl Maintenance {
             if reconciler.rivals.note_claim(view, from.peer, is_complete) >= view.majority()
                 && replica.halted_by.is_none()
                 && replica.view.arc_of(io.me.peer.id).is_some()
+                // An operator has chosen already. This group's claims halt the other.
+                && !replica.view.has_given_up(view, &replica.pedigree(io))
             {
                 #[cfg(feature = "invariants")]
                 io.facts.met_rival(&replica.view, view);

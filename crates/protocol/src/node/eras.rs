@@ -18,9 +18,7 @@ use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
-use crate::wire::{
-    Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
-};
+use crate::wire::{Action, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share};
 
 /// This node's share of the plan, for the signers that have missed theirs.
 const ASSIGNMENTS_KEY: &[u8] = b"era assignments";

@@ -287,7 +287,7 @@ fn sound_statuses_in(call: &Call) -> Vec<(Sender, SourceStatus)> {
 
 pub(super) fn statuses_in(call: &Call) -> Vec<(Sender, SourceStatus)> {
     let statuses = call.answers().filter_map(|answered| match &answered.reply {
-        Reply::SourceStatus(status) => Some((answered.from, status.clone())),
+        Reply::SourceStatus(status) => Some((answered.from, (**status).clone())),
         _ => None,
     });
     statuses.collect()

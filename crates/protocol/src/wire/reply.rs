@@ -175,7 +175,7 @@ pub(crate) enum Reply {
     Outbid(Ballot),
 
     // Copies.
-    SourceStatus(SourceStatus),
+    SourceStatus(Box<SourceStatus>),
     TxnStatePage(Box<TxnStatePage>),
     Chunk(Box<Chunk>),
     /// The change index no longer reaches back to where the pull began, so only a full copy will do.

@@ -160,7 +160,8 @@ fn write_beyond_a_recovery_after(leap: impl Fn(&mut Scenario, [MachineId; 3])) {
         let Divided { mut ring, outside, .. } = Divided::cut(ring, inside.to_vec());
         ring.run_for(PROMISE);
         leap(&mut ring, inside);
-        ring.recover_via(spare, LOSING_RECENT_WRITES);
+        // Survivors that were down during a leap seem to have been away for hours.
+        ring.recover_via(spare, LOSING_OLDER_DATA);
         ring.run_for(PROMISE);
         write_key(&mut ring, outside[0], "outside");
         assert_later_write_is_kept(Divided { ring, inside: inside.to_vec(), outside });

@@ -53,21 +53,33 @@ impl Terms {
         Ok(Some(terms))
     }
 
-    /// An older invitation has them in the paragraph just before its certificate. Its node must keep its site,
-    /// so that paragraph counts if it has nothing else and follows the invitation's own heading.
+    /// An older invitation has them between its own heading and its certificate. Its node must keep its site, so those lines
+    /// count, and so do any that have been appended without a gap. Other lines are notes, or belong to a mail.
     pub fn before_certificate(text: &str) -> Result<Self> {
         let heading = text.split("-----BEGIN").next().and_then(|before| before.split_once("join THIS_FILE"));
         let (_, paragraph) = heading.context("its first lines are missing; ask for a new one")?;
+        let tail = text.rsplit("-----END").next().unwrap_or_default();
+        let appended = tail.lines().skip(1).take_while(|line| !line.trim().is_empty());
         let mut terms = Self::default();
-        for line in paragraph.lines().filter(|line| !line.is_empty()) {
-            match line.split_once(' ') {
-                Some(("join", seed)) => {
-                    terms.seeds.push(seed.parse().with_context(|| format!("{seed:?} is not HOST:PORT"))?);
-                }
-                Some(("site", site)) if terms.site.is_none() => terms.site = Some(site.into()),
-                _ => anyhow::bail!("the line {line:?} does not belong in it"),
-            }
+        for line in paragraph.lines() {
+            terms.read_line(line)?;
+        }
+        if terms.site.is_none() {
+            appended.filter(|line| line.starts_with("site ")).try_for_each(|line| terms.read_line(line))?;
         }
         Ok(terms)
+    }
+
+    fn read_line(&mut self, line: &str) -> Result<()> {
+        match line.split_once(' ').map(|(word, rest)| (word, rest.trim())) {
+            Some(("join", seed)) => {
+                self.seeds.push(seed.parse().with_context(|| format!("{seed:?} is not HOST:PORT"))?);
+            }
+            Some(("site", site)) => {
+                ensure!(self.site.replace(site.into()).is_none(), "the line {line:?} names a second site")
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }

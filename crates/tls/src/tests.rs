@@ -131,6 +131,15 @@ fn an_invitation_with_unsigned_terms_keeps_its_site() {
 }
 
 #[test]
+fn an_invitation_with_unsigned_terms_may_have_been_edited_by_hand() {
+    let text = include_str!("unsigned-terms.invitation");
+    let with_notes = text.replace("site north\n", "site north \n# the old machine\nin the cellar\n");
+    for edited in [with_notes, text.replace("site north\n", "") + "site north\n"] {
+        assert_eq!(Invitation::parse(&edited).unwrap().site.as_deref(), Some("north"));
+    }
+}
+
+#[test]
 fn a_nodes_own_certificate_begins_with_its_invitation_whatever_its_clock_says() {
     // It was made long before this run, which is as if the node's clock were ahead.
     let text = include_str!("unsigned-terms.invitation");

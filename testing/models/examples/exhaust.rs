@@ -11,6 +11,8 @@ use torc_models::count::Count;
 use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::drops::Drops;
+use torc_models::era::arbiter::Arbiter;
+use torc_models::era::leftovers::Leftovers;
 use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
 use torc_models::era::repeat::Repeat;
@@ -42,6 +44,8 @@ enum Command {
     Commit(Commit),
     RollCall(RollCall),
     EraSeals(Seals),
+    EraArbiter(Arbiter),
+    EraLeftovers(Leftovers),
     EraRepeat(Repeat),
     Expiry(Expiry),
     EraPlan(Plan),
@@ -90,6 +94,8 @@ fn main() -> ExitCode {
         Command::RollCall(model) => exhaust(model),
         Command::EraRepeat(model) => exhaust(model),
         Command::Expiry(model) => exhaust(model),
+        Command::EraArbiter(model) => exhaust(model),
+        Command::EraLeftovers(model) => exhaust(model),
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),

@@ -9,6 +9,8 @@ use torc_models::count::{self, Count};
 use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::drops::{self, Drops};
+use torc_models::era::arbiter::{self, Arbiter};
+use torc_models::era::leftovers::{self, Leftovers};
 use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
 use torc_models::era::repeat::{self, Repeat};
@@ -604,6 +606,22 @@ fn a_plan_that_confuses_the_halves_of_a_split_loses_a_write() {
     let flaw = Some(plan::Flaw::HighestViewOfEitherHalf);
     let result = exhaust(Plan { changes: 3, spares: 1, old_disk: false, flaw });
     assert!(matches!(result, Err(Refutation::Violated { .. })), "{result:?}");
+}
+
+#[test]
+fn a_seal_is_either_released_or_installed() {
+    use arbiter::Flaw::*;
+    check(&[PlanSkipsTheArbiter, AnySignerReleases, LaterRunReleases, LaterRunCommits], |flaw| {
+        exhaust(Arbiter { flaw })
+    });
+}
+
+#[test]
+fn a_lossy_plan_keeps_what_it_says_and_leaves_equal_copies() {
+    use leftovers::Flaw::*;
+    let flaws =
+        [CursorIsIgnored, BaseIsIgnored, RepeatForgetsTheBase, ThinCopiesArePulledByIndex, DescentIsAssumed];
+    check(&flaws, |flaw| exhaust(Leftovers { flaw }));
 }
 
 #[test]

@@ -11,7 +11,8 @@ pub struct IssuedPlan {
     pub base: Era,
     /// Set if it makes the ring's time leap.
     pub leap: Option<Timestamp>,
-    pub lossy: Vec<KeyRange>,
+    /// Each with the timestamp up to which it has promised to keep every write.
+    pub lossy: Vec<(KeyRange, Timestamp)>,
     /// Where the history of each segment begins, if it has ever been given up.
     pub given_up: Vec<(KeyRange, Timestamp)>,
 }
@@ -24,7 +25,7 @@ impl From<&EraPlan> for IssuedPlan {
             era: summary.era,
             base: summary.former.last().copied().unwrap_or(Era::FIRST),
             leap: Some(summary.began_at).filter(|_| !losses.is_empty()),
-            lossy: losses.iter().map(|loss| loss.range.clone()).collect(),
+            lossy: losses.iter().map(|loss| (loss.range.clone(), loss.kept_to)).collect(),
             given_up: views.map(|view| (view.range.clone(), view.ancestry.given_up_at)).collect(),
         }
     }

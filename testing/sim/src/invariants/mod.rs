@@ -42,7 +42,7 @@ impl Invariants {
 
     pub fn note_plan(&mut self, plan: &IssuedPlan, earlier_line: Era) {
         for ring in self.0.values_mut().filter(|_| plan.leap.is_some()) {
-            let resolved = ring.resolved.entry(earlier_line).or_default().after_a_loss();
+            let resolved = ring.resolved.entry(earlier_line).or_default().after_a_loss(&plan.lossy);
             ring.resolved.insert(plan.era, resolved);
         }
     }

@@ -20,10 +20,21 @@ pub struct ResolvedTimestamps {
 }
 
 impl ResolvedTimestamps {
-    pub fn after_a_loss(&self) -> Self {
+    /// The new line's replicas must have the writes that the plan has promised to keep in its `lossy` ranges.
+    pub fn after_a_loss(&self, lossy: &[(KeyRange, Timestamp)]) -> Self {
+        let is_kept = |(at, key): &&(Timestamp, Key)| {
+            lossy.iter().any(|(range, kept_to)| at <= kept_to && range.contains(key))
+        };
+        let writes = self.writes.iter().filter(is_kept).cloned().collect();
         let inherited = &self.writes | &self.inherited;
         let inherited_drops = &self.drops | &self.inherited_drops;
-        Self { inherited, inherited_drops, last_deletions: self.last_deletions.clone(), ..Self::default() }
+        Self {
+            writes,
+            inherited,
+            inherited_drops,
+            last_deletions: self.last_deletions.clone(),
+            ..Self::default()
+        }
     }
 
     /// A write that no node had applied before must lie above every resolved timestamp.

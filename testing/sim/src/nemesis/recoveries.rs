@@ -128,9 +128,22 @@ impl Nemesis {
 
     fn destroy_a_majority(&mut self, world: &mut World, spared: MachineId) -> bool {
         let groups = Topology::of(world).groups;
-        let members = groups[self.dice.among(0..=groups.len() - 1)].machines();
+        let under_repair = groups.iter().position(|group| !group.thin_machines().is_empty());
+        let group = &groups[under_repair.unwrap_or_else(|| self.dice.among(0..=groups.len() - 1))];
+        let mut members = self.dice.shuffled(group.machines());
+        if under_repair.is_none() && self.dice.chance(0.5) {
+            // It is to strike once thin members have these seats.
+            self.crash(
+                world,
+                members.iter().take(members.len() / 2).filter_map(|&it| world.machine_at(it)).collect(),
+            );
+            self.plans
+                .plan(world.now() + self.dice.millis(1e3, 4e3), Action::Inflict(Fault::Disaster, spared));
+            return false;
+        }
+        members.sort_by_key(|member| group.thin_machines().contains(member));
         let count = self.dice.among(members.len() / 2 + 1..=members.len().max(1));
-        let members = self.dice.shuffled(members).into_iter().filter_map(|it| world.machine_at(it));
+        let members = members.into_iter().filter_map(|it| world.machine_at(it));
         self.destroy_beyond_budget(world, &Vec::from_iter(members.filter(|&it| it != spared).take(count)))
     }
 

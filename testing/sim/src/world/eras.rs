@@ -53,7 +53,11 @@ impl Eras {
 
     /// What the plans of a line have given up. A repeat may add to that without another leap.
     fn lossy_ranges(&self, line: Era) -> impl Iterator<Item = &KeyRange> {
-        self.plans.values().filter(move |plan| self.line_of(plan.era) == line).flat_map(|plan| &plan.lossy)
+        self.plans
+            .values()
+            .filter(move |plan| self.line_of(plan.era) == line)
+            .flat_map(|plan| &plan.lossy)
+            .map(|(range, _)| range)
     }
 
     /// Whether the line has owned that it may lack writes to this key which the line before it had.

@@ -239,7 +239,13 @@ mod tests {
     fn judge(key: &str, at: Option<Revision>, version: Option<i64>, is_dropped: bool) -> Result<(), String> {
         let (mut eras, lossy, leap) = (Eras::default(), KeyRange::new("a", "m"), Timestamp(LEAP as u64));
         let given_up = vec![(lossy.clone(), leap)];
-        eras.add(&IssuedPlan { era: NEXT, base: Era::FIRST, leap: Some(leap), lossy: vec![lossy], given_up });
+        eras.add(&IssuedPlan {
+            era: NEXT,
+            base: Era::FIRST,
+            leap: Some(leap),
+            lossy: vec![(lossy, Timestamp::ZERO)],
+            given_up,
+        });
         eras.note_dropped(NEXT, is_dropped.then(|| key.to_owned().into()));
         let mut histories = Histories::new(&eras);
         for revision in [1, 2] {

@@ -89,7 +89,10 @@ impl RingTime {
             }
         }
         let ends_history = |lossy: &KeyRange| plan.given_up.iter().any(|(range, _)| range == lossy);
-        assert!(plan.lossy.iter().all(ends_history), "a lossy range keeps its history");
+        assert!(
+            plan.lossy.iter().map(|(range, _)| range).all(ends_history),
+            "a lossy range keeps its history"
+        );
         plan.given_up.iter().for_each(|&(_, at)| self.check_clock(now, at));
         self.given_up.extend(plan.given_up.iter().cloned());
     }
@@ -161,7 +164,7 @@ mod tests {
             era: Default::default(),
             base: Default::default(),
             leap,
-            lossy: lossy.to_vec(),
+            lossy: lossy.iter().map(|range| (range.clone(), Timestamp::ZERO)).collect(),
             given_up,
         }
     }

@@ -1,5 +1,7 @@
 //! Every full member of a group is lost, and a thin one is left. It must never pass for the whole segment unasked.
 
+mod wrecks;
+
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{RecoveryOutcome, Stage};

@@ -1,0 +1,120 @@
+//! Disasters that strike a group at random, while seats are thin or half filled, and while members are behind or on old disks.
+//! What clients have really lost must be covered by what the recovery has announced.
+
+use std::collections::BTreeMap;
+
+use torc_checker::{Revision, Step};
+use torc_protocol::era::LossKind;
+
+use super::*;
+
+const HISTORY_SECONDS: u32 = 4;
+
+struct Story {
+    ring: Scenario,
+    rng: fastrand::Rng,
+    /// Whether each key should exist, and since when. One whose last write has an unknown outcome is left out.
+    acknowledged: BTreeMap<String, (bool, Revision)>,
+    writes: usize,
+}
+
+impl Story {
+    fn members(&self) -> Vec<MachineId> {
+        Topology::of(&self.ring).group_of("k").machines()
+    }
+
+    fn write_for(&mut self, tenths: u32) {
+        for _ in 0..tenths {
+            self.writes += 1;
+            let is_put = self.rng.u8(..4) > 0;
+            let key = format!("k{:04}", if is_put { self.writes } else { self.rng.usize(..self.writes) });
+            let step = if is_put { put(&key, &key) } else { Step::Delete(Span::key(&key)) };
+            let via = self.rng.choice(self.ring.running()).expect("some node runs");
+            let before = self.acknowledged.remove(&key);
+            if let Outcome::Answered(response) = self.ring.call(via, Request::of([step]), SECOND) {
+                self.acknowledged
+                    .insert(key, before.filter(|it| !it.0).unwrap_or((is_put, response.revision)));
+            }
+            self.ring.run_for(SECOND / 10);
+        }
+    }
+
+    fn wear_down(&mut self) {
+        let victim = self.members()[0];
+        let mut old_disk = self.ring.copy_disk(victim);
+        for _ in 0..self.rng.usize(1..6) {
+            let (up, down): (Vec<_>, Vec<_>) =
+                self.ring.machines().into_iter().partition(|it| self.ring.running().contains(it));
+            match self.rng.u8(..6) {
+                0 => down.iter().take(1).for_each(|&machine| self.ring.start(machine)),
+                1 => old_disk.take().into_iter().for_each(|copy| self.ring.roll_back(victim, copy)),
+                _ if down.len() < 3 => {
+                    let members = Vec::from_iter(self.members().into_iter().filter(|it| up.contains(it)));
+                    self.ring.kill(self.rng.choice(members).expect("a member runs"));
+                }
+                _ => {}
+            }
+            let tenths = self.rng.u32(..60);
+            self.write_for(tenths);
+        }
+    }
+
+    fn strike(&mut self) {
+        let (mut members, thin) = (self.members(), Topology::of(&self.ring).group_of("k").thin_machines());
+        self.rng.shuffle(&mut members);
+        if self.rng.bool() {
+            members.sort_by_key(|member| thin.contains(member));
+        }
+        members[..self.rng.usize(3..=5)].iter().for_each(|&member| self.ring.destroy(member));
+        let returning = Vec::from_iter(self.ring.machines().into_iter().filter(|_| self.rng.bool()));
+        returning.into_iter().for_each(|machine| self.ring.start(machine));
+        self.ring.run_for(PROMISE);
+    }
+}
+
+fn wreck(seed: u64) -> Option<LossKind> {
+    println!("seed {seed}");
+    let (history, repair_after) = (HISTORY_SECONDS * SECOND, 2 * SECOND);
+    let tuning = Tuning { history, repair_after, chunk_rows: 2, ..Tuning::default() };
+    let mut ring = Scenario::calm(seed, Layout::even(14, 5), tuning);
+    ring.settle();
+    let mut story =
+        Story { ring, rng: fastrand::Rng::with_seed(seed), acknowledged: BTreeMap::new(), writes: 0 };
+    story.write_for(100);
+    story.wear_down();
+    story.strike();
+
+    let Story { mut ring, acknowledged, .. } = story;
+    let via = ring.running()[0];
+    let command = ring.begin_recovery(via, LOSING_EVERYTHING);
+    assert!(ring.step_until(30 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+    let losses = match ring.transcript(command).outcome.clone() {
+        Some(RecoveryOutcome::Recovered { losses, .. }) => losses,
+        Some(RecoveryOutcome::NothingToRecover) => Vec::new(),
+        outcome => panic!("it has ended with {outcome:?}"),
+    };
+    ring.settle();
+    ring.assert_equal_copies();
+
+    let left = read(&mut ring, via, Span::new("k", "l"));
+    let lost = acknowledged.iter().filter(|(key, (exists, _))| left.contains(key) != *exists);
+    let last = acknowledged.values().map(|&(_, revision)| revision).max().expect("it has served");
+    for (key, &(_, revision)) in lost {
+        let is_recent = last - revision < (3 * history).as_micros() as Revision;
+        let is_announced = losses.iter().any(|loss| {
+            loss.kept_to.0.cast_signed() < revision
+                && (is_recent || loss.kind > LossKind::RecentWrites || loss.distrust.is_some())
+        });
+        assert!(is_announced, "the write of {key} at {revision}, of {last}, is lost beyond {losses:?}");
+    }
+    losses.iter().map(|loss| loss.kind).max()
+}
+
+#[test]
+fn a_recovery_announces_all_that_it_loses_and_leaves_equal_copies() {
+    let seeds =
+        std::env::var("WRECK").map_or(0..30, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1);
+    let kinds = Vec::from_iter(seeds.filter_map(wreck));
+    let all = [LossKind::RecentWrites, LossKind::OlderData, LossKind::Everything];
+    assert!(all.iter().all(|kind| kinds.contains(kind)), "the seeds have led only to {kinds:?}");
+}

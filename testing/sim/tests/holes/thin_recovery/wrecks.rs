@@ -112,9 +112,7 @@ fn wreck(seed: u64) -> Option<LossKind> {
 
 #[test]
 fn a_recovery_announces_all_that_it_loses_and_leaves_equal_copies() {
-    let seeds =
-        std::env::var("WRECK").map_or(0..30, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1);
-    let kinds = Vec::from_iter(seeds.filter_map(wreck));
+    let kinds = Vec::from_iter((0..30).filter_map(wreck));
     let all = [LossKind::RecentWrites, LossKind::OlderData, LossKind::Everything];
     assert!(all.iter().all(|kind| kinds.contains(kind)), "the seeds have led only to {kinds:?}");
 }

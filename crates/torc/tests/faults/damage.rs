@@ -231,6 +231,13 @@ async fn verify_names_the_keys_in_which_one_replica_differs() {
         text.contains("key0007 differs") && text.contains(&format!("{} does not have it", fleet[2].client)),
         "{text}"
     );
+
+    // Nothing says which of two values of one revision is right.
+    let output = verify(&fleet, &["--json", "--repair"]);
+    let repaired: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &repaired["differing_keys"]), (Some(3), &1.into()), "{repaired:#}");
+    assert_eq!(repaired["repairs"][0]["key"], result["differences"][0]["key"]);
+    assert_eq!(repaired["differences"][0]["key"], result["differences"][1]["key"]);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! What earlier versions have stored opens whole in this one, and a ring can be restarted node by node.
 
 mod backups;
+mod differences;
 mod folders;
 mod mixed_ring;
 mod restarts;

@@ -1,6 +1,8 @@
 //! A commit writes two segments, and an operator gives up the majority of the one with its record.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::api::LEAP;
@@ -39,6 +41,17 @@ fn crosses(side: &[MachineId]) -> impl Fn(&Envelope) -> bool + Clone + use<> {
 
 fn finishes_commits(packet: &Envelope) -> bool {
     carries_any(packet, &[RequestKind::Decide, RequestKind::RetainCommit, RequestKind::PromiseVotes])
+}
+
+fn dropped_if(is_lost: bool) -> Fate {
+    if is_lost { Fate::Drop } else { Fate::Deliver }
+}
+
+/// Whether it could bring a commit's outcome or versions to a member other than those that are `told`.
+fn tells_others(packet: &Envelope, told: &[MachineId]) -> bool {
+    let tells = tells_outcome(packet) || packet.carries(RequestKind::Repair);
+    let asks = carries_any(packet, &[RequestKind::Pull, RequestKind::PromiseVotes]);
+    tells && !told.contains(&packet.to) || asks && !told.contains(&packet.from)
 }
 
 /// The filler splits the keys in two, and records last as long as usual.
@@ -99,6 +112,45 @@ impl Dispute {
         ring.retune(|tuning| tuning.history = Tuning::default().history);
         ring.run_for(PROMISE);
         Some(Self { ring, lost, survivors: others[..2].to_vec(), healthy, coordinator })
+    }
+
+    fn any() -> Self {
+        scenes(1, |seed| Self::cast(seed, None)).next().expect("there is one")
+    }
+
+    /// Has a write of both keys acknowledged whose record lies at `anchor`, while `rule` decides the packets' fates. The coordinator
+    /// chooses the anchor by chance, so any other attempt is aborted before a manager has its votes.
+    fn commit_at(&mut self, anchor: &str, rule: impl Fn(&Envelope) -> Fate + Clone + 'static) {
+        let Self { ring, lost, survivors, healthy, coordinator } = self;
+        let wrong = if anchor == "a" { healthy.clone() } else { [&lost[1..], survivors].concat() };
+        ring.retune(|tuning| tuning.max_direct_writes = 0);
+        for attempt in 0.. {
+            let is_right = Rc::new(Cell::new(None));
+            let (verdict, wrong, shared, first_rule) =
+                (is_right.clone(), wrong.clone(), lost[0], rule.clone());
+            ring.intercept(move |it| {
+                if !it.carries(RequestKind::AcceptVotes) {
+                    return first_rule(it);
+                }
+                verdict.set(verdict.get().or((it.to != shared).then(|| !wrong.contains(&it.to))));
+                Fate::Hold
+            });
+            let request = Request::of(["a", "z"].map(|key| put(key, format!("disputed {key} {attempt}"))));
+            let call = ring.submit(*coordinator, 0, request, PROMISE);
+            assert!(ring.step_until(PROMISE, |_| is_right.get().is_some()), "the write gets no locks");
+            if is_right.get() == Some(true) {
+                ring.intercept(rule.clone());
+                ring.release(|it| matches!(rule(it), Fate::Deliver));
+                assert!(
+                    ring.step_until(PROMISE, |ring| matches!(ring.outcome(call), Some(Outcome::Answered(_))))
+                );
+                return;
+            }
+            ring.kill(*coordinator);
+            lose(ring, is_always_lost);
+            ring.start(*coordinator);
+            ring.run_for(2 * PROMISE);
+        }
     }
 
     fn recover(&mut self) {
@@ -339,23 +391,24 @@ fn a_healthy_segment_that_drops_a_write_does_not_serve_that_revision_without_it(
 /// Every member of the healthy segment signs. But the one that has shown the write to a client has lost power before syncing it.
 #[test]
 fn a_healthy_segment_does_not_serve_a_revision_without_a_write_that_was_read_before_a_power_cut() {
-    let scene = |seed| {
-        let mut dispute = Dispute::cast(seed, None)?;
-        let Dispute { ring, lost, healthy, coordinator, .. } = &mut dispute;
-        let told = healthy[3];
-        ring.retune(|tuning| tuning.max_direct_writes = 0);
-        lose(ring, move |it| is_always_lost(it) || tells_outcome(it) && it.to != told);
-        write_both(ring, *coordinator);
-        let is_fit = ring.step_until(SECOND, |ring| version_of_z(ring, told).is_some());
-        ring.hang_disk(told, PROMISE);
-        let at = version_of_z(ring, told).filter(|_| is_fit && has_record(ring, lost[1]))?;
-        let Outcome::Answered(shown) = ring.call(told, Request::of([get("z")]), SECOND) else { return None };
-        assert_eq!(shown.answers[0].entries().len(), 1);
-        ring.running().into_iter().for_each(|node| ring.crash(node));
-        (!ring.has_on_disk(told, "z")).then_some((dispute, at))
-    };
-    let (mut dispute, at) = scenes(1, scene).next().expect("there is one");
+    let mut dispute = Dispute::any();
+    let (told, unlocked) = (dispute.healthy[3], dispute.healthy[..2].to_vec());
+    dispute.commit_at("a", move |it| match it {
+        it if it.carries(RequestKind::Decide) && it.to == told => Fate::Hold,
+        it if it.carries(RequestKind::Prepare) && unlocked.contains(&it.to) => Fate::Drop,
+        it => dropped_if(is_always_lost(it) || tells_others(it, &[])),
+    });
     let Dispute { ring, lost, survivors, .. } = &mut dispute;
+    ring.hang_disk(told, PROMISE);
+    let synced = ring.copy_disk(told).expect("it has a disk");
+    ring.run_for(SECOND / 20);
+    ring.release(|_| true);
+    assert!(ring.step_until(SECOND, |ring| version_of_z(ring, told).is_some()));
+    let at = version_of_z(ring, told).expect("it has been told");
+    assert!(value_of_z(ring, told).is_some());
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    // Chance decides how many of the unsynced writes outlast a crash.
+    ring.roll_back(told, synced);
     [lost[1], lost[2], survivors[1]].into_iter().for_each(|node| ring.destroy(node));
     ring.run_for(SECOND);
     lose(ring, is_always_lost);
@@ -483,52 +536,54 @@ fn a_rebooted_member_holds_out_for_every_part_of_a_commit_that_it_has_accepted()
 }
 
 /// Here it is the segment of `z` that loses its majority: the three members that have confirmed a commit. A fourth has only the
-/// intent. In the new era it asks the managers in time, and the other members only once the record has been collected.
-fn confirmed_by_the_lost(seed: u64, bug: Option<Bug>) -> Option<Dispute> {
+/// intent. In the new era either it alone asks the managers in time, or nobody does before the record has been collected.
+fn confirmed_by_the_lost(seed: u64, asks_in_time: bool, bug: Option<Bug>) -> Option<Dispute> {
     let mut dispute = Dispute::cast(seed, bug)?;
-    let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
-    ring.retune(|tuning| tuning.max_direct_writes = 0);
-    let (holder, bystander, unaware) = (healthy[0], healthy[1], lost[0]);
+    let (holder, bystander, unaware) = (dispute.healthy[0], dispute.healthy[1], dispute.lost[0]);
     let asks = |packet: &Envelope| packet.carries(RequestKind::PromiseVotes);
-    lose(ring, move |it| {
+    dispute.commit_at("a", move |it| {
         let is_kept_from = match it.to {
             to if to == bystander => it.carries(RequestKind::Prepare),
             to if to == holder => !it.carries(RequestKind::Prepare) && crate::packets::spreads_writes(it),
             to => to == unaware && crate::packets::spreads_writes(it),
         };
-        is_always_lost(it) || asks(it) || is_kept_from
+        dropped_if(is_always_lost(it) || asks(it) || is_kept_from)
     });
-    ring.submit(*coordinator, 0, Request::of([put("a", "closed a"), put("z", "closed z")]), PROMISE);
-    let is_open = |ring: &Scenario| survivors.iter().any(|&it| has_record(ring, it));
-    let is_closed = ring.step_until(SECOND, is_open) && ring.step_until(2 * SECOND, |ring| !is_open(ring));
-    (is_closed && has_lock(ring, holder)).then_some(())?;
+    let Dispute { ring, lost, survivors, healthy, .. } = &mut dispute;
+    let is_closed = |ring: &Scenario| !survivors.iter().chain(&lost[1..]).any(|&it| has_record(ring, it));
+    assert!(ring.step_until(PROMISE, is_closed) && has_lock(ring, holder));
     healthy.drain(1..).for_each(|node| ring.destroy(node));
     healthy.push(survivors[0]);
-    lose(ring, move |it| is_always_lost(it) || asks(it));
-    ring.recover_via(survivors[0], Operator { patience: SECOND, ..LOSING_RECENT_WRITES });
-    lose(ring, move |it| is_always_lost(it) || asks(it) && it.from != holder);
-    ring.run_for(2 * PROMISE);
-    lose(ring, move |it| is_always_lost(it) || it.from == holder);
-    ring.run_for(PROMISE);
+    let operator = Operator { patience: SECOND, ..LOSING_RECENT_WRITES };
+    if asks_in_time {
+        lose(ring, move |it| is_always_lost(it) || asks(it));
+        ring.recover_via(survivors[0], operator);
+        lose(ring, move |it| is_always_lost(it) || asks(it) && it.from != holder);
+        ring.run_for(2 * PROMISE);
+        lose(ring, move |it| is_always_lost(it) || it.from == holder);
+        ring.run_for(PROMISE);
+    } else {
+        // A new member that is a manager too would find the record on its own disk, so the merge has to wait.
+        let merges = move |it: &Envelope| it.to == holder && it.carries(RequestKind::TxnState);
+        lose(ring, move |it| is_always_lost(it) || asks(it) || merges(it));
+        let (era, command) = (ring.latest_era(), ring.begin_recovery(survivors[0], operator));
+        assert!(ring.step_until(PROMISE, |ring| ring.running().iter().all(|&it| ring.era_of(it) > era)));
+        ring.kill_command(command);
+        ring.run_for(3 * PROMISE);
+    }
     Some(dispute)
 }
 
-/// In most scenes a new member is a manager too, and finds the record on its own disk before that is collected. The story must
-/// run those in which its planted bug shows.
-const CLOSED_SCENES: usize = 25;
-
 #[test]
 fn a_closed_commit_reaches_every_member_of_a_range_that_has_lost_those_who_confirmed_it() {
-    scenes(CLOSED_SCENES, |seed| confirmed_by_the_lost(seed, None))
-        .for_each(|mut dispute| assert!(dispute.has("z")));
+    for asks_in_time in [false, true] {
+        scenes(3, |seed| confirmed_by_the_lost(seed, asks_in_time, None))
+            .for_each(|mut dispute| assert!(dispute.has("z")));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the commit is gone")]
 fn with_the_planted_bug_it_can_be_forgotten() {
-    for mut dispute in
-        scenes(CLOSED_SCENES, |seed| confirmed_by_the_lost(seed, Some(Bug::ForgetClosedCommits)))
-    {
-        assert!(dispute.has("z"), "the commit is gone");
-    }
+    scenes(3, |seed| confirmed_by_the_lost(seed, false, Some(Bug::ForgetClosedCommits)))
+        .for_each(|mut dispute| assert!(!dispute.has("z"), "the story does not need the closed record"));
 }

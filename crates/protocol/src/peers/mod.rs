@@ -11,4 +11,4 @@ mod wide_pages;
 
 pub(crate) use detector::Detector;
 pub(crate) use knowledge::Peers;
-pub(crate) use view_cache::Tile;
+pub(crate) use view_cache::{Tile, ViewCache};

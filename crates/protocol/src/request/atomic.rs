@@ -2,8 +2,12 @@
 
 use super::evaluate::Evaluator;
 use crate::read::Need;
-use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, parse_number};
-use crate::types::{Detail, Key, KeyRange, LeaseId, Page, Read, Refusal, Value};
+use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys, parse_number};
+use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Value};
+use crate::wire::Row;
+
+/// Other keys may lie among the numbered ones, so more than the last is read.
+const LAST_KEYS_READ: usize = 16;
 
 impl Evaluator<'_> {
     /// Gives the entry that it has written.
@@ -13,7 +17,13 @@ impl Evaluator<'_> {
             return Ok(Page::default());
         }
         let before = self.live_rows(need, 1).0.pop();
-        let value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
+        let mut value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
+        if matches!(atomic, Atomic::PutNext(_)) && self.may_have_lost_writes(key, before.as_ref()) {
+            let Some(last) = self.last_number(key) else { return Ok(Page::default()) };
+            if last > 0 && Some(last) >= parse_number(&value) {
+                value = apply(atomic, Some(last.to_string().as_bytes()))?;
+            }
+        }
         self.put(key, Some(&value), Some(before.map_or(LeaseId::NONE, |row| row.version.lease)));
         match atomic {
             Atomic::PutNext(entry) => {
@@ -22,6 +32,25 @@ impl Evaluator<'_> {
             }
             _ => Ok(self.read(&Read::of(KeyRange::single(key)))),
         }
+    }
+
+    /// Whether a recovery has given up writes in the key's range since it was last written.
+    fn may_have_lost_writes(&self, key: &Key, row: Option<&Row>) -> bool {
+        let written = row.map(|row| row.version.at).unwrap_or_default();
+        self.views
+            .and_then(|views| views.view_at(key))
+            .is_some_and(|view| written < view.ancestry.given_up_at)
+    }
+
+    /// The highest among the counter's numbered keys, or zero. It gives nothing until those have been read.
+    fn last_number(&mut self, counter: &Key) -> Option<i64> {
+        let all = Need::all(numbered_keys(counter), Detail::Keys);
+        let (_, seen) = self.fact(Need { direction: Direction::Descending, limit: LAST_KEYS_READ, ..all })?;
+        let number_of = |Row { key, .. }: &Row| {
+            let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
+            (number > 0 && numbered_key(counter, number) == *key).then_some(number)
+        };
+        Some(seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of).unwrap_or_default())
     }
 
     fn create(&mut self, key: Key, value: &Value) -> Result<Page, Refusal> {

@@ -1,12 +1,13 @@
 use super::atomic::apply;
-use super::evaluate::{Evaluation, evaluate, fact_about};
+use super::evaluate::{Evaluation, evaluate, evaluate_without, fact_about};
+use crate::peers::ViewCache;
 use crate::read::Facts;
 use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys};
 use crate::types::{
     Answer, Detail, Effect, Key, KeyRange, LeaseId, MAX_ANSWER_BYTES, Operation, Page, Read, Refusal,
     Timestamp, Transaction, Value,
 };
-use crate::wire::Version;
+use crate::wire::{Version, View};
 
 const STORED: Version = Version {
     at: Timestamp(5),
@@ -117,6 +118,31 @@ fn a_counter_that_was_set_back_overwrites_nothing() {
     let taken = facts([(b"n", None), (&numbered_key(b"n", 1), Some("old"))]);
     assert_eq!(evaluate(&transaction, &taken).result.unwrap_err(), Refusal::NumberTaken);
     assert_eq!(evaluate(&transaction, &facts([(b"n", Some("-1"))])).result.unwrap_err(), Refusal::Overflow);
+}
+
+#[test]
+fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
+    let transaction = on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())));
+    let counter_after = |counter, last_key, given_up_at| {
+        let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
+        view.ancestry.given_up_at = Timestamp(given_up_at);
+        views.learn(&view.into());
+        let mut facts = facts([(b"n", counter)]);
+        loop {
+            let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views));
+            let Some(need) = evaluation.missing.first().cloned() else {
+                return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
+            };
+            let last = numbered_key(b"n", last_key);
+            let key = need.range.only_key().unwrap_or(&last);
+            let (_, seen) = fact_about(key, (*key <= last).then_some(STORED));
+            facts.insert(need, seen);
+        }
+    };
+    assert_eq!(counter_after(Some("8"), 11, 6).unwrap(), "n=13");
+    assert_eq!(counter_after(None, 11, 6).unwrap(), "n=13");
+    assert_eq!(counter_after(Some("8"), 3, 6).unwrap(), "n=10");
+    assert_eq!(counter_after(Some("8"), 11, 4), Err(Refusal::NumberTaken));
 }
 
 #[test]

@@ -89,7 +89,10 @@ impl Batch {
                 && self.written.get(&row.key).is_some_and(|(_, it)| it.version.is_live())
         };
         let bytes = Write::weigh(&writes);
+        // The counter may have fallen behind in a recovery, and to catch up takes the read of a range.
+        let meets_taken_number = matches!(result, Err(Refusal::NumberTaken)) && unread.is_empty();
         if creates_leased_key && result.is_ok()
+            || meets_taken_number
             || bytes.max(answer_bytes) > MAX_WRITE_BYTES
             || rows.iter().any(creates_anew)
         {

@@ -210,3 +210,21 @@ fn a_straggling_vote_changes_neither_the_outcome_nor_the_timestamp() {
     let failures: Vec<_> = mishaps.par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), mishaps.len(), failures.join("\n"));
 }
+
+#[test]
+fn a_put_whose_prepares_arrive_ten_seconds_after_its_coordinator_died_does_not_commit() {
+    let (mut ring, groups) = ring_with_keys_apart(THREE_SITES);
+    let coordinator = outsider(&groups);
+    ring.run_for(3 * PROMISE);
+    learn_views(&mut ring, coordinator);
+    ring.intercept(|packet| if packet.carries(RequestKind::Prepare) { Fate::Hold } else { Fate::Deliver });
+    ring.submit(coordinator, 1, Request::of([put("b", "late")]), PROMISE);
+    ring.run_for(IMPATIENT);
+    ring.kill(coordinator);
+    ring.run_for(PROMISE);
+    heal(&mut ring);
+    ring.release(|_| true);
+    ring.run_for(PROMISE);
+    assert!(read(&mut ring, groups[0][0], Span::key("b")).is_empty(), "it has committed after ten seconds");
+    ring.judge().unwrap();
+}

@@ -23,6 +23,8 @@ const MEMORY: Duration = Duration::from_secs(3);
 /// Each exchange of locks can show one more key that depends on another's value.
 const MAX_EXCHANGES: u32 = 4;
 const MAX_READ_BYTES: usize = 1 << 20;
+/// A write has three seconds to be locked and its batch five to be accepted, which keeps both within the ten that are promised.
+const WAIT_PER_LATENESS: f64 = 0.6;
 
 #[derive(Debug)]
 enum Stage {
@@ -250,12 +252,15 @@ impl Combiner {
             has_news |= self.rows.correct(key, found);
             newest = newest.max(found.map(|version| version.at).unwrap_or_default());
         }
-        let may_be_revoked = |writer: &mut Writer| {
+        // A dead coordinator revokes nothing, and the managers go by the batch's age. So a write's own age is limited here, by
+        // the replicas' clocks, since this node's stands still in a pause.
+        let oldest = locked.proposal() - cx.io.tuning.max_lateness.mul_f64(WAIT_PER_LATENESS);
+        let may_not_run = |writer: &mut Writer| {
             let (ticket, key) = (writer.request.ticket, writer.request.ticket.key());
-            self.rows.get(&key).is_some() || locked.tombstone_gc_ts(&key) >= ticket.at
+            self.rows.get(&key).is_some() || ticket.at <= locked.tombstone_gc_ts(&key).max(oldest)
         };
         if !cx.io.planted(Bug::CombineRevokedWrite) {
-            for writer in self.members.extract_if(.., may_be_revoked) {
+            for writer in self.members.extract_if(.., may_not_run) {
                 writer.answer(&mut cx.io, Combined::GivenBack);
                 has_news = true;
             }

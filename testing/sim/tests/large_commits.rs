@@ -67,3 +67,22 @@ fn large_steps_wait_for_the_disk() {
     assert!(ring.step_until(SECOND, |ring| rows_applied(ring) - before >= KEYS));
     ring.judge().unwrap();
 }
+
+#[test]
+fn a_large_delete_that_is_recovered_is_applied_in_several_turns() {
+    let mut ring = ring_with_keys();
+    let rows_applied = |ring: &Scenario| ring.events().get(Event::BytesCommitted) as usize / key(0).len();
+    let call = ring.submit(VIA, 0, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+    let (deadline, mut applied) = (ring.now() + PROMISE, rows_applied(&ring));
+    while let Some(turn) = ring.step(deadline) {
+        if turn.machine == VIA && ring.outcome(call).is_some() {
+            ring.crash_during(&turn, |_| false);
+        }
+        let in_turn = rows_applied(&ring) - applied;
+        assert!(in_turn < KEYS / 2, "one turn has applied {in_turn} rows");
+        applied += in_turn;
+    }
+    assert!(ring.events().get(Event::CommitRecovered) > 0);
+    assert!(read(&mut ring, MachineId(1), Span::new("k", "l")).is_empty());
+    ring.judge().unwrap();
+}

@@ -149,7 +149,12 @@ impl Announcement {
     }
 }
 
-fn decide(id: TxnId, scope: &KeyRange, decision: &Decision, writes: Option<Vec<Write>>) -> Request {
+pub(super) fn decide(
+    id: TxnId,
+    scope: &KeyRange,
+    decision: &Decision,
+    writes: Option<Vec<Write>>,
+) -> Request {
     Request::Decide { id, scope: scope.clone(), decision: Arc::new(decision.within(scope)), writes }
 }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use super::announcement::{Announcement, Unconfirmed};
+use super::announcement::{Announcement, Unconfirmed, decide};
 use super::read_locks::ReadLocks;
 use super::recovery::{Recovered, TxnRecovery};
 use crate::io::Io;
@@ -20,6 +20,8 @@ enum Stage {
     Deciding(Box<TxnRecovery>, RecoveryCause),
     Announcing(Announcement, Retention),
     Closing(Decision),
+    /// Until then at most, it keeps the watchdog from recovering the parts that are still in this node's commit queue.
+    Applying(Instant),
 }
 
 /// If some segment does not confirm a commit in time, the managers are asked to retain it and announce it
@@ -36,6 +38,7 @@ pub(crate) struct Finisher {
     anchor: Key,
     /// Only the coordinator knows of these.
     read_locks: Option<Box<ReadLocks>>,
+    is_recovery: bool,
     stage: Stage,
 }
 
@@ -45,6 +48,7 @@ impl Finisher {
             id,
             anchor: anchor.clone(),
             read_locks: None,
+            is_recovery: true,
             stage: Stage::Deciding(Box::new(TxnRecovery::new(id, anchor)), cause),
         }
     }
@@ -66,7 +70,13 @@ impl Finisher {
         decision: Decision,
         parts: Vec<Unconfirmed>,
     ) -> Self {
-        Self { id, anchor, read_locks: None, stage: Stage::announcing(io, id, decision, parts) }
+        Self {
+            id,
+            anchor,
+            read_locks: None,
+            is_recovery: false,
+            stage: Stage::announcing(io, id, decision, parts),
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context, server: &mut Server) -> Poll<()> {
@@ -107,7 +117,18 @@ impl Finisher {
                             },
                         );
                     }
-                    return Poll::Ready(());
+                    if !self.is_recovery {
+                        return Poll::Ready(());
+                    }
+                    Stage::Applying(cx.io.now + cx.io.tuning.max_lateness)
+                }
+                Stage::Applying(until) => {
+                    let is_queued = server.participant.intents.of(id).next().is_some() && cx.io.now < *until;
+                    return if is_queued {
+                        cx.io.sleep_until(cx.io.now + cx.io.tuning.commit_timeout)
+                    } else {
+                        Poll::Ready(())
+                    };
                 }
             };
         }
@@ -174,7 +195,23 @@ fn apply(
         let held = server.participant.intents.of(id);
         parts.extend(held.map(|intent| Unconfirmed::without_writes(&intent.part.scope)));
     }
-    server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
+    let held = || server.participant.intents.of(id).map(|intent| &intent.part);
+    let is_large = held().map(|part| part.writes.len()).sum::<usize>() > io.tuning.page_rows;
+    let with_views = || held().map(|part| Some((&part.scope, &server.replicas.get(&part.scope.start)?.view)));
+    if is_large && let Some(scopes) = with_views().collect::<Option<Vec<_>>>() {
+        // As requests, the parts wait for their turns in the commit queue.
+        for (scope, view) in scopes {
+            Call::tell(
+                io,
+                view,
+                &scope.start,
+                std::iter::once(io.me.peer),
+                decide(id, scope, &decision, None),
+            );
+        }
+    } else {
+        server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
+    }
     Some((decision, parts))
 }
 

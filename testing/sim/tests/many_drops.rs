@@ -1,6 +1,6 @@
 //! Range tombstones are held in memory, and one message may carry all those of a segment.
 
-use torc_checker::{Outcome, Span};
+use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -24,4 +24,20 @@ fn a_segment_takes_only_so_many_drops_until_they_have_been_collected() {
     assert!(!has_dropped(&mut ring, 1024));
     ring.run_for(history + 30 * SECOND);
     assert!(has_dropped(&mut ring, 1024));
+}
+
+#[test]
+fn a_reply_to_many_reads_of_a_trimmed_queue_stays_small() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, Tuning::default());
+    ring.settle();
+    // Without anti-entropy no drop is resolved, so readers have to be told of each.
+    lose(&mut ring, |packet| packet.carries(torc_protocol::RequestKind::Pull));
+    for number in 0..30 {
+        write(&mut ring, MachineId(1), |_| drop_of(Span::new("q", format!("q{number:01000}"))));
+        ring.run_for(SECOND / 10);
+    }
+    ring.max_packet_bytes = 1 << 20;
+    let reads = Request::of((0..100).map(|number| range("q", &format!("r{number}"))));
+    assert!(matches!(ring.call(MachineId(1), reads, PROMISE), Outcome::Answered(_)));
+    ring.judge().unwrap();
 }

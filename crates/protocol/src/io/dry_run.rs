@@ -92,6 +92,10 @@ impl Store for DryRun<'_> {
         }
     }
 
+    fn visits(&self) -> usize {
+        self.store.visits()
+    }
+
     fn write(&mut self, _: Vec<Change>) {
         unreachable!("a dry run is only ever lent for reading");
     }

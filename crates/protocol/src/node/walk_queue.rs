@@ -1,4 +1,4 @@
-//! Requests that walk through a timeline wait here until a turn has room for them.
+//! Requests that walk through a timeline or through many rows wait here until a turn has room for them.
 //!
 //! As in the load queue, nothing is done for a request before its wait is over. Short walks have a queue of their own, so that
 //! watches of the present do not wait behind catch-ups. Every request passes that first.
@@ -16,11 +16,15 @@ const MAX_QUEUED: usize = 4096;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// A turn begins no further short walk once they have passed so many buckets. Each of a node's feeds may ask for one at once.
 const BUCKETS_PER_TURN: u64 = 4096;
+/// Nor does it begin any walk once they have visited so many rows. Those that have waited get as many again, or newcomers
+/// would starve them.
+const VISITS_PER_TURN: usize = 1 << 15;
 
 #[derive(Debug, Default)]
 pub(super) struct WalkQueue {
     short: ShortWalks,
     long: LongWalks,
+    is_draining: bool,
 }
 
 impl WalkQueue {
@@ -31,9 +35,18 @@ impl WalkQueue {
 
     /// The next request that this turn has room for.
     pub fn next(&mut self) -> Option<Incoming> {
-        self.long
-            .next()
+        if !std::mem::replace(&mut self.is_draining, true) {
+            self.short.visits = 0;
+        }
+        // Half is kept for the short walks.
+        (self.short.visits < VISITS_PER_TURN / 2)
+            .then(|| self.long.next())
+            .flatten()
             .or_else(|| std::iter::from_fn(|| self.short.next()).find_map(|it| self.long.hold(it)))
+    }
+
+    pub fn note_visits(&mut self, rows: usize) {
+        self.short.visits += rows;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,7 +54,7 @@ impl WalkQueue {
     }
 
     pub fn end_turn(&mut self) {
-        self.short.buckets_this_turn = 0;
+        (self.short.buckets_this_turn, self.short.visits, self.is_draining) = (0, 0, false);
         self.long.budget = WalkBudget::default();
     }
 }
@@ -51,6 +64,8 @@ struct ShortWalks {
     waiting: VecDeque<Incoming>,
     bytes: usize,
     buckets_this_turn: u64,
+    /// Those of long walks too.
+    visits: usize,
 }
 
 impl ShortWalks {
@@ -59,6 +74,7 @@ impl ShortWalks {
         let may_go = match &incoming.request {
             // It must not overtake the request that it follows.
             Request::Ping { .. } => self.waiting.is_empty(),
+            request if may_visit_many_rows(request) && self.visits >= VISITS_PER_TURN => false,
             _ => buckets == 0 || self.waiting.is_empty() && self.has_room(),
         };
         if may_go {
@@ -80,7 +96,7 @@ impl ShortWalks {
     }
 
     fn has_room(&self) -> bool {
-        self.buckets_this_turn < BUCKETS_PER_TURN
+        self.buckets_this_turn < BUCKETS_PER_TURN && self.visits < VISITS_PER_TURN
     }
 }
 
@@ -112,6 +128,11 @@ impl LongWalks {
 
 fn weigh(incoming: &Incoming) -> usize {
     size_of::<Incoming>() + encoded_size(&incoming.segment) + encoded_size(&incoming.request)
+}
+
+pub(super) fn may_visit_many_rows(request: &Request) -> bool {
+    matches!(request, Request::Read { .. } | Request::Changes(_) | Request::Pull(_) | Request::Digest { .. })
+        || walks_far(request)
 }
 
 /// Zero for a request that takes no short walk.

@@ -86,8 +86,8 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
         return Combined::ValuesMissing;
     }
     let unpack = |mut page: Rows| Row::unpack_all(&mut page.rows).map(|()| page);
-    let dropped = Vec::from_iter(replies.iter().flat_map(|reply| &reply.range_tombstones));
-    combine(io, slice, sources, &dropped)
+    let dropped = replies.iter().flat_map(|reply| &reply.range_tombstones);
+    combine(io, slice, sources, dropped)
         .and_then(|page| add_chosen_rows(io, slice, page, &accepted, replies.len()))
         .and_then(unpack)
         .map_or(Combined::ValuesMissing, |page| Combined::Page(page, tombstone_gc_ts))
@@ -95,11 +95,11 @@ pub(super) fn combine_next(io: &mut Io, slice: &Slice, replies: &mut [ReplicaRep
 
 /// The newest version of each key, as far as every page is complete.
 /// Returns nothing if a value is wanted and its newest version came without it.
-fn combine(
+fn combine<'a>(
     io: &mut Io,
     slice: &Slice,
     mut sources: Vec<ReplicaPage>,
-    dropped: &[&RangeTombstone],
+    dropped: impl Iterator<Item = &'a RangeTombstone>,
 ) -> Option<Rows> {
     // Of two pages that show one version, the earlier is thus the likelier to have its value.
     sources.sort_by_key(|source| source.page.values_from);
@@ -124,7 +124,8 @@ fn combine(
         .collect();
     newest.sort_by(|(a, _), (b, _)| order(&a.key, &b.key).then(b.version.at.cmp(&a.version.at)));
     newest.dedup_by(|(older, _), (newest, _)| older.key == newest.key);
-    if !io.planted(Bug::PageWithoutRangeTombstones) {
+    if !newest.is_empty() && !io.planted(Bug::PageWithoutRangeTombstones) {
+        let dropped = Vec::from_iter(dropped.filter(|tombstone| tombstone.range.overlaps(&slice.range)));
         newest.retain(|(row, _)| !dropped.iter().any(|tombstone| tombstone.hides(&row.key, row.version.at)));
     }
 

@@ -8,7 +8,7 @@ use super::mvcc::layout::parse;
 use super::mvcc::versions::scan_current;
 use super::participant::Participant;
 use super::state::Replica;
-use crate::io::Io;
+use crate::io::{Allowance, Io};
 use crate::types::digests::{Digest, KeyDigest, NoDigest};
 use crate::types::{Direction, End, Key, KeyRange, Space, Store, Timestamp, Tuning, Value, fingerprint};
 use crate::wire::{Caller, Reply, Row};
@@ -112,10 +112,12 @@ fn walk(
     let mut digest = Digest { end: range.end.clone(), hash: 0, count: 0, bytes: 0, keys: Vec::new() };
     let most_bytes = CHUNKS_PER_DIGEST * tuning.chunk_bytes;
     let (mut visited, mut visited_bytes) = (0, 0);
+    let allowance = Allowance::from_now(store, tuning);
     scan_current(store, range, Direction::Ascending, |key, newest| {
         let is_full = digest.count as usize >= tuning.page_rows || digest.bytes as usize >= most_bytes;
         let has_gone_far = visited >= VISITED_PER_COUNTED * tuning.page_rows
-            || visited_bytes >= VISITED_PER_COUNTED * most_bytes;
+            || visited_bytes >= VISITED_PER_COUNTED * most_bytes
+            || allowance.is_used_up();
         let modified = parse(newest).0.at;
         let older = (modified > at).then(|| history::as_of(store, key, modified, at));
         let record = older.as_ref().map_or(Some(newest), Option::as_deref).filter(|it| parse(it).0.is_live());

@@ -38,6 +38,10 @@ impl Store for Heads<'_> {
         self.0.try_head(table, key)
     }
 
+    fn visits(&self) -> usize {
+        self.0.visits()
+    }
+
     fn write(&mut self, _: Vec<Change>) {
         unreachable!("heads are only ever lent for reading");
     }

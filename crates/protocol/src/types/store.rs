@@ -157,6 +157,12 @@ pub trait Store {
         false
     }
 
+    /// Counts the rows that have been looked up or scanned. The node does that itself, so only a store that wraps another has
+    /// to pass this on.
+    fn visits(&self) -> usize {
+        0
+    }
+
     /// Keeps loaded rows in memory, unless they may be out of date by now. It changes no row.
     fn learn(&mut self, _: Vec<Loaded>) {}
 

@@ -98,6 +98,7 @@ struct Platter {
     bytes_written: u64,
     keys_scanned: usize,
     scans: usize,
+    rows_visited: usize,
     value_bytes_read: Arc<AtomicUsize>,
     cold_share: f64,
     room: Room,
@@ -169,6 +170,11 @@ impl Disk {
     /// How many scans have been made so far, of any table. Each is a search in a real store.
     pub fn scans(&self) -> usize {
         self.platter().scans
+    }
+
+    /// The rows of all lookups and scans so far, those of dry runs included.
+    pub fn rows_visited(&self) -> usize {
+        self.platter().rows_visited
     }
 
     pub fn value_bytes_read(&self) -> usize {
@@ -243,6 +249,7 @@ impl Mounted {
             Direction::Ascending => rows.try_for_each(visit),
             Direction::Descending => rows.rev().try_for_each(visit),
         };
+        self.disk.platter().rows_visited += visited;
         visited
     }
 }
@@ -257,6 +264,7 @@ impl Store for Mounted {
     }
 
     fn get(&self, table: Table, key: &[u8]) -> Option<Value> {
+        self.disk.platter().rows_visited += 1;
         self.visible.get(table, key)
     }
 

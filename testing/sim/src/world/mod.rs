@@ -80,6 +80,8 @@ const MAX_BACKLOG: usize = 20_000;
 const MAX_PACKETS_A_SECOND: usize = 20_000;
 /// A real node would stand still for a tenth of a second or more over so many scans.
 const MAX_SCANS_A_TURN: usize = 20_000;
+/// The same for rows.
+const MAX_ROWS_A_TURN: usize = 400_000;
 
 /// What stays the same for the whole of a run.
 #[derive(Clone, Debug)]
@@ -151,6 +153,8 @@ pub struct World {
     pub max_packet_bytes: usize,
     /// No turn may scan its store more often. Reads take no time here, so a turn that is too long shows only in this.
     pub max_scans_a_turn: usize,
+    /// Nor may it visit more rows.
+    pub max_rows_a_turn: usize,
     pub processor: Option<Processor>,
     /// Real nodes always do. Here most go on trying, which leaves them more chances to give a wrong answer.
     pub refuses_when_cut_off: bool,
@@ -198,6 +202,7 @@ impl World {
             max_packets_a_second: MAX_PACKETS_A_SECOND,
             max_packet_bytes: MAX_PACKET_BYTES,
             max_scans_a_turn: MAX_SCANS_A_TURN,
+            max_rows_a_turn: MAX_ROWS_A_TURN,
             processor: None,
             refuses_when_cut_off: false,
             lease_settings: Default::default(),

@@ -1,18 +1,19 @@
 //! Writers that collide are committed in batches, and neither a combiner's faults nor each other's do them harm.
 
 mod adders;
+mod many_versions;
 
 use std::time::Duration;
 
 use rayon::prelude::*;
-use torc_checker::Request;
-use torc_protocol::api::{Effect, Operation, Read, Refusal};
+use torc_checker::{Request, Span};
+use torc_protocol::api::{Effect, Operation, Read, Refusal, Transaction};
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::room::{Room, Space};
 use torc_protocol::{MessageKind, ReplyKind};
-use torc_sim::script::{self, SECOND, heal, lose, write};
+use torc_sim::script::{self, PROMISE, SECOND, heal, lose, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 use adders::{Adders, add, put};
@@ -182,6 +183,23 @@ fn a_write_that_reaches_its_combiner_late_or_twice_runs_once() {
     deliver_the_writes_late(Fate::Echo, None).unwrap();
     deliver_the_writes_late(Fate::Hold, None).unwrap();
     deliver_the_writes_late(Fate::Hold, Some(Bug::CombineRevokedWrite)).unwrap_err();
+}
+
+#[test]
+fn a_write_does_not_outlive_its_coordinator_at_a_paused_combiner() {
+    let mut adders = adders(1, None);
+    let combiner = find_combiner(&mut adders);
+    adders.finish();
+    adders.ring.pause(combiner);
+    let (coordinator, then) = (adders.via[0], vec![add("a"), put("b")]);
+    let ring = &mut adders.ring;
+    ring.submit_unrecorded(coordinator, Transaction { then, ..Transaction::default() }, PROMISE);
+    ring.run_for(SECOND / 20);
+    ring.kill(coordinator);
+    ring.run_for(PROMISE);
+    ring.resume(combiner);
+    ring.run_for(PROMISE);
+    assert!(script::read(ring, combiner, Span::key("b")).is_empty(), "it has committed after ten seconds");
 }
 
 #[test]

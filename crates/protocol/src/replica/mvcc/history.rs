@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use super::layout::{Timeline, end_of_bucket, parse, timeline_key, whole_buckets};
+use super::layout::{Timeline, end_of_bucket, parse, timeline_key, timestamp_in, whole_buckets};
 use crate::replica::state::Replica;
-use crate::types::{Change, Head, Heads, KeyRange, Source, Store, Table, Timestamp, Value};
+use crate::types::keys::successor;
+use crate::types::{Change, Direction, Head, Heads, KeyRange, Source, Store, Table, Timestamp, Value};
 
 /// After this many steps back along a key's versions, the search also works forwards from the wanted timestamp, one
 /// bucket for each step. Either way can be long: one if the key has many versions, the other if it was long
@@ -102,6 +103,9 @@ pub(in crate::replica) fn step_over(
             searched_to = end_of_bucket(searched_from.next()).min(later);
             later = first_in_bucket(store, key, searched_from, later);
             let gap = u128::from(later.0.saturating_sub(searched_to.0));
+            if gap == 0 {
+                continue;
+            }
             let offset = (gap * u128::from(GOLDEN_STRIDE.wrapping_mul(steps as u64))) >> u64::BITS;
             let between = whole_buckets(Timestamp(searched_to.0 + offset as u64)).max(searched_to);
             later = first_in_bucket(store, key, between, later);
@@ -111,9 +115,11 @@ pub(in crate::replica) fn step_over(
 
 /// The key's first version above `after`, if that lies in the next timestamp's bucket and below `later`, or else `later`.
 fn first_in_bucket(store: &dyn Store, key: &[u8], after: Timestamp, mut later: Timestamp) -> Timestamp {
-    let (range, until) = (&KeyRange::single(key), end_of_bucket(after.next()).min(later));
-    Timeline { table: Table::History, range, after, until }.scan(&Heads(store), &[], |row| {
-        later = row.at;
+    // A busy key has thousands of other versions in the same bucket, so the scan begins and ends exactly.
+    let start = timeline_key(key, after.next());
+    let end = successor(&timeline_key(key, end_of_bucket(after.next()).min(later)));
+    store.scan_heads(Table::History, &start, Some(&end), Direction::Ascending, &mut |table_key, _| {
+        later = timestamp_in(table_key);
         ControlFlow::Break(())
     });
     later

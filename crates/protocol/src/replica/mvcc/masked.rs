@@ -122,6 +122,10 @@ impl Store for Masked<'_> {
         self.scan_by((Table::Current, start, end), visit, |visit| self.store.try_export(start, end, visit))
     }
 
+    fn visits(&self) -> usize {
+        self.store.visits()
+    }
+
     fn write(&mut self, _: Vec<Change>) {
         unreachable!("a masked store is only ever lent for reading");
     }

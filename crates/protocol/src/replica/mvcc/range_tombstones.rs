@@ -75,6 +75,15 @@ impl RangeTombstones {
         })
     }
 
+    /// The whole pieces that overlap `range`, each with its timestamps up to `until`, which ascend.
+    pub fn pieces_over<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        until: Timestamp,
+    ) -> impl Iterator<Item = (&'a KeyRange, &'a [Timestamp])> {
+        self.0.overlapping(range).map(move |dropped| (&dropped.range, dropped.times_up_to(until)))
+    }
+
     /// The batch saves it, and is empty if it was known.
     #[must_use]
     pub fn insert(&mut self, RangeTombstone { range, at }: &RangeTombstone) -> Vec<Change> {

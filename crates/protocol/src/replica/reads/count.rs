@@ -15,7 +15,7 @@ use crate::wire::{Caller, ChangePage, ChangeQuery, CountQuery, Counted, RecentKe
 
 /// A longer key counts as several rows.
 const KEY_BYTES_PER_ROW: usize = 128;
-/// So does one whose version has to be looked up in the history.
+/// So does one whose version has to be looked up in the history, even if that takes fewer visits.
 const ROWS_PER_LOOKUP: usize = 32;
 
 impl Participant {
@@ -72,7 +72,7 @@ impl Participant {
             with_values: false,
             is_frugal: false,
         };
-        (query.after, Some(read_changes(store, &query, at)))
+        (query.after, Some(read_changes(store, tuning, &query, at)))
     }
 
     pub(in crate::replica) fn on_count(
@@ -111,7 +111,7 @@ pub(in crate::replica) fn count(store: &dyn Store, query: &CountQuery, most_rows
     let (mut tally, mut digest) = (Tally::default(), 0u128);
     // Gives the work that the key has taken, in rows.
     let mut add = |key: &[u8], newest: &[u8]| {
-        let newest = parse(newest).0;
+        let (newest, earlier_visits) = (parse(newest).0, store.visits());
         while except.next_if(|other| other[..] < *key).is_some() {}
         let is_counted = if except.peek().is_some_and(|other| other[..] == *key) {
             false
@@ -127,7 +127,8 @@ pub(in crate::replica) fn count(store: &dyn Store, query: &CountQuery, most_rows
                 digest = digest.wrapping_add(u128::from_le_bytes(fingerprint(key)));
             }
         }
-        key.len() / KEY_BYTES_PER_ROW + if newest.at > *at { ROWS_PER_LOOKUP } else { 1 }
+        key.len() / KEY_BYTES_PER_ROW
+            + if newest.at > *at { ROWS_PER_LOOKUP.max(store.visits() - earlier_visits) } else { 1 }
     };
     let (mut rows, mut last_key) = (0, Vec::new());
     let (start, end) = (&range.start, range.end.key().map(|end| &end[..]));

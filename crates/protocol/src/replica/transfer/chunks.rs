@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use crate::io::Io;
+use crate::io::{Allowance, Io};
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::range_tombstones::RangeTombstones;
@@ -181,10 +181,11 @@ fn missing_from_change_index(
         after: cursor.after,
         until: cursor.until,
     };
-    let mut visited = 0;
+    let (mut visited, allowance) = (0, Allowance::from_now(store, tuning));
     let stopped_at = change_index.scan(store, start, |entry| {
         let is_unlisted = cursor.listed_to.as_ref().is_some_and(|end| entry.table_key >= &end[..]);
-        if is_unlisted || cursor.is_full(tuning, visited / 2, bytes) {
+        if is_unlisted || cursor.is_full(tuning, visited / 2, bytes) || visited > 0 && allowance.is_used_up()
+        {
             return ControlFlow::Break(());
         }
         visited += 1;
@@ -214,6 +215,7 @@ fn all_versions(
     let mut visited = 0;
     let mut bytes = 0;
     let mut next = None;
+    let allowance = Allowance::from_now(store, tuning);
     let mut first_versions = FirstVersions::new(store, &range);
     scan_ranges(store, cursor, replica, first, |key, newest| {
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
@@ -221,7 +223,7 @@ fn all_versions(
             let (version, value) = parse(record);
             let is_last_needed = version.at <= cursor.watermarks_of(replica).tombstone_gc_ts;
             if version.at <= up_to {
-                if cursor.is_full(tuning, visited, bytes) {
+                if cursor.is_full(tuning, visited, bytes) || visited > 0 && allowance.is_used_up() {
                     next = Some(PullPosition::Keys(Key::copy_from_slice(key), version.at));
                     return ControlFlow::Break(());
                 }

@@ -10,7 +10,7 @@ that a client had put meanwhile. The promise is an outcome within ten seconds.
 A direct commit had the same hole. The managers' floor stops rising on an idle node, so prepares that the network delivered late could still commit.
 
 **The fix.** Once a batch is locked, a write whose ticket is three seconds below the replicas' proposals is given back. The combiner's own clock would not do, since it stands still in a
-pause. The managers work their limit out from the clock when they are asked. Both only refuse more, which the models already allow at any time.
+pause. The managers also raise their limit on an idle node, without logging it. Both only refuse more, which the models already allow at any time.
 
 **The tests.** `a_write_does_not_outlive_its_coordinator_at_a_paused_combiner` and `a_put_whose_prepares_arrive_ten_seconds_after_its_coordinator_died_does_not_commit`.
 

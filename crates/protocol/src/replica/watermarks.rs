@@ -68,8 +68,9 @@ impl Server {
         if replica.last_activity_ts > replica.cursor() {
             self.participant.mark(io, now);
         }
+        self.manager.late_ts = whole_buckets(now - io.tuning.max_lateness);
         if replica.last_activity_ts > watermarks.txn_gc_ts {
-            self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
+            self.manager.raise_floor(io, self.manager.late_ts);
         }
         let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
         let txn_gc_ts = raise_gc_timestamps(io, replica, history_gc_ts, group.everyone);

@@ -136,6 +136,10 @@ impl Store for CountingStore {
         self.store.forget_lost_rows();
     }
 
+    fn is_rolled_back(&self) -> bool {
+        self.store.is_rolled_back()
+    }
+
     fn room(&self) -> Room {
         self.store.room()
     }

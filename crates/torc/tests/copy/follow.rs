@@ -674,3 +674,31 @@ async fn a_follower_that_is_stopped_saves_the_last_write_although_its_first_sour
     });
     assert!(last_revision(folder, "changes") >= last);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_saves_what_it_has_fetched_when_the_ring_is_lost() {
+    let mut fleet = Fleet::found(5).await;
+    let (node, folder) = (fleet.endpoint(), &fleet.folder().join("backups").display().to_string());
+    let mut follower = command(node, &["backup", folder, "--follow", "--save-every=15s", "--compression=0"]);
+    let _follower = follower.spawn().unwrap();
+    await_file(folder, "full", 1).await;
+    // Once the second has come, the round with the first has ended.
+    let mut revisions = Vec::new();
+    for value in ["first value", "second value"] {
+        revisions.push(write(node, "page", value).await);
+        let read = |name| fs::read(Path::new(folder).join(name));
+        let has_come = || {
+            files(folder, "")
+                .into_iter()
+                .flat_map(read)
+                .any(|it| String::from_utf8_lossy(&it).contains(value))
+        };
+        eventually(async || has_come().then_some(()).ok_or(format!("the {value} has not come"))).await;
+    }
+    fleet.kill(0..3).await;
+    await_file(folder, "changes", revisions[0]).await;
+    assert_eq!(
+        dump(&[folder, &format!("--until-revision={}", revisions[0])]).unwrap()[&b"page"[..]],
+        "first value"
+    );
+}

@@ -57,6 +57,11 @@ impl EditWriter {
         self.frames.go_back_to(self.finished)
     }
 
+    /// For a round that is to go on in the `next` file.
+    pub fn pass_unfinished_to(&mut self, next: &mut Self) -> Result<()> {
+        self.frames.copy_from(self.finished, &mut next.frames)
+    }
+
     pub fn end(mut self, readings: Vec<ClockReading>, until: i64) -> Result<()> {
         self.discard_unfinished()?;
         self.frames.write_record(&Record::Clock(readings))?;

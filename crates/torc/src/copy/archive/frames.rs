@@ -6,7 +6,7 @@
 //! Numbers are big-endian. Each checksum is XXH3, seeded with the one before, so frames can be neither dropped nor moved.
 
 use std::fs::File;
-use std::io::{BufRead, ErrorKind, Seek, SeekFrom, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
@@ -60,6 +60,17 @@ pub struct Bookmark {
 impl Frames<File> {
     pub fn bookmark(&mut self) -> Result<Bookmark> {
         Ok(Bookmark { position: self.file.stream_position()?, checksum: self.checksum })
+    }
+
+    /// Writes the frames that have been written since into `other` too.
+    pub fn copy_from(&mut self, Bookmark { position, checksum }: Bookmark, other: &mut Self) -> Result<()> {
+        let end = self.file.stream_position()?;
+        self.file.seek(SeekFrom::Start(position))?;
+        let mut written = Frames { file: BufReader::new(&self.file), checksum, position };
+        while written.position < end {
+            other.write(&written.read()?)?;
+        }
+        Ok(())
     }
 
     /// Takes back the frames that have been written since.

@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::io::{BufReader, Seek};
 
 use anyhow::Result;
@@ -104,14 +105,27 @@ fn a_new_kind_of_record_asks_for_a_later_release() {
 
 #[test]
 fn a_file_of_changes_keeps_only_the_rounds_that_were_finished() {
-    let mut file = tempfile::tempfile().unwrap();
+    let file = tempfile::tempfile().unwrap();
     let mut writer = EditWriter::begin(file.try_clone().unwrap(), ORIGIN, &EVERY_KEY).unwrap();
     let edit = |revision| Packed::Plain(vec![Edit { revision, key: "a".into(), effect: Effect::Delete }]);
     writer.add(edit(8)).unwrap();
     writer.finish_round().unwrap();
     writer.add(edit(9)).unwrap();
+    let next_file = tempfile::tempfile().unwrap();
+    let mut next =
+        EditWriter::begin(next_file.try_clone().unwrap(), Origin { revision: 8, ..ORIGIN }, &EVERY_KEY)
+            .unwrap();
+    writer.pass_unfinished_to(&mut next).unwrap();
     writer.end(Vec::new(), 8).unwrap();
+    assert_eq!(revisions_in(file), [8]);
 
+    next.add(edit(10)).unwrap();
+    next.finish_round().unwrap();
+    next.end(Vec::new(), 10).unwrap();
+    assert_eq!(revisions_in(next_file), [9, 10]);
+}
+
+fn revisions_in(mut file: File) -> Vec<i64> {
     file.rewind().unwrap();
     let mut revisions = Vec::new();
     let mut visit = |edit: Edit| {
@@ -119,7 +133,7 @@ fn a_file_of_changes_keeps_only_the_rounds_that_were_finished() {
         Ok(())
     };
     EditReader::begin(BufReader::new(file)).unwrap().read(Some(&mut visit)).unwrap();
-    assert_eq!(revisions, [8]);
+    revisions
 }
 
 #[test]

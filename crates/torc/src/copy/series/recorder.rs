@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::keys::KeyRange;
 
 use super::clocks::{self, Sighting, Sightings};
@@ -22,6 +22,8 @@ const SETTLING: Duration = Duration::from_millis(500);
 /// follower which is behind catches up in long steps, and still saves its progress.
 const LEAST_SPAN: i64 = 4_000_000;
 const QUICK_ROUND: Duration = Duration::from_secs(2);
+/// A file is closed at the end of a round, unless that is so much overdue.
+const OVERDUE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Settings<'a> {
@@ -42,7 +44,7 @@ pub struct Compacted {
 
 struct OpenFile {
     draft: Draft,
-    writer: RefCell<EditWriter>,
+    writer: EditWriter,
 }
 
 pub struct Recorder<'a> {
@@ -55,8 +57,8 @@ pub struct Recorder<'a> {
     saved: &'a Cell<i64>,
     /// With the open file, it has every change up to here.
     through: &'a Cell<i64>,
-    file: Option<OpenFile>,
-    last_closed: Instant,
+    file: RefCell<Option<OpenFile>>,
+    last_closed: Cell<Instant>,
 }
 
 impl<'a> Recorder<'a> {
@@ -75,13 +77,34 @@ impl<'a> Recorder<'a> {
             given_up_at,
             saved,
             through,
-            file: None,
-            last_closed: Instant::now(),
+            file: RefCell::default(),
+            last_closed: Cell::new(Instant::now()),
         })
     }
 
     /// It may be dropped at any point, and the open file then closed.
-    pub async fn run(&mut self, mut sightings: Sightings) -> Result<Compacted> {
+    pub async fn run(&self, sightings: Sightings) -> Result<Compacted> {
+        tokio::select! {
+            compacted = self.keep_recording(sightings) => compacted,
+            Err(error) = self.save_when_overdue() => Err(error.context("cannot write")),
+        }
+    }
+
+    /// If the ring is lost, no further round ever ends.
+    async fn save_when_overdue(&self) -> Result<()> {
+        loop {
+            sleep(OVERDUE / 4).await;
+            let is_overdue = self.last_closed.get().elapsed().saturating_sub(self.settings.every) >= OVERDUE;
+            if is_overdue && self.saved.get() < self.through.get() {
+                let mut next = self.open_file()?;
+                self.write(|writer| writer.pass_unfinished_to(&mut next.writer))?;
+                self.close_file()?;
+                self.file.replace(Some(next));
+            }
+        }
+    }
+
+    async fn keep_recording(&self, mut sightings: Sightings) -> Result<Compacted> {
         let (mut span, mut ended_term) = (LEAST_SPAN, None);
         loop {
             let after = self.through.get();
@@ -103,14 +126,14 @@ impl<'a> Recorder<'a> {
             } else {
                 span / 2
             });
-            if self.last_closed.elapsed() >= self.settings.every {
+            if self.last_closed.get().elapsed() >= self.settings.every {
                 self.close_file().context("cannot write")?;
             }
         }
     }
 
     /// Records every write that has been acknowledged so far.
-    pub async fn catch_up(&mut self, term: u64) -> Result<()> {
+    pub async fn catch_up(&self, term: u64) -> Result<()> {
         let sighting = clocks::read(self.rounds, term, self.readings).await?;
         self.record(sighting, sighting.present.highest.max(self.through.get())).await
     }
@@ -122,38 +145,41 @@ impl<'a> Recorder<'a> {
     }
 
     /// Only the era of the sighting is asked, since another may have given up writes.
-    async fn record(&mut self, sighting: Sighting, until: i64) -> Result<()> {
+    async fn record(&self, sighting: Sighting, until: i64) -> Result<()> {
         ensure!(!self.is_gap(&sighting), Broken::Compacted);
-        if self.file.is_none() {
-            self.file = Some(self.open_file().context("cannot write")?);
-        }
-        let writer = &self.file.as_ref().expect("it has just been opened").writer;
-        writer.borrow_mut().discard_unfinished().context("cannot write")?;
-        let store = |edits| {
-            writer.borrow_mut().add(at_level(edits, self.settings.compression)?).context("cannot write")
-        };
+        self.write(EditWriter::discard_unfinished)?;
+        let store = |edits| self.write(|writer| writer.add(at_level(edits, self.settings.compression)?));
         self.rounds.changes(sighting.term, self.through.get(), until, store).await?;
-        writer.borrow_mut().finish_round().context("cannot write")?;
+        self.write(EditWriter::finish_round)?;
         self.through.set(until);
         Ok(())
+    }
+
+    fn write(&self, write: impl FnOnce(&mut EditWriter) -> Result<()>) -> Result<()> {
+        let mut file = self.file.borrow_mut();
+        let file = match &mut *file {
+            Some(file) => file,
+            closed => closed.insert(self.open_file().context("cannot write")?),
+        };
+        write(&mut file.writer).context("cannot write")
     }
 
     fn open_file(&self) -> Result<OpenFile> {
         let Settings { folder, ring, range, .. } = self.settings;
         let origin =
-            Origin { ring, revision: self.saved.get(), unix_seconds: UNIX_EPOCH.elapsed()?.as_secs() };
+            Origin { ring, revision: self.through.get(), unix_seconds: UNIX_EPOCH.elapsed()?.as_secs() };
         let draft = Draft::in_folder(folder)?;
-        let writer = EditWriter::begin(draft.file()?, origin, range)?.into();
+        let writer = EditWriter::begin(draft.file()?, origin, range)?;
         Ok(OpenFile { draft, writer })
     }
 
-    pub fn close_file(&mut self) -> Result<()> {
+    pub fn close_file(&self) -> Result<()> {
         let (after, until) = (self.saved.get(), self.through.get());
         let Some(OpenFile { draft, writer }) = self.file.take().filter(|_| after < until) else {
             return Ok(());
         };
-        self.last_closed = Instant::now();
-        writer.into_inner().end(self.readings.unsaved(), until)?;
+        self.last_closed.set(Instant::now());
+        writer.end(self.readings.unsaved(), until)?;
         draft.keep_as(&changes_path(self.settings.folder, after, until))?;
         self.saved.set(until);
         Ok(self.readings.clear()?)

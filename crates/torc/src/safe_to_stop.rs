@@ -132,6 +132,13 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
         let mut others =
             segment.members.iter().map(|member| member.peer.id).filter(|id| !affected.contains(id));
         ensure!(!others.any(is_leaving), "another node that holds {keys} is leaving");
+        // A full member still votes, but takes no put. It may itself be stopped, since that may be how it gets room.
+        let is_full = |id| topology.nodes.iter().any(|node| node.peer.id == id && node.is_full());
+        let with_room = segment.members.iter().filter(|member| !is_full(member.peer.id)).count();
+        ensure!(
+            with_room > segment.majority() || affected.iter().copied().all(is_full),
+            "only {with_room} of {members} replicas have room for writes to {keys}"
+        );
         let heard = segment.members.iter().map(|member| member.hears).min().unwrap_or(0);
         ensure!(heard == members, "a member hears only {heard} of the {members} replicas of {keys}");
         silent_secs = silent_secs.max(segment.silent_secs);
@@ -169,6 +176,16 @@ mod tests {
     #[test]
     fn a_member_that_is_leaving_is_no_replica() {
         let member = |number| Report { leaving: number == 3, ..node(number, [seat("", "", 1, [1, 2, 3])]) };
+        let topology = topology([1, 2, 3].map(member));
+        assert_eq!([1, 3].map(|id| judge(&topology, &[NodeId(id)]).is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn the_last_majority_with_room_is_needed() {
+        let member = |number| {
+            let max_bytes = (number == 3).then_some(1);
+            Report { bytes: 2, max_bytes, ..node(number, [seat("", "", 1, [1, 2, 3])]) }
+        };
         let topology = topology([1, 2, 3].map(member));
         assert_eq!([1, 3].map(|id| judge(&topology, &[NodeId(id)]).is_ok()), [false, true]);
     }

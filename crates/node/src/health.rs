@@ -1,17 +1,22 @@
 //! Whether this node can serve, as `/health`, `/readyz` and gRPC's health checks report it.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use tokio::time::{Instant, sleep};
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::reserved::escape;
 
 use crate::driver::Handle;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 const AFTER_SHEDDING: Duration = Duration::from_millis(20);
+/// If the usual key takes this long, a few other segments are tried beside it.
+const TRY_OTHERS_AFTER: Duration = Duration::from_millis(300);
+const OTHER_SEGMENTS: usize = 8;
 pub const ANY_KEY: &[u8] = b"health";
 
 /// Healthy means that peers can connect, as far as is known, that the node is not sick, and that a real read has just
@@ -23,7 +28,21 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
     if let Some(unfitness) = node.unfitness() {
         return Err(unfitness.to_string());
     }
-    until_admitted(|timeout| try_read(node, ANY_KEY, timeout)).await.map_err(|refusal| refusal.to_string())
+    let usual = until_admitted(|timeout| try_read(node, ANY_KEY, timeout));
+    let (mut usual, mut others) = (pin!(usual), pin!(serves_any_segment(node)));
+    let outcome = tokio::select! {
+        outcome = &mut usual => if outcome.is_err() && others.await { Ok(()) } else { outcome },
+        serves = &mut others => if serves { Ok(()) } else { usual.await },
+    };
+    outcome.map_err(|refusal| refusal.to_string())
+}
+
+/// One range without a majority must not have a load balancer take every node away.
+async fn serves_any_segment(node: &Handle) -> bool {
+    sleep(TRY_OTHERS_AFTER).await;
+    let borders = fastrand::choose_multiple(node.borders(KeyRange::ALL).await, OTHER_SEGMENTS);
+    let read = |key| Box::pin(read_stored(node, key, HEALTH_TIMEOUT - TRY_OTHERS_AFTER));
+    borders.len() > 1 && select_ok(borders.into_iter().map(read)).await.is_ok()
 }
 
 /// A node that sheds a share of its reads still serves. If it failed that share of its checks, a load balancer would take
@@ -45,7 +64,11 @@ where
 
 /// Takes a client's key.
 pub async fn try_read(node: &Handle, key: &[u8], timeout: Duration) -> Result<(), Refusal> {
-    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&escape(key))) };
+    read_stored(node, escape(key), timeout).await
+}
+
+async fn read_stored(node: &Handle, key: Key, timeout: Duration) -> Result<(), Refusal> {
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&key)) };
     node.execute(Operation::Read(read).into(), timeout).await.result.map(drop)
 }
 

@@ -208,6 +208,7 @@ impl<B: Backend> Session<B> {
         }
         let backend = self.call.backend.clone();
         let requires_leader = self.call.requires_leader;
+        let watched = self.watches.values().next().map(|watch| watch.watcher.topic.clone());
         self.preparing.push_back(Box::pin(async move {
             Ok(match request.request_union {
                 Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights()) {
@@ -227,7 +228,11 @@ impl<B: Backend> Session<B> {
                 },
                 Some(RequestUnion::CancelRequest(cancel)) => Prepared::Cancel(cancel.watch_id),
                 Some(RequestUnion::ProgressRequest(_)) => {
-                    let probed = Service(&backend).probe(None, PROGRESS_TIMEOUT).await;
+                    let probed = match watched {
+                        // The answer needs that range anyway, and must not depend on any other.
+                        Some(topic) => read_front(&backend, &topic, PROGRESS_TIMEOUT).await,
+                        None => Service(&backend).probe(None, PROGRESS_TIMEOUT).await,
+                    };
                     probed.map_or(Prepared::Nothing, Prepared::Progress)
                 }
                 None => Prepared::Nothing,
@@ -489,6 +494,12 @@ async fn present(backend: &impl Backend, topic: &Topic, requires_leader: bool) -
     }
 }
 
+/// Gives a revision of the present.
+async fn read_front(backend: &impl Backend, topic: &Topic, timeout: Duration) -> Result<Timestamp, Refusal> {
+    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&topic.range.start)) };
+    Ok(backend.execute(Operation::Read(read).into(), timeout).await.result?.timestamp)
+}
+
 /// A compaction stops only new watches, since it deletes nothing. Any read that succeeds brings the news of one.
 async fn compaction_above(
     backend: &impl Backend,
@@ -496,10 +507,9 @@ async fn compaction_above(
     first: Timestamp,
     timeout: Duration,
 ) -> Result<Option<Timestamp>, Refusal> {
-    let read = Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&topic.range.start)) };
-    let executed = backend.execute(Operation::Read(read).into(), timeout).await;
+    let read = read_front(backend, topic, timeout).await;
     match backend.compaction_above(first).await {
-        None => executed.result.map(|_| None),
+        None => read.map(|_| None),
         compaction => Ok(compaction),
     }
 }

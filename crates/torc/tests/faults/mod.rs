@@ -7,6 +7,7 @@ mod damage;
 mod disk;
 mod full_disks;
 mod interrupted_recovery;
+mod lost_range;
 mod peer_port;
 mod recover;
 mod restarts;

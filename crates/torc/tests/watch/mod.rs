@@ -4,4 +4,4 @@ mod cache;
 mod like_etcd;
 mod limits;
 mod unlike_etcd;
-mod watcher;
+pub mod watcher;

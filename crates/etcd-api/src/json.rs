@@ -177,10 +177,10 @@ pub async fn serve<Routed: Future<Output = Response>>(
 ) -> Response<AnswerBody> {
     let answer = async {
         let (mut head, body) = request.into_parts();
-        let (mut charge, target) = (account.begin_call(&head)?, head.uri.clone());
+        let mut charge = account.begin_call(&head)?;
         let body = account.await_body(receive(body, &mut charge)).await??;
         head.extensions.insert(account.clone());
-        if [LOCK, CAMPAIGN].iter().any(|path| target.path().ends_with(path)) {
+        if waits_in_queue(head.uri.path()) {
             charge = charge.standing();
         }
         let response = route(Request::from_parts(head, body.into())).await;
@@ -199,6 +199,11 @@ pub async fn serve<Routed: Future<Output = Response>>(
         Ok(response) => response,
         Err(status) => whole(failure(&status)).await.map(AnswerBody::Whole),
     }
+}
+
+/// Such a call may last for hours, and must leave the queue when its client gives it up.
+pub fn waits_in_queue(path: &str) -> bool {
+    [LOCK, CAMPAIGN].iter().any(|end| path.ends_with(end))
 }
 
 async fn receive(body: Body, charge: &mut Charge) -> Reply<Vec<u8>> {

@@ -123,3 +123,22 @@ async fn a_waiter_wakes_when_one_transaction_sends_the_holder_to_the_back() -> R
     eventually(async || waiter.is_finished().then_some(()).ok_or("the first waiter sleeps on".into())).await;
     waiter.await.unwrap().map(drop)
 }
+
+#[tokio::test]
+async fn a_json_call_over_http2_leaves_the_queue_when_its_stream_is_reset() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let (node, mut client) = (ring.endpoints[0], connect(ring.endpoints[0]).await);
+    lock(client.clone(), client.lease_grant(600, None).await?.id()).await?;
+    let body = format!(r#"{{"name": "am9i", "lease": "{}"}}"#, client.lease_grant(600, None).await?.id());
+    let socket = tokio::net::TcpStream::connect(node).await.unwrap();
+    let (mut calls, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request =
+        tonic::codegen::http::Request::post(format!("http://{node}/v3/lock/lock")).body(()).unwrap();
+    let (_answer, mut stream) = calls.send_request(request, false).unwrap();
+    stream.send_data(body.into(), true).unwrap();
+    await_waiters(&mut client, 2).await;
+    stream.send_reset(h2::Reason::CANCEL);
+    await_waiters(&mut client, 1).await;
+    Ok(())
+}

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
 use torc_etcd_api::Backend;
 use torc_etcd_api::grpc::{self, Cork, EarlyBody};
-use torc_etcd_api::json::AnswerBody;
+use torc_etcd_api::json::{AnswerBody, waits_in_queue};
 
 use super::Client;
 
@@ -118,7 +118,12 @@ async fn route(
     let (mut head, rest) = request.into_parts();
     let early = stream::iter([Ok(EarlyBody::of(&mut head))]);
     let body = Body::from_stream(early.chain(body_of(rest).into_data_stream()));
-    let (head, body) = client.route(Request::from_parts(head, body)).await.into_parts();
+    // Any other call that is cancelled keeps its place until it ends.
+    let heeds_reset = waits_in_queue(head.uri.path());
+    let (head, body) = tokio::select! {
+        response = client.route(Request::from_parts(head, body)) => response.into_parts(),
+        reset = poll_fn(|context| respond.poll_reset(context)), if heeds_reset => return Err(reset?.into()),
+    };
     let mut outgoing = respond.send_response(Response::from_parts(head, ()), false)?;
     let mut pieces = match body {
         AnswerBody::Whole(bytes) => return outgoing.send_data(bytes, true),
@@ -126,12 +131,16 @@ async fn route(
     };
     loop {
         tokio::select! {
-            reset = poll_fn(|context| outgoing.poll_reset(context)) => return Err(reset?.into()),
-            piece = pieces.next() => match piece {
-                Some(Ok(bytes)) => grpc::send_as_read(&mut outgoing, bytes).await?,
-                Some(Err(_)) | None => return outgoing.send_data(Bytes::new(), true),
-            },
+                   reset = poll_fn(|context| outgoing.poll_reset(context)) => return Err(reset?.into()),
+                   piece = pieces.next() => match piece {
+                       Some(Ok(bytes)) => grpc::send_as_read(&mut outgoing, bytes).await?,
+                       Some(Err(_)) => {
+        outgoing.send_reset(h2::Reason::INTERNAL_ERROR);
+        return Ok(());
         }
+        None => return outgoing.send_data(Bytes::new(), true),
+                   },
+               }
     }
 }
 

@@ -11,10 +11,12 @@ use crate::error::Invalid;
 
 /// Its value is `LEASE/LABEL` or `LEASE/LABEL/SEQUENCE`, with both numbers in decimal.
 pub static REQUEST_ID: HeaderName = HeaderName::from_static("torc-request-id");
+/// How JSON clients of etcd send gRPC metadata.
+const AS_METADATA: &str = "grpc-metadata-torc-request-id";
 const MAX_LABEL_BYTES: usize = 128;
 
 pub(crate) fn name_in(headers: &HeaderMap) -> Result<Option<Name>, Invalid> {
-    let Some(header) = headers.get(&REQUEST_ID) else { return Ok(None) };
+    let Some(header) = headers.get(&REQUEST_ID).or(headers.get(AS_METADATA)) else { return Ok(None) };
     header.to_str().ok().and_then(parse).map(Some).ok_or(Invalid::RequestId)
 }
 

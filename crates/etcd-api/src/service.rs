@@ -61,7 +61,7 @@ impl<B: Backend> Service<'_, B> {
         let Answer { timestamp, outcome } = match name_in(headers)? {
             // The box keeps the future of an ordinary call small.
             Some(name) if !only_reads => {
-                Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, timeout)).await?
+                Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, headers)).await?
             }
             _ => {
                 let Executed { result, trace } = self.0.execute(transaction, timeout).await;
@@ -103,13 +103,14 @@ impl<B: Backend> Service<'_, B> {
         name: Name,
         fingerprint: Fingerprint,
         transaction: Transaction,
-        timeout: Duration,
+        headers: &HeaderMap,
     ) -> Reply<Answer> {
         let host = OnRuntime(self.0);
-        let call = torc_leases::Call::new(&host, timeout);
+        let call = torc_leases::Call::new(&host, deadline::timeout(headers));
         call.run_once(&name, fingerprint, transaction, |lease| self.owns(lease)).await.map_err(|error| {
             match error {
                 torc_leases::Error::NotFound { .. } => name_expired(),
+                torc_leases::Error::Refused(Refusal::Unavailable) if requires_leader(headers) => no_leader(),
                 error => lease_failure(error),
             }
         })

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use torc_protocol::Stop;
 use torc_storage::Syncer;
 
-use crate::driver::{Driver, Handle};
+use crate::driver::Handle;
 use crate::gateway_store::GatewayStore;
 use crate::seeds::warn_of;
 use crate::signals::Signals;
-use crate::start::start;
+use crate::start::{Started, start};
 use crate::threads::{PortThreads, new_runtime};
 use crate::{Error, Role, Settings, Surroundings, reachability, way_back};
 
@@ -22,7 +23,7 @@ use crate::{Error, Role, Settings, Surroundings, reachability, way_back};
 const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
-/// After SIGTERM a gateway has nothing to hand over, but the requests in hand.
+/// A gateway has nothing to hand over, but the requests in hand.
 const DRAINING_TIME: Duration = Duration::from_secs(5);
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -101,7 +102,7 @@ async fn serve(
     signals: &mut Signals,
     is_leaving: &mut bool,
 ) -> Result<(Outcome, Option<Syncer>), Error> {
-    let (driver, node, syncer) = tokio::select! {
+    let Started { driver, node, syncer, open_port } = tokio::select! {
         biased;
         started = start_patiently(settings, surroundings, gateway, threads) => started?,
         _ = signals.interrupt.recv() => return Ok((Outcome::Ended(Ending::Interrupted), None)),
@@ -118,13 +119,15 @@ async fn serve(
     let outcome = loop {
         tokio::select! {
             _ = signals.interrupt.recv() => {
+                if settings.is_gateway() {
+                    break Ok(drain(&node, open_port).await);
+                }
                 _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
                 break Ok(Outcome::Ended(Ending::Interrupted));
             }
             _ = signals.terminate.recv() => {
                 if settings.is_gateway() {
-                    _ = timeout(DRAINING_TIME, node.wind_down()).await;
-                    break Ok(Outcome::Ended(Ending::Interrupted));
+                    break Ok(drain(&node, open_port).await);
                 }
                 tracing::info!("handing over; SIGINT stops at once");
                 (may_move, *is_leaving) = (false, true);
@@ -162,6 +165,19 @@ async fn serve(
     Ok((outcome?, syncer))
 }
 
+/// A call may take several requests, so the node refuses those only once its calls have been answered.
+async fn drain(node: &Handle, open_port: oneshot::Sender<()>) -> Outcome {
+    drop(open_port);
+    let draining = async {
+        while node.meters.budget.has_passing_calls() {
+            sleep(PARTING_TIME / 10).await;
+        }
+    };
+    _ = timeout(DRAINING_TIME, draining).await;
+    _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
+    Outcome::Ended(Ending::Interrupted)
+}
+
 /// An error ends the process only if a person has started it and may be there to act. The ring may need a node that restarts
 /// by itself, or whose name server is not back yet after a power cut.
 async fn start_patiently(
@@ -169,7 +185,7 @@ async fn start_patiently(
     surroundings: &Arc<Surroundings>,
     gateway: &GatewayStore,
     threads: &PortThreads,
-) -> Result<(Driver, Handle, Option<Syncer>), Error> {
+) -> Result<Started, Error> {
     let waits_out = |error: &Error| {
         surroundings.is_restart() && error.may_pass()
             || settings.has_run_before() && matches!(error, Error::Lookup(..))

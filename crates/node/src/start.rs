@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::prctl::{get_thp_disable, set_thp_disable};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
@@ -28,14 +29,22 @@ const SCRUB_EVERY: Duration = Duration::from_secs(4);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
 
-/// Opens both ports and the data folder, and starts every task but the driver's. A gateway brings its rows, and gets no
-/// `Syncer`.
+pub struct Started {
+    pub driver: Driver,
+    pub node: Handle,
+    /// A gateway has none.
+    pub syncer: Option<Syncer>,
+    /// To drop this closes the client port.
+    pub open_port: oneshot::Sender<()>,
+}
+
+/// Opens both ports and the data folder, and starts every task but the driver's. A gateway brings its rows.
 pub async fn start(
     settings: &Settings,
     surroundings: &Arc<Surroundings>,
     gateway: &GatewayStore,
     threads: &PortThreads,
-) -> Result<(Driver, Handle, Option<Syncer>), Error> {
+) -> Result<Started, Error> {
     let addresses = &settings.addresses;
     let listen = |address| Listener::bind(address).map_err(|error| Error::Listen(address, error));
     let peers = threads.for_peers(|| listen(addresses.listen))?;
@@ -85,7 +94,8 @@ pub async fn start(
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
     let clients = ConnectionGate::new(clients, Port::Clients, trust.clone());
-    let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick);
+    let (open_port, closing) = oneshot::channel();
+    let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick, closing);
     threads.for_clients(|| drop(tokio::spawn(serving)));
     tokio::spawn(seeds.follow(node.clone()));
     tokio::spawn(way_back::keep(node.clone(), surroundings.clone()));
@@ -100,7 +110,7 @@ pub async fn start(
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
     }
-    Ok((driver, node, syncer))
+    Ok(Started { driver, node, syncer, open_port })
 }
 
 /// The protocol answers a peer's enquiry by itself, with the vitals that it was last given.

@@ -1,7 +1,8 @@
 //! How stock clients find the ring: through a gateway, by `MemberList`, or under one shared name.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
@@ -141,6 +142,31 @@ async fn member_list_names_only_nodes_that_serve_and_a_lone_node_refuses_at_once
     let range = http.post(format!("http://{node}/v3/kv/range")).header("Grpc-Metadata-hasleader", "true");
     let answer = range.body(r#"{"key": "YQ=="}"#).send().await.unwrap().text().await.unwrap();
     assert!(answer.contains("no leader"), "{answer}");
+    let put = http.post(format!("http://{node}/v3/kv/put")).header("Grpc-Metadata-hasleader", "true");
+    let named = put.header("torc-request-id", "1/name").body(r#"{"key": "YQ=="}"#);
+    let answer = named.send().await.unwrap().text().await.unwrap();
+    assert!(answer.contains("no leader"), "{answer}");
     assert!(fleet[0].refusals("cut_off").await > 0);
     said_by(etcdctl(node).args(["--command-timeout=1s", "member", "list"])).unwrap_err();
+}
+
+#[tokio::test]
+async fn a_gateway_answers_the_calls_in_hand_after_either_signal() {
+    const BODY: &str = r#"{"key": "YQ=="}"#;
+    let fleet = Fleet::found(5).await;
+    for signal in [Signal::SIGTERM, Signal::SIGINT] {
+        let (client, ports) = addresses();
+        let gateway = start_gateway(&fleet, &[&ports[..], &[format!("--join={}", fleet[0].peer)]].concat());
+        eventually(async || said_by(etcdctl(client).args(["put", "a", "value"]))).await;
+        let mut call = TcpStream::connect(client).unwrap();
+        let head = format!("Host: {client}\r\nExpect: 100-continue\r\nContent-Length: {}", BODY.len());
+        write!(call, "POST /v3/kv/range HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        // The gateway has the call in hand once it asks for the body.
+        call.read_exact(&mut [0]).unwrap();
+        gateway.signal(signal).unwrap();
+        eventually(async || TcpStream::connect(client).err().ok_or("the port is still open".into())).await;
+        call.write_all(BODY.as_bytes()).unwrap();
+        let answer = io::read_to_string(call).unwrap();
+        assert!(answer.contains("200 OK") && answer.contains("kvs"), "{answer}");
+    }
 }

@@ -41,6 +41,7 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use torc_etcd_api::grpc::AnyAuthority;
 use torc_etcd_api::{Account, Backend, json};
@@ -68,12 +69,20 @@ const KEEPALIVE_IDLE_SECS: u32 = 30;
 const KEEPALIVE_INTERVAL_SECS: u32 = 10;
 const KEEPALIVE_PROBES: u32 = 3;
 
-pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: bool) {
+/// Once `closing` is ready, it parts with its clients although the node still takes requests.
+pub async fn serve(
+    gate: ConnectionGate,
+    node: Handle,
+    keeps_clients_when_sick: bool,
+    closing: oneshot::Receiver<()>,
+) {
+    let closing = closing.shared();
+    let parting_of = move |node: &Handle| select(Box::pin(node.parting()), closing.clone()).map(drop);
     let pages = operator::routes(node.clone())
         .merge(recover::routes(node.clone()))
         .merge(ring::routes(node.clone()))
         .merge(gate.trust().map(access::revocations).unwrap_or_default());
-    let parting = node.parting();
+    let parting = parting_of(&node);
     // There are only as many kinds of access as the authority has certified.
     let by_access = Mutex::new(BTreeMap::new());
     let host = move |Admitted { stream, certificate, slot, .. }| {
@@ -89,7 +98,7 @@ pub async fn serve(gate: ConnectionGate, node: Handle, keeps_clients_when_sick: 
             access::guard(by_rights.merge(pages.clone()), routes)
         };
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
-        let parting = node.parting();
+        let parting = parting_of(&node);
         let account = node.meters.budget.open_account();
         let becoming_unfit = if keeps_clients_when_sick {
             pending().left_future()

@@ -44,9 +44,11 @@ async fn a_named_request_runs_once_and_every_attempt_gets_its_outcome() {
 
     client.put("count", "later", None).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let as_json = http.post(format!("http://{}/v3/kv/txn", nodes[1])).header(REQUEST_ID.as_str(), &first_id);
-    let as_json: pb::TxnResponse = as_json.json(&write).send().await.unwrap().json().await.unwrap();
-    assert_eq!(as_json.responses, first.responses);
+    for header in [REQUEST_ID.as_str(), "Grpc-Metadata-torc-request-id"] {
+        let as_json = http.post(format!("http://{}/v3/kv/txn", nodes[1])).header(header, &first_id);
+        let as_json: pb::TxnResponse = as_json.json(&write).send().await.unwrap().json().await.unwrap();
+        assert_eq!(as_json.responses, first.responses);
+    }
 
     // A refusal that depends on the data is an outcome too.
     let touch = of([Request::RequestPut(pb::PutRequest {

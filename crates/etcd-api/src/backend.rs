@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_leases::Backlog;
+use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
@@ -16,6 +17,16 @@ use crate::{QuietRanges, Rights};
 pub trait Backend: Clone + Send + Sync + 'static {
     /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
     fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send;
+
+    /// The same for the node's own work on leases.
+    fn upkeep(&self, _: Upkeep, _: Duration) -> impl Future<Output = Result<Answer, Refusal>> + Send {
+        async { Err(Refusal::Unavailable) }
+    }
+
+    /// The renewals that wait at this node. They are reported only if the node runs [`report_backlog`](crate::report_backlog).
+    fn backlog(&self) -> Backlog {
+        Backlog::default()
+    }
 
     /// Gives the next batch of a range's changes within `timeout`. Dropping the future loses nothing.
     fn follow(

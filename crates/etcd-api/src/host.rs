@@ -3,14 +3,18 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use torc_leases::Host;
-use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_leases::{Host, Spared};
+use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
 
 use crate::backend::Backend;
 
 static ORIGIN: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+
+pub(crate) fn now() -> Instant {
+    Instant::default() + ORIGIN.elapsed()
+}
 
 pub(crate) struct OnRuntime<'a, B>(pub &'a B);
 
@@ -19,12 +23,16 @@ impl<B: Backend> Host for OnRuntime<'_, B> {
         self.0.execute(transaction, timeout).await.result
     }
 
+    async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {
+        self.0.upkeep(upkeep, timeout).await
+    }
+
     async fn borders(&self, range: KeyRange) -> Vec<Key> {
         self.0.borders(range).await
     }
 
     fn now(&self) -> Instant {
-        Instant::default() + ORIGIN.elapsed()
+        now()
     }
 
     async fn sleep(&self, span: Duration) {
@@ -37,6 +45,11 @@ impl<B: Backend> Host for OnRuntime<'_, B> {
 }
 
 /// Ends the silent leases whose renewals lie in `range`, until it is dropped.
-pub async fn expire_leases(backend: impl Backend, range: KeyRange) {
-    torc_leases::expire_leases(&OnRuntime(&backend), range).await;
+pub async fn expire_leases(backend: impl Backend, range: KeyRange, spared: &Spared) {
+    torc_leases::expire_leases(&OnRuntime(&backend), range, spared).await;
+}
+
+/// Keeps the leases whose renewals wait at this node from ending, until it is dropped.
+pub async fn report_backlog(backend: impl Backend) {
+    backend.backlog().keep_reporting(&OnRuntime(&backend)).await;
 }

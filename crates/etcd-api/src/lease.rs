@@ -101,7 +101,7 @@ impl<B: Backend> Service<'_, B> {
     }
 
     pub(crate) fn owns(&self, lease: &Lease) -> bool {
-        lease.owner.iter().all(|range| self.0.rights().may_write(range))
+        lease.is_owned_by(self.0.rights().writable())
     }
 
     fn may_see(&self, lease: &Lease) -> bool {

@@ -41,12 +41,13 @@ mod watch;
 
 pub use backend::{Backend, Executed, Identity, Member, Overview};
 pub use error::{COMPACTED, OUTCOME_UNKNOWN};
-pub use host::expire_leases;
+pub use host::{expire_leases, report_backlog};
 pub use memory::{Account, Budget};
 pub use named::REQUEST_ID;
 pub use rights::Rights;
 pub use service::ALL_MEMBERS;
 pub use timing::ServerTiming;
+pub use torc_leases::{Backlog, Spared};
 pub use torc_protocol::atomic::{Atomic, parse_number};
 pub use torc_protocol::keys::prefix_range;
 pub use watch::QuietRanges;

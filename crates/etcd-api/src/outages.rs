@@ -14,7 +14,6 @@ use tonic::codegen::Service as _;
 use torc_protocol::api::{Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, KeyChange};
 use torc_protocol::keys::{KeyRange, prefix_range};
-use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
@@ -46,15 +45,13 @@ struct State {
     knows_of_compaction: AtomicBool,
     was_written: AtomicBool,
     stuck_reads: AtomicUsize,
-    /// It then sheds everything but the reports of a backlog.
+    /// It then sheds everything.
     is_overloaded: AtomicBool,
-    backlog_reports: AtomicUsize,
 }
 
 impl Ring {
     fn new(rights: Rights) -> Self {
-        let (is_healed, knows_of_compaction, was_written, stuck_reads, is_overloaded, backlog_reports) =
-            Default::default();
+        let (is_healed, knows_of_compaction, was_written, stuck_reads, is_overloaded) = Default::default();
         Self(Arc::new(State {
             began: Instant::now(),
             rights,
@@ -63,7 +60,6 @@ impl Ring {
             was_written,
             stuck_reads,
             is_overloaded,
-            backlog_reports,
         }))
     }
 
@@ -89,11 +85,6 @@ impl Ring {
 
 impl Backend for Ring {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
-        if matches!(&transaction.then[..], [Operation::Put { key, .. }] if key == RENEWAL_BACKLOG) {
-            self.0.backlog_reports.fetch_add(1, Relaxed);
-            let outcome = Outcome { conditions_held: true, effects: Vec::new() };
-            return Executed::untraced(Ok(Answer { timestamp: self.now(), outcome }));
-        }
         if self.0.is_overloaded.load(Relaxed) {
             return Executed::untraced(Err(Refusal::Overloaded));
         }
@@ -305,12 +296,10 @@ async fn a_backlog_of_renewals_of_one_lease_does_not_pile_up_in_the_ring() {
     let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
     timeout(Duration::from_secs(3), responses.next()).await.unwrap_err();
     assert_eq!(ring.0.stuck_reads.load(Relaxed), 1, "renewals of one lease contend with each other");
-    assert_eq!(ring.0.backlog_reports.load(Relaxed), 0, "one lease has put off the end of all others");
 }
 
 #[tokio::test(start_paused = true)]
-async fn renewals_that_fall_behind_have_grants_refused_and_then_expiry_put_off() {
-    let _turn = crate::keep_alive::fresh_backlog().await;
+async fn renewals_that_fall_behind_have_grants_refused() {
     let ring = Ring::new(Rights::everything());
     // The grant itself is never shed. It times out like every write here, unless it is refused first.
     let calm = Ring::new(Rights::everything());
@@ -321,9 +310,9 @@ async fn renewals_that_fall_behind_have_grants_refused_and_then_expiry_put_off()
     let mut responses = keep_alive(ring.call(requests.boxed())).boxed();
 
     timeout(7 * STEP, responses.next()).await.unwrap_err();
-    assert_eq!((grant().await, ring.0.backlog_reports.load(Relaxed)), (tonic::Code::ResourceExhausted, 0));
+    assert_eq!(grant().await, tonic::Code::ResourceExhausted);
     timeout(30 * STEP, responses.next()).await.unwrap_err();
-    assert_eq!(ring.0.backlog_reports.load(Relaxed), 3);
+    assert_eq!(grant().await, tonic::Code::ResourceExhausted);
 
     ring.0.is_overloaded.store(false, Relaxed);
     assert_eq!(responses.take(10).filter(|response| std::future::ready(response.is_ok())).count().await, 10);

@@ -1,53 +1,71 @@
-//! Which streams of renewals put off the end of every lease, in front of a make-believe ring on a paused clock.
+//! Which leases a node reports as waiting for their renewals, in front of a make-believe ring on a paused clock.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::stream::{self, StreamExt};
-use tokio::time::sleep;
-use torc_protocol::api::{Answer, Effect, Entry, Operation, Outcome, Page, Transaction};
+use futures_util::stream::{self, BoxStream, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+use torc_leases::Backlog;
+use torc_protocol::api::{Answer, Effect, Entry, Operation, Outcome, Page, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
-use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
-use crate::keep_alive::{fresh_backlog, keep_alive};
+use crate::host::report_backlog;
+use crate::keep_alive::keep_alive;
 use crate::memory::Budget;
-use crate::pb::LeaseKeepAliveRequest;
+use crate::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use crate::rights::Rights;
+use crate::service::Reply;
 use crate::streaming::Streaming;
 
-/// A stream thus gets about 5,000 different leases renewed in a second.
-const CALL_TAKES: Duration = Duration::from_millis(130);
+const SECOND: Duration = Duration::from_secs(1);
 
-/// Every lease exists with this TTL, or none if it is zero.
+/// Every lease exists.
 #[derive(Clone)]
 struct Ring {
-    ttl: u8,
+    call_takes: Duration,
+    refusal: Option<Refusal>,
+    /// Reports fail until then.
+    is_back_at: Instant,
     rights: Arc<Rights>,
-    reports: Arc<AtomicUsize>,
+    backlog: Backlog,
+    /// When each lease was reported.
+    reports: Arc<Mutex<BTreeMap<i64, Vec<Instant>>>>,
 }
 
 impl Backend for Ring {
+    async fn upkeep(&self, upkeep: Upkeep, _: Duration) -> Result<Answer, Refusal> {
+        let Upkeep::ReportBacklog { leases, .. } = upkeep else { unreachable!("no test ends leases") };
+        if Instant::now() < self.is_back_at {
+            return Err(Refusal::Unavailable);
+        }
+        let mut reports = self.reports.lock().unwrap();
+        leases.iter().for_each(|lease| reports.entry(lease.0).or_default().push(Instant::now()));
+        Ok(Answer {
+            timestamp: Timestamp(1000),
+            outcome: Outcome { conditions_held: true, effects: Vec::new() },
+        })
+    }
+
+    fn backlog(&self) -> Backlog {
+        self.backlog.clone()
+    }
+
     async fn execute(&self, transaction: Transaction, _: Duration) -> Executed {
-        sleep(CALL_TAKES).await;
+        sleep(self.call_takes).await;
+        if let Some(refusal) = self.refusal {
+            return Executed::untraced(Err(refusal));
+        }
         let (timestamp, mut effects) = (Timestamp(1000), Vec::new());
         for operation in &transaction.then {
-            match operation {
-                Operation::Put { key, .. } if key == RENEWAL_BACKLOG => {
-                    _ = self.reports.fetch_add(1, Relaxed)
-                }
-                Operation::Read(read) => {
-                    // A TTL and no owner, as a lease's row has them.
-                    let (key, value) = (read.range.start.clone(), vec![self.ttl, 0].into());
-                    let (created, modified, lease) = (timestamp, timestamp, Default::default());
-                    let row = Entry { key, value, created, modified, generation: 1, lease };
-                    let entries = Vec::from_iter((self.ttl > 0).then_some(row));
-                    effects.push(Effect::Read(Page { entries, ..Page::default() }));
-                }
-                _ => {}
+            if let Operation::Read(read) = operation {
+                // A TTL and no owner, as a lease's row has them.
+                let (key, value) = (read.range.start.clone(), vec![8, 0].into());
+                let (created, modified, lease) = (timestamp, timestamp, Default::default());
+                let entries = vec![Entry { key, value, created, modified, generation: 1, lease }];
+                effects.push(Effect::Read(Page { entries, ..Page::default() }));
             }
         }
         Executed::untraced(Ok(Answer { timestamp, outcome: Outcome { conditions_held: true, effects } }))
@@ -78,54 +96,70 @@ impl Backend for Ring {
     }
 }
 
-/// How often a backlog is reported if a client sends these at once, and pauses after every hundredth answer.
-async fn reports(ttl: u8, ids: Vec<i64>, pause: Duration) -> usize {
-    let _turn = fresh_backlog().await;
-    let ring = Ring { ttl, rights: Rights::everything().into(), reports: Arc::default() };
-    let (backend, account, expected) = (ring.clone(), Budget::default().open_account(), ids.len());
-    let requests = stream::iter(ids).map(|id| Ok(LeaseKeepAliveRequest { id })).boxed();
-    let mut answers = keep_alive(Streaming { backend, account, requires_leader: false, requests }).boxed();
-    for number in 1..=expected {
-        assert_eq!(answers.next().await.unwrap().unwrap().ttl, i64::from(ttl));
-        if number % 100 == 0 && !pause.is_zero() {
-            sleep(pause).await;
-        }
+impl Ring {
+    fn new(call_takes: Duration, refusal: Option<Refusal>, outage: Duration) -> Self {
+        let (backlog, reports) = Default::default();
+        let (is_back_at, rights) = (Instant::now() + outage, Rights::everything().into());
+        let ring = Self { call_takes, refusal, is_back_at, rights, backlog, reports };
+        tokio::spawn(report_backlog(ring.clone()));
+        ring
     }
-    assert!(answers.next().await.is_none());
-    sleep(2 * CALL_TAKES).await;
-    ring.reports.load(Relaxed)
-}
 
-fn passes(count: usize, leases: i64) -> Vec<i64> {
-    Vec::from_iter(1..=leases).repeat(count)
-}
+    /// Renews the leases from 1 on.
+    fn renew(&self, leases: i64) -> BoxStream<'static, Reply<LeaseKeepAliveResponse>> {
+        let (backend, account) = (self.clone(), Budget::default().open_account());
+        let requests = stream::iter(1..=leases).map(|id| Ok(LeaseKeepAliveRequest { id })).boxed();
+        keep_alive(Streaming { backend, account, requires_leader: false, requests }).boxed()
+    }
 
-#[tokio::test(start_paused = true)]
-async fn renewals_that_wait_for_a_quarter_of_their_time_put_off_expiry() {
-    assert!(reports(8, passes(1, 20_000), Duration::ZERO).await > 0);
-}
+    fn reports_of(&self, lease: i64) -> Vec<Instant> {
+        self.reports.lock().unwrap().get(&lease).cloned().unwrap_or_default()
+    }
 
-#[tokio::test(start_paused = true)]
-async fn so_do_those_that_wait_unread_beyond_a_full_queue() {
-    assert!(reports(127, passes(1, 200_000), Duration::ZERO).await > 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_burst_of_renewals_that_are_in_no_danger_keeps_no_other_lease() {
-    assert_eq!(reports(60, passes(1, 20_000), Duration::ZERO).await, 0);
+    /// The longest time since `began` in which a lease was not reported.
+    fn longest_silence(&self, lease: i64, began: Instant) -> Duration {
+        let times = [vec![began], self.reports_of(lease), vec![Instant::now()]].concat();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_client_that_renews_in_a_loop() {
-    assert_eq!(reports(8, passes(200, 1000), Duration::ZERO).await, 0);
+async fn each_lease_of_a_long_queue_is_reported_until_it_is_renewed() {
+    let (ring, began) = (Ring::new(SECOND / 8, None, Duration::ZERO), Instant::now());
+    let mut answers = ring.renew(20_000);
+    while let Some(answer) = answers.next().await {
+        assert!(ring.longest_silence(answer.unwrap().id, began) < SECOND);
+    }
+    assert!(began.elapsed() > 3 * SECOND, "there was no backlog");
+    ring.reports.lock().unwrap().clear();
+    sleep(5 * SECOND).await;
+    assert!(ring.reports.lock().unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_one_that_names_leases_which_do_not_exist() {
-    assert_eq!(reports(0, passes(1, 20_000), Duration::ZERO).await, 0);
+async fn a_prompt_renewal_is_not_reported() {
+    let ring = Ring::new(SECOND / 20, None, Duration::ZERO);
+    ring.renew(1).next().await.unwrap().unwrap();
+    sleep(5 * SECOND).await;
+    assert_eq!(ring.reports_of(1), []);
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_one_that_is_slow_to_read_its_answers() {
-    assert_eq!(reports(8, passes(10, 3000), Duration::from_millis(100)).await, 0);
+async fn a_renewal_that_is_shed_is_reported_well_within_the_shortest_ttl() {
+    let (ring, began) =
+        (Ring::new(Duration::ZERO, Some(Refusal::Overloaded), Duration::ZERO), Instant::now());
+    ring.renew(1).next().await.unwrap().unwrap_err();
+    assert!(began.elapsed() > 3 * SECOND && ring.longest_silence(1, began) < SECOND / 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_that_fails_or_is_given_up_is_reported_once_the_ring_is_back() {
+    for (call_takes, refusal) in
+        [(0, Refusal::Unavailable), (0, Refusal::NoRoom), (5, Refusal::OutcomeUnknown)]
+    {
+        let ring = Ring::new(call_takes * SECOND, Some(refusal), 10 * SECOND);
+        assert!(!matches!(timeout(SECOND, ring.renew(1).next()).await, Ok(Some(Ok(_)))));
+        sleep(20 * SECOND).await;
+        assert!(matches!(ring.reports_of(1)[..], [at] if at < ring.is_back_at + SECOND / 3));
+    }
 }

@@ -1,62 +1,167 @@
-//! A ring that is too busy to renew leases must not end them.
+//! A lease must not end while a renewal of it is waiting, or just after the ring has failed one.
 //!
-//! Only the node that has the renewals knows that they are waiting, so it writes a row to say so. Whoever is about to end a
-//! lease reads that row first. Its age goes by the ring's time, less any jump of that.
+//! Only the node that has the request knows of it, and that node may be unable to commit anything. So it *reports* the lease
+//! to the replicas of the lease's row, in a message that needs no lock, no disk and no place in a window.
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use torc_protocol::api::{Operation, Refusal};
-use torc_protocol::keys::{Key, Value};
-use torc_protocol::reserved::RENEWAL_BACKLOG;
-use torc_protocol::time::{Instant, Timestamp};
+use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt, stream};
+use torc_protocol::api::{BACKLOG_REMEMBERED, LeaseId, Upkeep};
+use torc_protocol::keys::{KeyRange, Value};
+use torc_protocol::time::Instant;
 
-use crate::call::Call;
 use crate::countdown::OUTAGE;
 use crate::host::Host;
+use crate::rows::encode;
+use crate::segments::by_segment;
 
-/// How often a backlog is reported while it lasts.
-pub const BACKLOG_REPORTED_EVERY: Duration = Duration::from_secs(1);
-/// A report stands until the next has had time to commit.
-const REPORT_STANDS: Duration = BACKLOG_REPORTED_EVERY.saturating_add(OUTAGE);
+/// A renewal is reported once it has waited so long, and then again and again. That is well within the shortest time to live.
+const REPORTED_EVERY: Duration = Duration::from_millis(200);
+/// It is so much longer for each request that is ahead of it, which bounds the reports of a client with many leases.
+const PER_REQUEST_AHEAD: Duration = Duration::from_micros(25);
+const TICK: Duration = Duration::from_millis(50);
+const LEASES_PER_REPORT: usize = 4096;
+/// While so many leases are to be reported, further renewals that fail are forgotten.
+const MOST_LEASES: usize = 1 << 18;
 
-impl<H: Host> Call<'_, H> {
-    pub async fn report_backlog(&self) -> Result<(), Refusal> {
-        let put = Operation::Put { key: Key::from_static(RENEWAL_BACKLOG), value: Value::new() };
-        self.execute(put.into()).await.map(drop)
-    }
-}
+/// The renewals that wait at one node, or have failed there.
+#[derive(Clone, Default)]
+pub struct Backlog(Arc<Mutex<State>>);
 
-/// Tells how long ago renewals were last behind.
 #[derive(Default)]
-pub(crate) struct Backlogs {
-    last_seen: Option<(Timestamp, Instant)>,
-    /// For each recent jump of the ring's time: the last time seen before it, and when it was noticed.
-    jumps: Vec<(Timestamp, Instant)>,
+struct State {
+    /// By their clients' rights and their lease.
+    requests: BTreeMap<(Value, LeaseId), Requests>,
+    failures: u64,
+    reporter: Option<Waker>,
 }
 
-impl Backlogs {
-    pub fn note_time(&mut self, host: &impl Host, time: Timestamp) {
-        let now = host.now();
-        self.jumps.retain(|&(_, noticed)| now - noticed <= host.settings().grace + REPORT_STANDS);
-        if let Some((before, then)) = self.last_seen.replace((time, now))
-            && time > before + (now - then) + OUTAGE
-        {
-            self.jumps.push((before, now));
+#[derive(Default)]
+struct Requests {
+    waiting: usize,
+    /// The number of the last that has failed, until a later report is confirmed.
+    failure: Option<u64>,
+    last_arrived: Instant,
+    reported_at: Instant,
+    interval: Duration,
+}
+
+/// A client that renews leases.
+pub struct Renewer {
+    backlog: Backlog,
+    rights: Value,
+}
+
+/// A request for a renewal. If it is dropped before it is settled, it has failed.
+pub struct Waiting {
+    backlog: Backlog,
+    key: (Value, LeaseId),
+    is_settled: bool,
+}
+
+impl Backlog {
+    /// The node cannot tell whether the client may renew a lease without reading its row, so reports carry its rights.
+    pub fn renewer(&self, writable: &[KeyRange]) -> Renewer {
+        Renewer { backlog: self.clone(), rights: encode(&writable) }
+    }
+
+    /// Never returns.
+    pub async fn keep_reporting(&self, host: &impl Host) {
+        let tick = move |()| self.tick(host).map(|()| Some(((), ()))).boxed();
+        stream::unfold((), tick).for_each_concurrent(None, move |()| self.report_due(host).boxed()).await;
+    }
+
+    /// An idle node has no ticks.
+    async fn tick(&self, host: &impl Host) {
+        poll_fn(|context| {
+            let mut state = self.state();
+            state.reporter = state.requests.is_empty().then(|| context.waker().clone());
+            if state.reporter.is_some() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+        host.sleep(TICK).await;
+    }
+
+    async fn report_due(&self, host: &impl Host) {
+        let (due, failures) = self.state().take_due(host.now());
+        let mut reports = Vec::new();
+        for (rights, leases) in due {
+            for group in by_segment(host, leases, LEASES_PER_REPORT, |lease| lease.key()).await {
+                reports.push(self.report(host, rights.clone(), group, failures));
+            }
+        }
+        join_all(reports).await;
+    }
+
+    /// It speaks for the failures up to this number.
+    async fn report(&self, host: &impl Host, rights: Value, leases: Vec<LeaseId>, failures: u64) {
+        let report = Upkeep::ReportBacklog { leases: leases.clone(), rights: rights.clone() };
+        if host.upkeep(report, OUTAGE).await.is_ok() {
+            let mut state = self.state();
+            for lease in leases {
+                if let Some(requests) = state.requests.get_mut(&(rights.clone(), lease)) {
+                    requests.failure.take_if(|failure| *failure <= failures);
+                }
+            }
         }
     }
 
-    /// A row that is out of reach must not keep the leases of healthy segments.
-    pub async fn since_last(&mut self, host: &impl Host) -> Duration {
-        match Call::new(host, OUTAGE).get(&Key::from_static(RENEWAL_BACKLOG)).await {
-            Ok((Some(row), time)) => {
-                self.note_time(host, time);
-                let age_at = |time: Timestamp| Duration::from_micros(time.0.saturating_sub(row.modified.0));
-                let ages =
-                    self.jumps.iter().map(|&(before, noticed)| age_at(before) + (host.now() - noticed));
-                ages.fold(age_at(time), Duration::min).saturating_sub(REPORT_STANDS)
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under the lock")
+    }
+}
+
+impl State {
+    /// The leases to report now, by their clients' rights, and the number of the last failure.
+    fn take_due(&mut self, now: Instant) -> (BTreeMap<Value, Vec<LeaseId>>, u64) {
+        let mut due: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        self.requests.retain(|(rights, lease), requests| {
+            // A client that has died may leave requests behind, whose answers it never takes.
+            let is_recent = now - requests.last_arrived < BACKLOG_REMEMBERED;
+            let is_owed = is_recent && (requests.waiting > 0 || requests.failure.is_some());
+            if is_owed && now - requests.reported_at >= requests.interval {
+                requests.reported_at = now;
+                due.entry(rights.clone()).or_default().push(*lease);
             }
-            Err(Refusal::Overloaded) => Duration::ZERO,
-            Ok((None, _)) | Err(_) => Duration::MAX,
-        }
+            is_owed || requests.waiting > 0
+        });
+        (due, self.failures)
+    }
+}
+
+impl Renewer {
+    /// Notes a request, which has to wait for so many of the client's others.
+    pub fn ask(&self, now: Instant, lease: LeaseId, ahead: usize) -> Waiting {
+        let (key, mut state) = ((self.rights.clone(), lease), self.backlog.state());
+        let requests =
+            state.requests.entry(key.clone()).or_insert(Requests { reported_at: now, ..Requests::default() });
+        requests.waiting += 1;
+        requests.last_arrived = now;
+        requests.interval = REPORTED_EVERY + PER_REQUEST_AHEAD * ahead as u32;
+        state.reporter.take().into_iter().for_each(Waker::wake);
+        Waiting { backlog: self.backlog.clone(), key, is_settled: false }
+    }
+}
+
+impl Waiting {
+    /// The lease has been renewed or is gone, or a later request takes this one's place.
+    pub fn settle(mut self) {
+        self.is_settled = true;
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        let State { requests, failures, .. } = &mut *self.backlog.state();
+        let has_room = requests.len() <= MOST_LEASES;
+        let requests = requests.get_mut(&self.key).expect("a lease is kept while a request waits");
+        requests.waiting -= 1;
+        *failures += 1;
+        requests.failure = (!self.is_settled && has_room).then_some(*failures);
     }
 }

@@ -11,6 +11,7 @@ use torc_protocol::changes::is_leap_ahead;
 use torc_protocol::time::{Instant, Timestamp};
 
 use crate::rows::Renewal;
+use crate::sparing::Spared;
 
 /// If a read takes longer than this, renewals were probably not getting through either.
 pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
@@ -51,6 +52,9 @@ pub(crate) struct Countdown {
     /// The revision of a scan that followed the last outage. The first to succeed will not do, since it may have chosen
     /// its revision before.
     steady_since: Option<Timestamp>,
+    /// How much its waiting renewals have added to it.
+    put_off_by: Duration,
+    spared: Option<Spared>,
 }
 
 impl Countdown {
@@ -69,6 +73,19 @@ impl Countdown {
     /// Notes an outage between two scans, or a backlog of renewals, that ended so long ago.
     pub fn note_past_outage(&mut self, since: Duration, grace: Duration) {
         self.remaining = self.remaining.max(grace.min(self.renewal.ttl).saturating_sub(since));
+    }
+
+    /// Notes that a renewal was waiting so long ago. If that is not known, the lease waits for the next scan.
+    pub fn note_backlog(&mut self, since: Option<Duration>, grace: Duration, spared: &Spared) {
+        let before = self.remaining;
+        match since {
+            Some(since) => self.note_past_outage(since, grace),
+            None => self.remaining = before.max(Duration::from_micros(1)),
+        }
+        self.put_off_by += self.remaining - before;
+        if self.put_off_by > OUTAGE {
+            self.spared = Some(spared.clone());
+        }
     }
 
     /// Whether half of the time that an outage would give it has gone.
@@ -99,7 +116,15 @@ impl Countdown {
     /// The node may be counting for the first time after an outage, so even a checkpoint leaves the lease its grace.
     fn begin(renewal: Renewal, grace: Duration) -> Self {
         let remaining = renewal.remaining.max(grace.min(renewal.ttl));
-        Self { renewal, remaining, tries: 0, unwitnessed_scans: 0, steady_since: None }
+        Self {
+            renewal,
+            remaining,
+            tries: 0,
+            unwitnessed_scans: 0,
+            steady_since: None,
+            put_off_by: Duration::ZERO,
+            spared: None,
+        }
     }
 
     /// Goes on from a scan that shows the same renewal, or a checkpoint of it.

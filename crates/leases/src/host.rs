@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
@@ -12,6 +12,13 @@ pub trait Host: Sync {
     fn execute(
         &self,
         transaction: Transaction,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
+
+    /// The same for the node's own work.
+    fn upkeep(
+        &self,
+        upkeep: Upkeep,
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Refusal>> + Send;
 
@@ -35,6 +42,43 @@ pub trait Host: Sync {
     /// Only the simulator plants bugs.
     fn planted(&self, _: Bug) -> bool {
         false
+    }
+}
+
+/// Runs all its transactions as [`Upkeep`], so that leases end on time while clients' requests are shed.
+pub(crate) struct Unshed<'a, H>(pub &'a H);
+
+impl<H: Host> Host for Unshed<'_, H> {
+    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
+        self.upkeep(Upkeep::Run(transaction), timeout).await
+    }
+
+    async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {
+        self.0.upkeep(upkeep, timeout).await
+    }
+
+    async fn borders(&self, range: KeyRange) -> Vec<Key> {
+        self.0.borders(range).await
+    }
+
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        self.0.sleep(span).await;
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn settings(&self) -> Settings {
+        self.0.settings()
+    }
+
+    fn planted(&self, bug: Bug) -> bool {
+        self.0.planted(bug)
     }
 }
 

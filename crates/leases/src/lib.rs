@@ -17,8 +17,9 @@ mod named;
 mod reach;
 mod rows;
 mod segments;
+mod sparing;
 
-pub use backlog::BACKLOG_REPORTED_EVERY;
+pub use backlog::{Backlog, Renewer, Waiting};
 pub use call::{Call, Error};
 pub use expiry::expire_leases;
 pub use host::{Host, Settings};
@@ -26,3 +27,4 @@ pub use lease::{LONGEST_TTL, Standing, random_id};
 pub use named::{Fingerprint, Name};
 pub use rows::Lease;
 pub use segments::by_segment;
+pub use sparing::Spared;

@@ -35,6 +35,11 @@ impl Lease {
         is_unchanged(&self.id.key(), self.granted)
     }
 
+    /// Whether a client that may write these keys may renew and revoke it.
+    pub fn is_owned_by(&self, writable: &[KeyRange]) -> bool {
+        covers_all(writable, &self.owner)
+    }
+
     pub fn renewal_key(&self) -> Key {
         Renewal::key(self.ttl, self.id)
     }
@@ -125,6 +130,10 @@ pub(crate) fn delete(key: &Key) -> Operation {
     Operation::Delete { range: KeyRange::single(key) }
 }
 
+pub(crate) fn covers_all(allowed: &[KeyRange], ranges: &[KeyRange]) -> bool {
+    ranges.iter().all(|range| allowed.iter().any(|allowed| allowed.covers(range)))
+}
+
 /// From the first of these sorted rows to the last.
 pub(crate) fn span_of(rows: &[Entry]) -> Option<KeyRange> {
     Some(KeyRange::new(rows.first()?.key.clone(), successor(&rows.last()?.key)))
@@ -153,7 +162,7 @@ pub(crate) fn encode(record: &impl Serialize) -> Value {
     postcard::to_stdvec(record).expect("a row is plain data").into()
 }
 
-fn decode<T: DeserializeOwned>(value: &Value) -> T {
+pub(crate) fn decode<T: DeserializeOwned>(value: &Value) -> T {
     postcard::from_bytes(value).expect("a lease's row is not in the format that this version writes")
 }
 

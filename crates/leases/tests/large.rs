@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use torc_leases::{Call, Error, Host};
 use torc_protocol::api::{
-    Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction,
+    Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction, Upkeep,
 };
 use torc_protocol::keys::{Key, Value};
 use torc_protocol::reserved::{CLIENT_KEYS, RENEWALS};
@@ -93,6 +93,10 @@ impl Host for SlowRing {
         state.commits += usize::from(doomed.iter().any(|row| LEASE.attachments().contains(&row.key)));
         doomed.iter().for_each(|entry| _ = state.rows.remove(&entry.key));
         Ok(Answer { timestamp: Timestamp(2), outcome: Outcome { conditions_held: true, effects } })
+    }
+
+    async fn upkeep(&self, _: Upkeep, _: Duration) -> Result<Answer, Refusal> {
+        unreachable!("only clients call")
     }
 
     fn now(&self) -> Instant {

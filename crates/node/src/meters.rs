@@ -10,7 +10,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
-use torc_etcd_api::Budget;
+use torc_etcd_api::{Budget, Spared};
 use torc_protocol::api::{Answer, Operation, Refusal, Transaction};
 use torc_protocol::events::Events;
 use torc_protocol::report::{ClientTraffic, Trouble};
@@ -31,6 +31,7 @@ pub struct Meters {
     pub client_history: ClientHistory,
     pub usage: UsageMeter,
     pub holders: Holders,
+    pub spared_leases: Spared,
     pub last_backup: Mutex<Option<Timestamp>>,
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
@@ -99,6 +100,7 @@ impl Meters {
             sync_seconds: histogram(),
             client_history: ClientHistory::new(),
             usage: UsageMeter::new(Instant::now()),
+            spared_leases: Spared::default(),
             holders: Holders::default(),
             last_backup: Mutex::default(),
             trust,

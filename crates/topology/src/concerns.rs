@@ -97,6 +97,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(sick(topology))
         .chain(topology.damage())
         .chain(topology.long_hold())
+        .chain(spared_leases(topology))
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())
         .chain(flaws)
@@ -156,6 +157,16 @@ fn sick(topology: &Topology) -> impl Iterator<Item = Concern> {
         );
         Some(Concern { severity: Notice, text })
     })
+}
+
+/// Every replica counts a lease down, and no node counts them all.
+fn spared_leases(topology: &Topology) -> Option<Concern> {
+    let most = topology.nodes.iter().map(|node| node.vitals.spared_leases).max().filter(|&most| most > 0)?;
+    let text = format!(
+        "Some leases, at least {most}, are kept beyond their time, because their renewals are waiting or have failed. \
+         The nodes that their clients use are overloaded or badly connected."
+    );
+    Some(Concern { severity: Notice, text })
 }
 
 fn wrong_clocks(topology: &Topology) -> Option<Concern> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_checker::{Read, Request, Revision, Span, Step};
+use torc_checker::{Read, Request, Revision, Span, Step, leases};
 use torc_protocol::Kind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::LossKind;
@@ -75,6 +75,12 @@ pub fn read(ring: &mut Scenario, via: MachineId, span: Span) -> Vec<String> {
     let (deadline, request) = (ring.now() + PROMISE, Request::of([Step::Read(Read::of(span))]));
     let response = ring.insist(via, deadline, |_| request.clone()).expect("the read should succeed in time");
     response.answers.iter().flat_map(|answer| answer.entries()).map(|entry| entry.key.clone()).collect()
+}
+
+/// For a call that changes a lease or one of its keys.
+pub fn lease_call(ring: &mut Scenario, via: MachineId, request: leases::Request) {
+    let reply = ring.lease_call(via, request.clone(), PROMISE);
+    assert!(matches!(reply, leases::Reply::Done { .. }), "{request:?}: {reply:?}");
 }
 
 /// Stops right after the turn in which `event` next happens.

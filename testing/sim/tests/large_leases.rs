@@ -5,17 +5,13 @@ use std::time::Duration;
 
 use torc_checker::Span;
 use torc_checker::leases::{Reply, Request};
+use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
 const VIA: MachineId = MachineId(0);
 const TTL: Duration = Duration::from_secs(30);
-
-fn done(ring: &mut Scenario, request: Request) {
-    let reply = ring.lease_call(VIA, request, PROMISE);
-    assert!(matches!(reply, Reply::Done { .. }), "{reply:?}");
-}
 
 /// Its lease has the keys `a` and `b`, and so many of 500 bytes under `m`, which do not compress.
 fn ring_with_lease(keys: usize, keys_per_commit: usize) -> Scenario {
@@ -26,14 +22,14 @@ fn ring_with_lease(keys: usize, keys_per_commit: usize) -> Scenario {
         ring.start(id);
     }
     ring.settle();
-    done(&mut ring, Request::Grant { lease: 1, seconds: TTL.as_secs() });
+    lease_call(&mut ring, VIA, Request::Grant { lease: 1, seconds: TTL.as_secs() });
     let mut random = fastrand::Rng::with_seed(1);
     let long =
         (0..keys).map(|_| String::from_iter("m".chars().chain((1..500).map(|_| random.alphanumeric()))));
     for key in long.chain(["a".into(), "b".into()]) {
-        done(&mut ring, Request::Put { key, value: String::new(), lease: 1 });
+        lease_call(&mut ring, VIA, Request::Put { key, value: String::new(), lease: 1 });
     }
-    done(&mut ring, Request::Renew { lease: 1 });
+    lease_call(&mut ring, VIA, Request::Renew { lease: 1 });
     ring
 }
 
@@ -74,14 +70,11 @@ fn a_large_lease_ends_on_slow_links_in_about_one_try() {
 fn another_node_takes_over_from_one_that_dies_while_it_deletes() {
     let mut ring = ring_with_lease(300, 10_000);
     let ender = MachineId(1);
-    ring.limit_line(ender, 1_000_000);
+    lose(&mut ring, move |envelope| envelope.from == ender && envelope.carries(MessageKind::Upload));
     drop(ring.submit_lease_call(ender, Request::Revoke { lease: 1 }, 6 * PROMISE));
-    let closed_row = Request::Scan(Span::key(&format!("\0\0renewal/{}\x01", "\0".repeat(15))));
-    let is_claimed =
-        |reply| matches!(reply, Reply::Entries { entries, .. } if entries.iter().any(|row| row.version > 1));
-    assert!((0..10_000).any(|_| is_claimed(ring.lease_call(VIA, closed_row.clone(), SECOND))));
+    ring.run_for(PROMISE);
     ring.kill(ender);
-    assert_eq!(short_keys(&mut ring), Some(2));
+    assert_eq!(short_keys(&mut ring), Some(2), "another node has not left the work to the claimant");
     await_end(&mut ring, 6 * SECOND);
 }
 
@@ -89,7 +82,7 @@ fn another_node_takes_over_from_one_that_dies_while_it_deletes() {
 fn the_keys_that_a_drop_has_left_go_at_one_revision() {
     let mut ring = ring_with_lease(50, 10);
     for key in ["y", "z"] {
-        done(&mut ring, Request::Put { key: key.into(), value: String::new(), lease: 1 });
+        lease_call(&mut ring, VIA, Request::Put { key: key.into(), value: String::new(), lease: 1 });
     }
     write(&mut ring, VIA, |_| drop_of(Span::new("m", "n")));
     drop(ring.submit_lease_call(MachineId(1), Request::Revoke { lease: 1 }, PROMISE));

@@ -10,16 +10,11 @@ use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const TTL: Duration = Duration::from_secs(60);
 
-fn done(ring: &mut Scenario, via: MachineId, request: Request) {
-    let reply = ring.lease_call(via, request.clone(), PROMISE);
-    assert!(matches!(reply, Reply::Done { .. }), "{request:?}: {reply:?}");
-}
-
 /// Grants a lease with a key, lets `meanwhile` happen, and returns whether the key is gone two seconds after the lease's time.
 fn ends_on_time(ring: &mut Scenario, meanwhile: impl FnOnce(&mut Scenario)) -> bool {
-    done(ring, MachineId(0), Request::Grant { lease: 1, seconds: TTL.as_secs() });
+    lease_call(ring, MachineId(0), Request::Grant { lease: 1, seconds: TTL.as_secs() });
     let due = ring.now() + TTL;
-    done(ring, MachineId(0), Request::Put { key: "a".into(), value: String::new(), lease: 1 });
+    lease_call(ring, MachineId(0), Request::Put { key: "a".into(), value: String::new(), lease: 1 });
     ring.run_for(PROMISE);
     meanwhile(ring);
     let left = due - ring.now();
@@ -39,7 +34,7 @@ fn a_lease_ends_on_time_although_its_segment_is_split_and_spread() {
         ring.settle();
         let grant_others = |ring: &mut Scenario| {
             for lease in 2..400 {
-                done(ring, MachineId(0), Request::Grant { lease, seconds: 100 });
+                lease_call(ring, MachineId(0), Request::Grant { lease, seconds: 100 });
             }
         };
         assert!(ends_on_time(&mut ring, grant_others), "seed {seed}: the lease is late");

@@ -18,7 +18,7 @@ fn divided_ring(seed: u64) -> Scenario {
     let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(15, 5) }, tuning);
     ring.settle();
     for lease in 1..=LEASES {
-        done(&mut ring, MachineId(0), Request::Grant { lease: lease << 8, seconds: LONG });
+        lease_call(&mut ring, MachineId(0), Request::Grant { lease: lease << 8, seconds: LONG });
     }
     write(&mut ring, MachineId(0), filler);
     ring.run_for(60 * SECOND);
@@ -26,14 +26,9 @@ fn divided_ring(seed: u64) -> Scenario {
     ring
 }
 
-fn done(ring: &mut Scenario, via: MachineId, request: Request) {
-    let reply = ring.lease_call(via, request.clone(), PROMISE);
-    assert!(matches!(reply, Reply::Done { .. }), "{request:?}: {reply:?}");
-}
-
 fn grant_with_key(ring: &mut Scenario, via: MachineId, lease: i64, seconds: u64, key: &str) {
-    done(ring, via, Request::Grant { lease, seconds });
-    done(ring, via, Request::Put { key: key.into(), value: String::new(), lease });
+    lease_call(ring, via, Request::Grant { lease, seconds });
+    lease_call(ring, via, Request::Put { key: key.into(), value: String::new(), lease });
 }
 
 fn exists(ring: &mut Scenario, via: MachineId, key: &str) -> bool {
@@ -102,7 +97,7 @@ fn a_short_outage_does_not_count_for_the_only_short_lease_of_a_segment() {
     let (cut_off, highest) = (60 << 8 | 1, 1 << 16);
     let prepare = |ring: &mut Scenario| {
         for lease in (1..=17).chain(highest..highest + 17) {
-            done(ring, MachineId(0), Request::Grant { lease, seconds: TTL.as_secs() });
+            lease_call(ring, MachineId(0), Request::Grant { lease, seconds: TTL.as_secs() });
         }
         grant_with_key(ring, MachineId(0), cut_off, TTL.as_secs(), "a");
         ring.run_for(3 * SECOND);

@@ -10,7 +10,6 @@ use torc_checker::leases::{Entry, NamedRequest, Reply, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
-use torc_protocol::reserved::RENEWAL_BACKLOG;
 use torc_protocol::room::{Room, Space};
 use torc_sim::script::*;
 use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Topology, Trace, simulate};
@@ -264,44 +263,12 @@ fn a_jump_of_the_rings_time_hides_no_lack_of_room() {
     });
 }
 
-#[test]
-fn a_jump_of_the_rings_time_hides_no_backlog() {
-    for jump in [30 * SECOND, LEAP] {
-        let mut ring = ring_with(1, None);
-        ring.ignore_invariants();
-        done(&mut ring, Request::Grant { lease: 1, seconds: 10 });
-        done(&mut ring, attach("key", 1));
-        ring.run_for(7 * SECOND);
-        done(&mut ring, attach(str::from_utf8(RENEWAL_BACKLOG).unwrap(), 0));
-        ring.force_clock(MachineId(0), jump);
-        ring.run_for(10 * SECOND);
-        assert_eq!(entries(&mut ring).len(), 1, "the backlog has counted after a jump of {jump:?}");
-        ring.run_for(5 * SECOND);
-        assert_eq!(entries(&mut ring), [], "the lease is late");
-    }
-}
-
 /// Or a full ring would not get its room back.
 #[test]
 fn a_lease_ends_on_time_on_full_disks_while_a_majority_would_renew_it() {
     for full in 0..=2 {
         assert_eq!(entries(&mut lack_of_room(5, full, SECOND, 6 * SECOND, false)), [], "{full} disks");
     }
-}
-
-#[test]
-fn no_lease_ends_while_renewals_are_behind_and_each_has_its_time_afterwards() {
-    let mut ring = ring_with(1, None);
-    done(&mut ring, Request::Grant { lease: 1, seconds: 5 });
-    done(&mut ring, attach("key", 1));
-    for _ in 0..20 {
-        ring.run_for(SECOND);
-        done(&mut ring, attach(str::from_utf8(RENEWAL_BACKLOG).unwrap(), 0));
-    }
-    ring.run_for(6 * SECOND);
-    assert_eq!(entries(&mut ring).len(), 1, "a ring that was too busy to renew has ended a lease");
-    ring.run_for(3 * SECOND);
-    assert_eq!(entries(&mut ring), [], "the lease is late");
 }
 
 /// Between sites, where each commit takes about a tenth of a second. One lease in a hundred has more keys than the others.

@@ -21,6 +21,7 @@ mod large_commits;
 mod large_leases;
 mod late_appends;
 mod learning_readers;
+mod lease_backlogs;
 mod lease_moves;
 mod lease_segments;
 mod leases;

@@ -18,8 +18,6 @@ use torc_leases::{Call, Error};
 use torc_protocol::api::{LeaseId, Refusal};
 
 pub(crate) use backlog::are_renewals_behind;
-#[cfg(test)]
-pub(crate) use backlog::fresh_backlog;
 use queue::{Queue, Request};
 use sharing::{Shared, SharedCommits};
 
@@ -48,7 +46,7 @@ pub fn keep_alive<B: Backend>(
     let Streaming { backend, account, requests, requires_leader } = call;
     let (commits, committing) = SharedCommits::new(backend.clone());
     let renewals = Renewals {
-        queue: Queue::new(requests, account.clone()),
+        queue: Queue::new(requests, account.clone(), backend.backlog().renewer(backend.rights().writable())),
         in_order: FuturesOrdered::new(),
         overtaken: FuturesUnordered::new(),
         failure: None,
@@ -146,22 +144,23 @@ impl<B: Backend> Renewals<B> {
         let (mut charge, requires_leader) = (self.account.charge_nothing(), self.requires_leader);
         async move {
             charge.add(RENEWAL_BYTES)?;
-            let Request { lease, entrant, arrived, repeats, .. } = request?;
+            let Request { lease, entrant, waiting, arrived, repeats, .. } = request?;
             let response = entrant.share_or(renew(&backend, &commits, lease)).await.map_err(|status| {
                 if requires_leader && status.code() == Code::Unavailable { no_leader() } else { status }
             })?;
+            waiting.settle();
             Ok((response, arrived, repeats))
         }
         .boxed()
     }
 
-    /// A backlog keeps every lease in the ring, so only a wait that endangers some lease counts as one.
+    /// A backlog has all grants here refused, so only a wait that endangers some lease counts as one.
     fn watch_backlog(&mut self, ttl: i64, waited: Duration) {
         if ttl > 0 {
             self.shortest_ttl = self.shortest_ttl.min(Duration::from_secs(ttl.cast_unsigned()));
         }
         if waited > self.shortest_ttl / 4 {
-            backlog::note_delay(&self.backend, waited);
+            backlog::note_delay(waited);
         }
     }
 }
@@ -199,20 +198,14 @@ async fn renew<B: Backend>(
             Err(Error::NotFound { revision }) => break (revision, Duration::ZERO),
             Err(Error::Refused(Refusal::Overloaded)) if began.elapsed() < RENEWAL_TIMEOUT => {
                 if !seems_gone {
-                    backlog::note_delay(backend, began.elapsed());
+                    backlog::note_delay(began.elapsed());
                 }
                 tokio::time::sleep(AFTER_SHEDDING).await;
-                backlog::give_way().await;
             }
             Err(Error::Refused(Refusal::Overloaded)) => {
                 return Err(lease_failure(Refusal::Unavailable.into()));
             }
-            Err(error) => {
-                if matches!(error, Error::Refused(Refusal::NoRoom)) && !seems_gone {
-                    backlog::report(backend);
-                }
-                return Err(lease_failure(error));
-            }
+            Err(error) => return Err(lease_failure(error)),
         }
     };
     Ok(pb::LeaseKeepAliveResponse {

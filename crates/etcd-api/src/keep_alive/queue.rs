@@ -1,6 +1,6 @@
 //! The requests of a stream whose renewals have not begun yet.
 //!
-//! They are read far ahead, which tells how long each has waited. In a backlog, a request for a lease that is waiting
+//! They are read far ahead, so that their leases can be reported as waiting. In a backlog, a request for a lease that is waiting
 //! already joins the earlier one, so the wait depends only on how many different leases there are.
 
 use std::collections::{HashMap, VecDeque};
@@ -10,10 +10,12 @@ use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt};
 use tokio::task::unconstrained;
 use tokio::time::Instant;
+use torc_leases::{Renewer, Waiting};
 use torc_protocol::api::LeaseId;
 
 use super::RENEWED_AT_ONCE;
 use super::rounds::{Entrant, RenewalRounds};
+use crate::host;
 use crate::memory::{Account, Charge};
 use crate::pb::LeaseKeepAliveRequest;
 use crate::service::Reply;
@@ -26,6 +28,7 @@ const READ_AT_ONCE: usize = 256;
 pub(super) struct Request {
     pub lease: LeaseId,
     pub entrant: Entrant,
+    pub waiting: Waiting,
     /// By the queue's own clock.
     pub arrived: Instant,
     /// How many later ones have joined it, and get the same answer.
@@ -44,6 +47,7 @@ pub(super) struct Queue {
     repeats: usize,
     rounds: RenewalRounds,
     account: Account,
+    renewer: Renewer,
     /// Since when it has been too full to read on, of different leases alone.
     full_since: Option<Instant>,
     /// For how long its clock has stood still.
@@ -52,10 +56,26 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub fn new(unread: BoxStream<'static, Reply<LeaseKeepAliveRequest>>, account: Account) -> Self {
+    pub fn new(
+        unread: BoxStream<'static, Reply<LeaseKeepAliveRequest>>,
+        account: Account,
+        renewer: Renewer,
+    ) -> Self {
         let (requests, places, taken, repeats, rounds, full_since, stood) = Default::default();
         let (unread, stopped_at) = (Some(unread), Instant::now());
-        Self { unread, requests, places, taken, repeats, rounds, account, full_since, stood, stopped_at }
+        Self {
+            unread,
+            requests,
+            places,
+            taken,
+            repeats,
+            rounds,
+            account,
+            renewer,
+            full_since,
+            stood,
+            stopped_at,
+        }
     }
 
     /// Its clock stands still while an answer waits for the client, since that is no backlog of the ring's.
@@ -131,12 +151,14 @@ impl Queue {
 
     fn enter(&mut self, lease: LeaseId) -> Reply<()> {
         let entrant = self.rounds.enter(lease.0);
+        let waiting = self.renewer.ask(host::now(), lease, self.requests.len());
         if self.requests.len() >= RENEWED_AT_ONCE
             && let Some(place) = self.places.get(&lease.0)
             && let Ok(earlier) = &mut self.requests[place - self.taken]
         {
             // Its renewal must begin after the last of them has arrived.
             earlier.entrant = entrant;
+            std::mem::replace(&mut earlier.waiting, waiting).settle();
             earlier.repeats += 1;
             self.repeats += 1;
             self.full_since = None;
@@ -146,7 +168,14 @@ impl Queue {
         charge.add(REQUEST_BYTES)?;
         let arrived = self.full_since.unwrap_or_else(|| self.now());
         self.places.insert(lease.0, self.taken + self.requests.len());
-        self.requests.push_back(Ok(Request { lease, entrant, arrived, repeats: 0, _charge: charge }));
+        self.requests.push_back(Ok(Request {
+            lease,
+            entrant,
+            waiting,
+            arrived,
+            repeats: 0,
+            _charge: charge,
+        }));
         Ok(())
     }
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use torc_etcd_api::{Backend, Executed, Identity, Member, Overview, QuietRanges, Rights};
-use torc_protocol::api::{Refusal, Transaction};
+use torc_etcd_api::{Backend, Backlog, Executed, Identity, Member, Overview, QuietRanges, Rights};
+use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
 use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::era::{Order, Response};
@@ -36,6 +36,7 @@ pub struct Reply {
 
 pub enum Command {
     Submit { transaction: Transaction, timeout: Duration, reply: Reply },
+    Upkeep { upkeep: Upkeep, timeout: Duration, reply: Reply },
     Follow { follow: Follow, timeout: Duration, reply: oneshot::Sender<Loan> },
     Sweep { wanted: SweepRequest, timeout: Duration, reply: oneshot::Sender<Loan> },
     Compact { at: Timestamp, timeout: Duration, reply: Reply },
@@ -81,6 +82,7 @@ pub struct Handle {
     /// Whether its requests count as those of clients.
     is_metered: bool,
     member_checks: Arc<MemberChecks>,
+    backlog: Backlog,
     quiet_ranges: Option<Arc<QuietRanges>>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,
@@ -102,6 +104,7 @@ impl Handle {
             unfitness,
             is_metered: true,
             member_checks: Arc::default(),
+            backlog: Backlog::default(),
             quiet_ranges: None,
             rights: Arc::new(Rights::everything()),
             meters,
@@ -280,6 +283,14 @@ impl Backend for Handle {
             stopwatch.stop(&executed.result);
         }
         executed
+    }
+
+    async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {
+        self.request("expiry", |reply| Command::Upkeep { upkeep, timeout, reply }).await.result
+    }
+
+    fn backlog(&self) -> Backlog {
+        self.backlog.clone()
     }
 
     async fn follow(&self, follow: Follow, timeout: Duration) -> Result<Arc<ChangeBatch>, FollowError> {

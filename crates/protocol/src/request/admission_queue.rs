@@ -15,8 +15,9 @@ use crate::flow::Segments;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Fetch, popular_page};
+use crate::types::reserved::{LEASES, RENEWALS};
 use crate::types::trace::Stage;
-use crate::types::{Instant, Key, RefusalReason, Transaction};
+use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
 
 const MAX_WAIT: Duration = Duration::from_millis(200);
 /// Once a request has waited in vain, its segment is offered more than it will catch up on. For a while, others then
@@ -25,6 +26,10 @@ const WAIT_IN_A_FLOOD: Duration = Duration::from_millis(15);
 const FLOOD_LASTS: Duration = Duration::from_millis(200);
 /// A node's only request is not the cause of any overload. It is never refused, and goes ahead after this long.
 const LONE_WAIT: Duration = Duration::from_millis(500);
+/// Renewals have a window of their own, under this name, so that other clients' load costs nobody a lease. Those that find
+/// it full queue like any other request.
+const RENEWALS_WINDOW: Key = Key::from_static(RENEWALS);
+const RENEWALS_AT_ONCE: usize = 16;
 
 #[derive(Debug)]
 struct Arrival {
@@ -37,6 +42,8 @@ struct Arrival {
     /// Drawn between 0 and 1. It has room while this and the requests in progress are together below the window, so a
     /// window of a quarter admits one request in four.
     draw: f32,
+    /// If so, it needs no room.
+    is_upkeep: bool,
 }
 
 /// The requests that have ended in this turn.
@@ -78,18 +85,7 @@ impl AdmissionQueue {
         timeout: Duration,
         answers: &mut Answers,
     ) {
-        let now = cx.io.now;
-        // Multiples of the golden ratio are spread more evenly than random numbers.
-        let draw = (request.0 as f64 * GOLDEN_RATIO).fract() as f32;
-        let arrival = Arrival {
-            request,
-            transaction,
-            arrived: now,
-            deadline: now + timeout,
-            waited_for: Stage::NodeBusy,
-            draw,
-        };
-        cx.flow.open_requests.begin(now, request);
+        let arrival = Arrival::begin(cx, request, transaction, timeout);
         if cx.flow.open_requests.len() > cx.io.tuning.max_requests {
             // Those that wait for a full window must not crowd out the requests for other segments.
             let longest =
@@ -100,6 +96,16 @@ impl AdmissionQueue {
             oldest.refuse(cx, RefusalReason::WindowFull, answers);
         }
         self.arrivals.push(arrival);
+    }
+
+    pub fn submit_upkeep(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        transaction: Transaction,
+        timeout: Duration,
+    ) {
+        self.arrivals.push(Arrival { is_upkeep: true, ..Arrival::begin(cx, request, transaction, timeout) });
     }
 
     /// Admits the requests for which there is room, and refuses those that cannot wait for it.
@@ -129,6 +135,12 @@ impl AdmissionQueue {
                 arrival.refuse(cx, RefusalReason::Stopping, answers);
             } else if cx.needs_stalled_segment(&arrival.transaction) {
                 arrival.refuse(cx, RefusalReason::StalledSegment, answers);
+            } else if arrival.is_upkeep {
+                admitted.add(cx, arrival, Segments::new());
+            } else if arrival.is_for_renewals()
+                && cx.flow.open_requests.in_segment(&RENEWALS_WINDOW) < RENEWALS_AT_ONCE
+            {
+                admitted.add(cx, arrival, [RENEWALS_WINDOW].into());
             } else if let Some(permit) = Permit::for_bulk(&mut cx.io, &arrival.transaction, arrival.deadline)
             {
                 admitted.add_bulk(cx, arrival, permit.cost, Some(permit), answers);
@@ -160,6 +172,30 @@ impl AdmissionQueue {
 }
 
 impl Arrival {
+    fn begin(cx: &mut Context, request: RequestId, transaction: Transaction, timeout: Duration) -> Self {
+        let now = cx.io.now;
+        cx.flow.open_requests.begin(now, request);
+        Self {
+            request,
+            transaction,
+            arrived: now,
+            deadline: now + timeout,
+            waited_for: Stage::NodeBusy,
+            // Multiples of the golden ratio are spread more evenly than random numbers.
+            draw: (request.0 as f64 * GOLDEN_RATIO).fract() as f32,
+            is_upkeep: false,
+        }
+    }
+
+    /// Whether it only looks up leases, or only renews them.
+    fn is_for_renewals(&self) -> bool {
+        let is_step = |operation: &Operation| {
+            matches!(operation, Operation::Read(read) if read.range.start.starts_with(LEASES) && read.range.only_key().is_some())
+                || matches!(operation, Operation::Put { key, .. } if key.starts_with(RENEWALS))
+        };
+        !self.transaction.then.is_empty() && self.transaction.then.iter().all(is_step)
+    }
+
     /// Returns its segments if all of them have room, and otherwise one that has none.
     fn find_room(&self, cx: &Context) -> Result<Segments, Key> {
         let (mut segments, is_write) = (Segments::new(), self.transaction.may_write());

@@ -4,6 +4,7 @@ mod admission_queue;
 mod atomic;
 #[cfg(test)]
 mod atomic_tests;
+mod backlog;
 mod backoff;
 mod client_request;
 mod column;
@@ -26,6 +27,7 @@ mod shared_page;
 mod stale_read;
 
 pub(crate) use admission_queue::{AdmissionQueue, Admitted, Answers};
+pub(crate) use backlog::BacklogCall;
 pub(crate) use client_request::ClientRequest;
 pub(crate) use combining::{Combiner, SeenTickets};
 pub(crate) use compaction::Compaction;

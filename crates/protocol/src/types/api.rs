@@ -25,6 +25,8 @@ pub const MAX_COMMIT_BYTES: usize = 24 << 20;
 pub const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.
 pub const HOLD_LASTS: Duration = Duration::from_secs(300);
+/// The most that a lease is owed after a backlog of its renewals.
+pub const BACKLOG_REMEMBERED: Duration = Duration::from_secs(60);
 /// A timestamp further ahead than this cannot have been handed out.
 pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
 /// How far the ring's time leaps when an operator gives up writes. The nodes that had them would have to run for so long
@@ -130,6 +132,20 @@ impl From<Operation> for Transaction {
     fn from(operation: Operation) -> Self {
         Self { then: vec![operation], ..Self::default() }
     }
+}
+
+/// What a node does for leases of its own accord. There is only so much of it, and it is never shed.
+#[derive(Clone, Debug)]
+pub enum Upkeep {
+    Run(Transaction),
+    /// Tells a majority of the replicas of these leases' rows that renewals are waiting. They keep the client's `rights` unread.
+    ReportBacklog {
+        leases: Vec<LeaseId>,
+        rights: Value,
+    },
+    /// Asks such a majority for the reports of the last [`BACKLOG_REMEMBERED`]. The answer has one page, whose entries have a
+    /// lease as their `lease` and rights as their `value`. They were `modified` as long before the answer as they were reported.
+    AskBacklog(Vec<LeaseId>),
 }
 
 /// Holds if `field relation operand` is true of every key in the range. If the range has no key,

@@ -191,6 +191,9 @@ pub struct Vitals {
     /// Of those that clients have asked for.
     #[serde(default)]
     pub oldest_hold: Option<HoldReport>,
+    /// How many leases this node keeps from ending, because their renewals are waiting somewhere.
+    #[serde(default)]
+    pub spared_leases: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,8 +18,6 @@ pub const CLIENT_KEYS: KeyRange = KeyRange { start: Key::from_static(ESCAPED_ZER
 pub const LEASES: &[u8] = b"\0\0lease/";
 /// One row for each lease, which every renewal writes. It is apart so that renewals do not conflict with puts.
 pub const RENEWALS: &[u8] = b"\0\0renewal/";
-/// Written by any node whose clients' renewals are falling behind.
-pub const RENEWAL_BACKLOG: &[u8] = b"\0\0renewal-backlog";
 /// One row for each watched range that has long had no change.
 pub const QUIET_RANGES: &[u8] = b"\0\0quiet/";
 /// The revision of the latest backup of all keys, and the one up to which an operator has released the holds.

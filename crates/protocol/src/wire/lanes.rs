@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use super::message::Message;
 use super::packet::Packet;
+use super::request::Request;
 
 /// Each lane has a connection of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// Probes and heartbeats, but only while the main lane to their peer is backed up. Otherwise they share its packets.
+    /// Probes, heartbeats and reports of waiting renewals, but only while the main lane to their peer is backed up.
+    /// Otherwise they share its packets.
     Liveness,
     Main,
     /// Large packets that are in no hurry. Their senders wait for answers before they send more, so they never expire.
@@ -49,6 +51,10 @@ impl Packet {
 fn shows_liveness(message: &Message) -> bool {
     matches!(
         message,
-        Message::Probe(_) | Message::ProbeReply(_) | Message::Heartbeats(_) | Message::Alerts(_)
+        Message::Probe(_)
+            | Message::ProbeReply(_)
+            | Message::Heartbeats(_)
+            | Message::Alerts(_)
+            | Message::Request { request: Request::ReportBacklog { .. }, .. }
     )
 }

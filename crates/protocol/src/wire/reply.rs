@@ -1,6 +1,7 @@
 //! The answers to requests, and to the few messages that name a call.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
@@ -18,7 +19,7 @@ use super::txn::{Decision, Heat, Prepared, Votes};
 use super::view::View;
 use crate::types::changes::ChangeBatch;
 use crate::types::digests::{Digest, NoDigest};
-use crate::types::{Key, Page, Peer, Timestamp, Value, encoded_size};
+use crate::types::{Key, LeaseId, Page, Peer, Timestamp, Value, encoded_size};
 
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
 #[strum_discriminants(name(ReplyKind), vis(pub), derive(PartialOrd, Ord))]
@@ -134,6 +135,8 @@ pub(crate) enum Reply {
     NoRoom,
     /// Answers `Room`, unless `NoRoom` does.
     HasRoom,
+    /// Answers `AskBacklog` with the rights and the age of each report, and `ReportBacklog` with none.
+    Backlog(Vec<(LeaseId, Value, Duration)>),
     Permit {
         is_granted: bool,
     },

@@ -18,7 +18,7 @@ use super::transfer::{PullCursor, TxnStateCursor};
 use super::txn::{Decision, Prepare, TxnId, UploadId, Votes, Write};
 use super::txn_state::Retained;
 use super::view::View;
-use crate::types::{KeyRange, Read, Timestamp, encoded_size};
+use crate::types::{KeyRange, LeaseId, Read, Timestamp, Value, encoded_size};
 
 pub(super) const BULK_PAGE_BYTES: usize = 64 << 10;
 
@@ -146,6 +146,10 @@ pub(crate) enum Request {
     // Leases.
     /// Asks whether the member has room for renewals, and has refused none `since` then.
     Room { since: Timestamp },
+    /// Says that renewals of these leases, from a client with these rights, are waiting at the sender.
+    ReportBacklog { leases: Arc<[LeaseId]>, rights: Value },
+    /// Asks what has been reported of these leases.
+    AskBacklog(Arc<[LeaseId]>),
 }
 
 impl Request {

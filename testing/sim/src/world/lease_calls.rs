@@ -67,7 +67,12 @@ async fn serve(host: &LeaseHost, request: Request, timeout: Duration) -> Result<
         Request::Grant { lease, seconds } => {
             call.grant(LeaseId(lease), Duration::from_secs(seconds), &[]).await?.granted
         }
-        Request::Renew { lease } => call.renew(&call.find(LeaseId(lease)).await?).await?,
+        Request::Renew { lease } => {
+            let waiting = host.backlog.renewer(&[]).ask(host.now(), LeaseId(lease), 0);
+            let revision = call.renew(&call.find(LeaseId(lease)).await?).await?;
+            waiting.settle();
+            revision
+        }
         Request::Revoke { lease } => call.revoke(&call.find(LeaseId(lease)).await?).await?,
         Request::Inspect { lease } => {
             let standing = call.inspect(&call.find(LeaseId(lease)).await?, true).await?;

@@ -12,8 +12,8 @@ use futures_channel::oneshot;
 use futures_util::future::{BoxFuture, RemoteHandle};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use torc_leases::{Host, Settings, expire_leases};
-use torc_protocol::api::{Answer, Refusal, Transaction};
+use torc_leases::{Backlog, Host, Settings, Spared, expire_leases};
+use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::{Instant, Timestamp};
@@ -30,6 +30,7 @@ pub(crate) type Job = Box<dyn FnOnce(LeaseHost) -> BoxFuture<'static, ()> + Send
 #[derive(Clone)]
 pub(crate) struct LeaseHost {
     state: Arc<Mutex<State>>,
+    pub backlog: Backlog,
     settings: Settings,
     bug: Option<Bug>,
 }
@@ -46,6 +47,7 @@ struct State {
 
 enum Ask {
     Transaction(Transaction),
+    Upkeep(Upkeep),
     Compaction(Timestamp),
 }
 
@@ -74,6 +76,10 @@ impl LeaseHost {
 impl Host for LeaseHost {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Result<Answer, Refusal> {
         self.ask(Ask::Transaction(transaction), timeout).await
+    }
+
+    async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {
+        self.ask(Ask::Upkeep(upkeep), timeout).await
     }
 
     async fn borders(&self, range: KeyRange) -> Vec<Key> {
@@ -116,6 +122,8 @@ pub(super) struct LeaseRuntime {
     /// Dropping a handle ends the watch over that range.
     expiries: BTreeMap<KeyRange, RemoteHandle<()>>,
     is_woken: Arc<Flag>,
+    /// Most runs have no calls on leases, and need no future that reports a backlog.
+    has_had_calls: bool,
 }
 
 struct Flag(AtomicBool);
@@ -138,14 +146,24 @@ impl LeaseRuntime {
             timers: BTreeMap::new(),
         };
         Self {
-            host: LeaseHost { state: Arc::new(Mutex::new(state)), settings, bug },
+            host: LeaseHost {
+                state: Arc::new(Mutex::new(state)),
+                backlog: Backlog::default(),
+                settings,
+                bug,
+            },
             futures: FuturesUnordered::new(),
             expiries: BTreeMap::new(),
             is_woken: Arc::new(Flag(false.into())),
+            has_had_calls: false,
         }
     }
 
     pub fn spawn(&mut self, job: Job) {
+        if !std::mem::replace(&mut self.has_had_calls, true) {
+            let host = self.host.clone();
+            self.futures.push(async move { host.backlog.keep_reporting(&host).await }.boxed());
+        }
         self.futures.push(job(self.host.clone()));
     }
 
@@ -174,6 +192,7 @@ impl LeaseRuntime {
         for (request, ask, timeout) in self.host.state().unsent.drain(..) {
             match ask {
                 Ask::Transaction(transaction) => node.submit(now, request, transaction, timeout),
+                Ask::Upkeep(upkeep) => node.submit_upkeep(now, request, upkeep, timeout),
                 Ask::Compaction(at) => node.compact(now, request, at, timeout),
             }
         }
@@ -214,7 +233,8 @@ impl LeaseRuntime {
         for range in ranges {
             self.expiries.entry(range.clone()).or_insert_with(|| {
                 let host = self.host.clone();
-                let (future, handle) = async move { expire_leases(&host, range).await }.remote_handle();
+                let (future, handle) =
+                    async move { expire_leases(&host, range, &Spared::default()).await }.remote_handle();
                 self.futures.push(future.boxed());
                 handle
             });

@@ -1,0 +1,122 @@
+//! A lease whose renewals do not get through lasts, and keeps no other lease from ending.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use torc_checker::Span;
+use torc_checker::leases::{Reply, Request};
+use torc_protocol::RequestKind;
+use torc_protocol::api::LEAP;
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const VIA: MachineId = MachineId(0);
+const RENEWED: i64 = 1;
+const SILENT: i64 = 2;
+
+/// Also gives a gateway. Each of the two leases has a key.
+fn ring_with_leases(seed: u64, seconds: u64, tuning: Tuning) -> (Scenario, MachineId) {
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    let gateway = ring.add_gateway_at(0);
+    ring.settle();
+    for lease in [RENEWED, SILENT] {
+        lease_call(&mut ring, gateway, Request::Grant { lease, seconds });
+        lease_call(
+            &mut ring,
+            gateway,
+            Request::Put { key: format!("k{lease}"), value: String::new(), lease },
+        );
+    }
+    (ring, gateway)
+}
+
+fn living(ring: &mut Scenario, via: MachineId) -> Vec<i64> {
+    match ring.lease_call(via, Request::Scan(Span::new("k", "l")), PROMISE) {
+        Reply::Entries { entries, .. } => entries.iter().map(|entry| entry.lease).collect(),
+        other => panic!("a scan gets {other:?}"),
+    }
+}
+
+fn stop_commits_of(ring: &mut Scenario, node: MachineId) {
+    lose(ring, move |envelope| envelope.from == node && envelope.carries(RequestKind::Prepare));
+}
+
+fn fail_to_renew(ring: &mut Scenario, via: MachineId, timeout: Duration) {
+    let mut reply = ring.submit_lease_call(via, Request::Renew { lease: RENEWED }, timeout);
+    ring.run_for(timeout + SECOND / 100);
+    assert!(!matches!(reply.try_recv(), Ok(None | Some(Reply::Done { .. }))));
+}
+
+#[test]
+fn only_the_lease_whose_renewals_are_behind_is_kept_and_it_has_its_time_afterwards() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
+    stop_commits_of(&mut ring, gateway);
+    for second in 1..=20 {
+        fail_to_renew(&mut ring, gateway, SECOND);
+        assert!(second < 6 || living(&mut ring, VIA) == [RENEWED], "after {second} s");
+    }
+    ring.run_for(5 * SECOND - SECOND / 10);
+    assert_eq!(living(&mut ring, VIA), [RENEWED], "the backlog has counted");
+    ring.run_for(3 * SECOND / 2);
+    assert_eq!(living(&mut ring, VIA), [0; 0], "the lease is late");
+}
+
+#[test]
+fn a_jump_of_the_rings_time_hides_no_backlog() {
+    for jump in [30 * SECOND, LEAP] {
+        let (mut ring, gateway) = ring_with_leases(1, 10, Tuning::default());
+        ring.ignore_invariants();
+        ring.run_for(3 * SECOND);
+        stop_commits_of(&mut ring, gateway);
+        fail_to_renew(&mut ring, gateway, SECOND);
+        ring.force_clock(VIA, jump);
+        ring.run_for(10 * SECOND - SECOND / 10);
+        assert_eq!(living(&mut ring, VIA), [RENEWED], "the backlog has counted after a jump of {jump:?}");
+        ring.run_for(2 * SECOND);
+        assert_eq!(living(&mut ring, VIA), [0; 0], "the lease is late");
+    }
+}
+
+#[test]
+fn an_outage_too_short_for_the_scans_does_not_count_if_it_fails_a_renewal() {
+    (1..=10).into_par_iter().for_each(|seed| {
+        for (seconds, outage) in [(120, 2 * SECOND), (10, SECOND / 2)] {
+            let (mut ring, _) = ring_with_leases(seed, seconds, Tuning::default());
+            ring.run_for(Duration::from_secs(seconds - 3));
+            lose(&mut ring, |_| true);
+            fail_to_renew(&mut ring, VIA, outage);
+            heal(&mut ring);
+            ring.run_for(Duration::from_secs(seconds.min(60)) - SECOND / 10);
+            assert!(living(&mut ring, VIA).contains(&RENEWED), "seed {seed}: the outage has counted");
+        }
+    });
+}
+
+/// The simulator's clients may write no key, and its grants name none.
+#[test]
+fn a_client_that_may_not_renew_a_lease_does_not_keep_it() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
+    let (key, value) = ("\0\0lease/\0\0\0\0\0\0\0\x01".into(), "\x05\x01\x01a\0\x01b".into());
+    lease_call(&mut ring, VIA, Request::Put { key, value, lease: 0 });
+    stop_commits_of(&mut ring, gateway);
+    (0..6).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    assert_eq!(living(&mut ring, VIA), [0; 0]);
+}
+
+#[test]
+fn leases_end_on_time_while_their_replicas_shed_the_requests_of_clients() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning { max_requests: 2, ..Tuning::default() });
+    let (overdue, mut replies) = (ring.now() + 6 * SECOND, Vec::new());
+    while ring.now() < overdue {
+        for via in ring.machines() {
+            let put = Request::Put { key: format!("x{}", replies.len()), value: String::new(), lease: 0 };
+            replies.push(ring.submit_lease_call(via, put, SECOND));
+        }
+        ring.run_for(SECOND / 1000);
+    }
+    let refused =
+        replies.iter_mut().map(|it| it.try_recv()).filter(|it| *it == Ok(Some(Reply::Refused))).count();
+    assert!(refused > replies.len() / 10, "only {refused} were shed");
+    assert_eq!(living(&mut ring, gateway), [0; 0], "the leases are late");
+}

@@ -19,8 +19,9 @@ pub trait Backend: Clone + Send + Sync + 'static {
     fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send;
 
     /// The same for the node's own work on leases.
-    fn upkeep(&self, _: Upkeep, _: Duration) -> impl Future<Output = Result<Answer, Refusal>> + Send {
-        async { Err(Refusal::Unavailable) }
+    fn upkeep(&self, upkeep: Upkeep, _: Duration) -> impl Future<Output = Result<Answer, Refusal>> + Send {
+        let answer = matches!(upkeep, Upkeep::AskGivenUp(_)).then(|| Answer::empty_at(Timestamp::ZERO));
+        async { answer.ok_or(Refusal::Unavailable) }
     }
 
     /// The renewals that wait at this node. They are reported only if the node runs [`report_backlog`](crate::report_backlog).

@@ -143,7 +143,7 @@ pub fn lease_failure(error: torc_leases::Error) -> Status {
         Error::NotFound { .. } => refused(Refusal::LeaseNotFound),
         Error::Foreign => permission_denied(),
         Error::Exists => in_vain(Status::failed_precondition("etcdserver: lease already exists")),
-        Error::Superseded | Error::NameReused => {
+        Error::Superseded | Error::NameReused | Error::ReceiptsLost => {
             in_vain(Status::failed_precondition(format!("torc: {error}")))
         }
     }

@@ -4,8 +4,9 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use torc_leases::{Host, Spared};
-use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
+use torc_protocol::api::{Answer, LeaseId, Refusal, Transaction, Upkeep};
 use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::reserved::unescape;
 use torc_protocol::time::Instant;
 
 use crate::backend::Backend;
@@ -29,6 +30,11 @@ impl<B: Backend> Host for OnRuntime<'_, B> {
 
     async fn borders(&self, range: KeyRange) -> Vec<Key> {
         self.0.borders(range).await
+    }
+
+    fn note_revived(&self, lease: LeaseId, key: &Key) {
+        let (lease, key) = (format!("{:x}", lease.0), unescape(key.clone()));
+        tracing::warn!(lease, ?key, "a recovery has lost this key's lease, which is granted again for a day");
     }
 
     fn now(&self) -> Instant {

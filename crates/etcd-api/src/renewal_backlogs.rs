@@ -37,7 +37,9 @@ struct Ring {
 
 impl Backend for Ring {
     async fn upkeep(&self, upkeep: Upkeep, _: Duration) -> Result<Answer, Refusal> {
-        let Upkeep::ReportBacklog { leases, .. } = upkeep else { unreachable!("no test ends leases") };
+        let Upkeep::ReportBacklog { leases, .. } = upkeep else {
+            return Ok(Answer::empty_at(Timestamp::ZERO));
+        };
         if Instant::now() < self.is_back_at {
             return Err(Refusal::Unavailable);
         }

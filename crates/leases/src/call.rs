@@ -28,6 +28,10 @@ pub enum Error {
     Superseded,
     #[error("this name and sequence number were given to a different request")]
     NameReused,
+    #[error(
+        "a recovery may have lost the receipts of this lease; this request will not run from now on, but may have run before; name further requests under a new lease"
+    )]
+    ReceiptsLost,
 }
 
 pub struct Call<'a, H> {

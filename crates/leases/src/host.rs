@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
+use torc_protocol::api::{Answer, LeaseId, Refusal, Transaction, Upkeep};
 use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
@@ -27,6 +27,9 @@ pub trait Host: Sync {
     fn borders(&self, _: KeyRange) -> impl Future<Output = Vec<Key>> + Send {
         async { Vec::new() }
     }
+
+    /// Tells the operator of a key whose lease has been granted again with a guessed time to live.
+    fn note_revived(&self, _: LeaseId, _: &Key) {}
 
     /// Reads a monotonic clock.
     fn now(&self) -> Instant;
@@ -59,6 +62,10 @@ impl<H: Host> Host for Unshed<'_, H> {
 
     async fn borders(&self, range: KeyRange) -> Vec<Key> {
         self.0.borders(range).await
+    }
+
+    fn note_revived(&self, lease: LeaseId, key: &Key) {
+        self.0.note_revived(lease, key);
     }
 
     fn now(&self) -> Instant {

@@ -49,7 +49,13 @@ impl<H: Host> Call<'_, H> {
         loop {
             let answer = self.execute(grant.clone()).await?;
             if answer.outcome.conditions_held {
-                return Ok(Lease { id, ttl, owner: owner.to_vec(), granted: answer.timestamp });
+                return Ok(Lease {
+                    id,
+                    ttl,
+                    owner: owner.to_vec(),
+                    granted: answer.timestamp,
+                    is_revived: false,
+                });
             }
             match self.find(id).await {
                 Ok(_) => return Err(Error::Exists),

@@ -15,6 +15,7 @@ mod large;
 mod lease;
 mod named;
 mod reach;
+mod reattaching;
 mod rows;
 mod segments;
 mod sparing;

@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 
 use futures_util::future::try_join;
 use torc_protocol::api::{Answer, Entry, LeaseId, Operation, Read, Transaction};
+use torc_protocol::changes::is_leap_ahead;
 use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
@@ -41,13 +42,20 @@ impl<H: Host> Call<'_, H> {
     ) -> Result<Answer, Error> {
         let key = name.lease.receipt(&name.label);
         loop {
-            let (lease, (receipt, _)) =
+            let (lease, (receipt, now)) =
                 try_join(self.find(name.lease), async { Ok(self.get(&key).await?) }).await?;
             if !may_use(&lease) {
                 return Err(Error::Foreign);
             }
             if let Some(result) = receipt.as_ref().and_then(|receipt| result_in(receipt, name, fingerprint)) {
                 return result;
+            }
+            // A first attempt looks the same as the repeat of one whose receipt was given up.
+            if lease.is_revived
+                || is_leap_ahead(now, lease.granted)
+                    && self.given_up_at(KeyRange::single(&key)).await? > lease.granted
+            {
+                return Err(Error::ReceiptsLost);
             }
             let mut conditions = vec![lease.exists()];
             if !self.host.planted(Bug::TrustMissingReceipt) {

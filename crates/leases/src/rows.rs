@@ -19,6 +19,8 @@ pub struct Lease {
     pub owner: Vec<KeyRange>,
     /// Tells it from earlier and later leases with the same id.
     pub granted: Timestamp,
+    /// Whether it stands in for one that a recovery has lost.
+    pub(crate) is_revived: bool,
 }
 
 impl Lease {
@@ -26,9 +28,20 @@ impl Lease {
         Operation::Put { key: id.key(), value: encode(&(ttl.as_secs(), owner)) }
     }
 
+    pub(crate) fn put_revived(id: LeaseId, ttl: Duration, owner: &[KeyRange]) -> Operation {
+        Operation::Put { key: id.key(), value: encode(&(ttl.as_secs(), owner, true)) }
+    }
+
     pub(crate) fn from_entry(entry: &Entry) -> Self {
-        let (seconds, owner) = decode(&entry.value);
-        Self { id: id_in(&entry.key), ttl: Duration::from_secs(seconds), owner, granted: entry.modified }
+        let ((seconds, owner), is_revived) =
+            postcard::from_bytes(&entry.value).unwrap_or_else(|_| (decode(&entry.value), false));
+        Self {
+            id: id_in(&entry.key),
+            ttl: Duration::from_secs(seconds),
+            owner,
+            granted: entry.modified,
+            is_revived,
+        }
     }
 
     pub(crate) fn exists(&self) -> Condition {

@@ -95,8 +95,9 @@ impl Host for SlowRing {
         Ok(Answer { timestamp: Timestamp(2), outcome: Outcome { conditions_held: true, effects } })
     }
 
-    async fn upkeep(&self, _: Upkeep, _: Duration) -> Result<Answer, Refusal> {
-        unreachable!("only clients call")
+    async fn upkeep(&self, upkeep: Upkeep, _: Duration) -> Result<Answer, Refusal> {
+        assert!(matches!(upkeep, Upkeep::AskGivenUp(_)), "only clients call");
+        Ok(Answer::empty_at(Timestamp::ZERO))
     }
 
     fn now(&self) -> Instant {

@@ -12,6 +12,7 @@ use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::drops::Drops;
 use torc_models::era::arbiter::Arbiter;
+use torc_models::era::known_commits::KnownCommits;
 use torc_models::era::leftovers::Leftovers;
 use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
@@ -50,6 +51,7 @@ enum Command {
     Expiry(Expiry),
     EraPlan(Plan),
     EraOrphan(Orphan),
+    EraKnownCommits(KnownCommits),
     Vacancy(Vacancy),
     BulkLoad(BulkLoad),
     ReadLocks(ReadLocks),
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),
+        Command::EraKnownCommits(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::Mending(model) => exhaust(model),
         Command::SharedReads(model) => exhaust(model),

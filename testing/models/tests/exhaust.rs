@@ -10,6 +10,7 @@ use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::drops::{self, Drops};
 use torc_models::era::arbiter::{self, Arbiter};
+use torc_models::era::known_commits::{self, KnownCommits};
 use torc_models::era::leftovers::{self, Leftovers};
 use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
@@ -555,6 +556,14 @@ fn an_orphan_has_one_outcome_in_the_next_era() {
 #[test]
 fn an_orphan_has_one_outcome_when_a_recovery_is_repeated() {
     check(&[orphan::Flaw::LateSignersKeepCopies], |flaw| exhaust(Orphan { members: 3, recoveries: 2, flaw }));
+}
+
+#[test]
+fn a_recovery_keeps_every_part_of_a_commit_that_its_signers_know_of() {
+    use known_commits::Flaw::*;
+    let flaws =
+        [NoNotes, NotesGoWithTheRecord, NotesGoWithTheEra, OneAcceptanceSuffices, SignedManagersForget];
+    check(&flaws, |flaw| exhaust(KnownCommits { flaw }));
 }
 
 #[test]

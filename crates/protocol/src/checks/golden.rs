@@ -19,8 +19,8 @@ use crate::replica::{DroppedRange, LoggedCeiling, Replica, TombstoneRun, timelin
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
-    Assignment, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, RowWriter, TxnRecordRow,
-    Version,
+    Assignment, CommitNote, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, RowWriter,
+    TxnRecordRow, Version,
 };
 use crate::witness::Lineage;
 
@@ -124,6 +124,7 @@ fn records_are_as_their_version_says() {
         .with::<Intent>()
         .with::<TxnRecordRow>()
         .with::<Retained>()
+        .with::<CommitNote>()
         .with::<Runs>()
         .with::<Lineage>()
         .with::<Witnessed>()

@@ -1,5 +1,7 @@
 //! What the simulator may ask of a recovery, and no real driver does.
 
+use std::ops::Range;
+
 use super::plan::EraPlan;
 use crate::types::{Era, KeyRange, Timestamp};
 
@@ -13,8 +15,8 @@ pub struct IssuedPlan {
     pub leap: Option<Timestamp>,
     /// Each with the timestamp up to which it has promised to keep every write.
     pub lossy: Vec<(KeyRange, Timestamp)>,
-    /// Where the history of each segment begins, if it has ever been given up.
-    pub given_up: Vec<(KeyRange, Timestamp)>,
+    /// The gap in each segment's history, if it has one.
+    pub given_up: Vec<(KeyRange, Range<Timestamp>)>,
 }
 
 impl From<&EraPlan> for IssuedPlan {
@@ -26,7 +28,7 @@ impl From<&EraPlan> for IssuedPlan {
             base: summary.former.last().copied().unwrap_or(Era::FIRST),
             leap: Some(summary.began_at).filter(|_| !losses.is_empty()),
             lossy: losses.iter().map(|loss| (loss.range.clone(), loss.kept_to)).collect(),
-            given_up: views.map(|view| (view.range.clone(), view.ancestry.given_up_at)).collect(),
+            given_up: views.map(|view| (view.range.clone(), view.ancestry.gap())).collect(),
         }
     }
 }

@@ -8,6 +8,7 @@ mod findings;
 #[cfg(feature = "invariants")]
 mod inspection;
 mod links;
+mod orphans;
 mod past;
 mod plan;
 #[cfg(test)]

@@ -21,6 +21,8 @@ pub(super) struct Past<'a> {
     pub loss: Option<LossKind>,
     /// Set only with a loss.
     pub distrust: Option<Distrust>,
+    /// Set only with a loss. No majority of the managers has signed with its records, so they must decide nothing more.
+    pub forgets_records: bool,
     /// Whether the signers' pedigrees or cached views could change the verdict.
     pub needs_details: bool,
 }
@@ -96,7 +98,15 @@ impl<'a> Past<'a> {
         };
         if let Some(quorum) = quorum.filter(|_| !lacks_older_data) {
             let needs_details = line.with(Descent::Unknown).next().is_some();
-            return Ok(Self { view: Some(view), sources, quorum, loss: None, distrust: None, needs_details });
+            return Ok(Self {
+                view: Some(view),
+                sources,
+                quorum,
+                loss: None,
+                distrust: None,
+                forgets_records: false,
+                needs_details,
+            });
         }
         let distrust = seats.iter().filter_map(|seat| match *seat {
             Seat::Distrusted(distrust) => Some(distrust),
@@ -113,14 +123,37 @@ impl<'a> Past<'a> {
         } else {
             LossKind::RecentWrites
         };
-        Ok(Self { distrust, ..Self::lossy(Some(view), sources, kind, base) })
+        let mut past = Self { distrust, ..Self::lossy(Some(view), sources, kind, base) };
+        // A rival's writes are given up, but the records of this line are whole, unless it has gone on without these disks.
+        let is_of_rival = |&(node, epoch): &(NodeId, Epoch)| {
+            let mut rivals =
+                held.iter().flat_map(|it| it.holding.halted_by.iter().chain(&it.holding.outranked_by));
+            !view.mentions(node) && held.iter().any(|it| it.holding.halted_by.is_some())
+                || rivals.any(|rival| rival.epoch == epoch && rival.contradicts(view))
+        };
+        let has_not_gone_on = top.holding.has_stake
+            && held.iter().all(|it| !it.holding.is_outlived)
+            && heard.iter().all(|it| it.1 <= view.epoch.next() || is_of_rival(it));
+        if found.len() >= view.majority() && has_not_gone_on {
+            past.forgets_records = false;
+            (past.quorum.needed, past.quorum.speakers) = (view.majority() as u8, found);
+        }
+        Ok(past)
     }
 
     fn lossy(view: Option<&'a Arc<View>>, sources: Vec<Held<'a>>, kind: LossKind, base: Timestamp) -> Self {
         let speakers = Vec::from_iter(sources.iter().map(Held::node));
         let base = base.min(best_resolved_ts(&sources));
         let quorum = OldQuorum { needed: speakers.len() as u8, speakers, voteless: Vec::new(), base };
-        Self { view, sources, quorum, loss: Some(kind), distrust: None, needs_details: view.is_some() }
+        Self {
+            view,
+            sources,
+            quorum,
+            loss: Some(kind),
+            distrust: None,
+            forgets_records: true,
+            needs_details: view.is_some(),
+        }
     }
 }
 

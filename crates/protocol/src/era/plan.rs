@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::findings::Obstacle;
+use super::orphans::Orphans;
 use super::past::{Past, kept_to};
 use super::seating::Seating;
 use super::signer::{Held, Signers};
 use crate::replica::whole_buckets;
 use crate::types::{End, Era, Key, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
-use crate::wire::{Assignment, Epoch, GivenUp, IntentName, Merging, PlanSummary, Share, Signature, View};
+use crate::wire::{Assignment, Epoch, GivenUp, Merging, PlanSummary, Share, Signature, View};
 
 #[derive(Debug)]
 pub(super) struct EraPlan {
@@ -31,11 +32,11 @@ pub(super) struct EraPlan {
 }
 
 /// Keys that will be one segment. No source has a border within them.
-struct PlannedRange<'a> {
-    range: KeyRange,
+pub(super) struct PlannedRange<'a> {
+    pub range: KeyRange,
     /// The highest that any signer has heard of.
     epoch: Epoch,
-    past: Past<'a>,
+    pub past: Past<'a>,
     later_epochs: BTreeSet<(NodeId, KeyRange, Epoch)>,
 }
 
@@ -48,8 +49,8 @@ impl EraPlan {
         }
         let pieces = pieces(signers, last)?;
         let silent = silent(signers, &pieces);
-        let clock = signers.values().map(|it| it.inventory.clock).max().unwrap_or_default();
-        let leap = leap_from(clock, signers);
+        let clock = signers.values().map(|it| it.inventory.clock).fold(last.began_at, Ord::max);
+        let leap = leap_from(clock, last, signers);
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
@@ -64,19 +65,28 @@ impl EraPlan {
                 ancestry: Default::default(),
                 txn_gc_ts: past.view.map(|old| old.txn_gc_ts).unwrap_or_default(),
             };
-            view.ancestry.given_up_at = past.view.map(|old| old.ancestry.given_up_at).unwrap_or_default();
+            if let Some(old) = past.view {
+                view.ancestry.widen_gap(old.ancestry.gap());
+            }
             if past.loss.is_some() {
-                view.ancestry.given_up_at = view.ancestry.given_up_at.max(leap);
+                view.ancestry.widen_gap(Timestamp::ZERO..leap);
+            }
+            if past.forgets_records {
                 view.txn_gc_ts = view.txn_gc_ts.max(leap);
             }
             views.push(view);
         }
-        let unconfirmed = trace_intents(signers, &pieces, &mut views);
-        let assignments =
-            Vec::from_iter(views.into_iter().zip(unconfirmed).map(|(mut view, unconfirmed)| {
-                view.take_digest();
-                Assignment { view: Arc::new(view), unconfirmed: unconfirmed.into_iter().collect() }
-            }));
+        let orphans = Orphans::trace(signers, &pieces, &views);
+        let detailed =
+            pieces.iter().zip(&orphans).filter(|(it, orphans)| it.past.needs_details || orphans.exist);
+        let needs_details = detailed.map(|(it, _)| it.range.clone()).collect();
+        let assignments = Vec::from_iter(
+            orphans
+                .into_iter()
+                .zip(views)
+                .zip(&pieces)
+                .map(|((it, view), piece)| it.assign(view, &piece.past)),
+        );
 
         let mut counts = BTreeMap::from_iter(signers.keys().map(|&node| (node, 0)));
         for node in assignments.iter().flat_map(|it| it.view.mentioned()) {
@@ -99,8 +109,6 @@ impl EraPlan {
         });
         let named = pieces.iter().filter_map(|it| it.past.view).flat_map(|view| view.mentioned());
         let put_out = named.filter(|node| !signers.contains_key(node)).collect();
-        let needs_details =
-            pieces.iter().filter(|it| it.past.needs_details).map(|it| it.range.clone()).collect();
         let losses = pieces.into_iter().filter_map(|PlannedRange { range, past, .. }| {
             Some(Loss { range, kind: past.loss?, kept_to: kept_to(&past.sources), distrust: past.distrust })
         });
@@ -128,10 +136,13 @@ impl EraPlan {
 
 /// A time beyond those of the nodes that are given up. Theirs may have run on while that of the signers stood still, and may
 /// even run on from now.
-fn leap_from(clock: Timestamp, signers: &Signers) -> Timestamp {
+fn leap_from(clock: Timestamp, last: &PlanSummary, signers: &Signers) -> Timestamp {
     let mut wall_clocks = Vec::from_iter(signers.values().map(|it| it.inventory.wall_clock));
     wall_clocks.sort();
-    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2]) + LEAP)
+    // Spares do not log the ring's time, which every earlier era may have put a leap ahead of the wall clocks.
+    let are_all_spares = signers.values().all(|it| it.inventory.holdings.is_empty());
+    let lead = LEAP * if are_all_spares { last.former.len() as u32 } else { 0 };
+    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2] + lead) + LEAP)
 }
 
 /// Judges the keys between each two borders of any replica, and joins the neighbours that are alike. So half a split stands,
@@ -181,7 +192,7 @@ fn pieces<'a>(signers: &Signers<'a>, last: &PlanSummary) -> Result<Vec<PlannedRa
 }
 
 /// The indexes of the ranges that overlap `range`, among those that begin at `starts` and cover all keys.
-fn overlapping(starts: &[Key], range: &KeyRange) -> Range<usize> {
+pub(super) fn overlapping(starts: &[Key], range: &KeyRange) -> Range<usize> {
     let first = starts.partition_point(|start| *start <= range.start) - 1;
     first..starts.partition_point(|start| range.end.is_above(start)).max(first)
 }
@@ -193,38 +204,4 @@ fn silent(signers: &Signers, pieces: &[PlannedRange]) -> BTreeMap<NodeId, (Peer,
     let witnesses = signers.values().flat_map(|it| it.inventory.witnesses.iter().cloned());
     let named = witnesses.chain(holders).chain(stays);
     named.filter(|(peer, _)| !signers.contains_key(&peer.id)).map(|it| (it.0.id, it)).collect()
-}
-
-/// Follows the transactions that reach from one segment into another that has lost writes. Returns, for each segment, the
-/// intents whose commits its managers must announce again.
-fn trace_intents(
-    signers: &Signers,
-    pieces: &[PlannedRange],
-    views: &mut [View],
-) -> Vec<BTreeSet<IntentName>> {
-    let starts = Vec::from_iter(pieces.iter().map(|it| it.range.start.clone()));
-    let ends = Vec::from_iter(views.iter().map(|view| view.ancestry.given_up_at));
-    let mut unconfirmed = vec![BTreeSet::new(); pieces.len()];
-    for (&node, signer) in signers {
-        for intent in &signer.inventory.intents {
-            let anchor = overlapping(&starts, &KeyRange::single(&intent.anchor)).start;
-            let is_orphan = intent.id.at <= ends[anchor].min(views[anchor].txn_gc_ts);
-            for index in overlapping(&starts, &intent.scope) {
-                let PlannedRange { range, past, .. } = &pieces[index];
-                if past.sources.iter().all(|it| it.node() != node) {
-                    continue;
-                }
-                if intent.id.at <= ends[index] {
-                    // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
-                    unconfirmed[anchor]
-                        .insert(IntentName { scope: intent.scope.intersect(range), ..intent.clone() });
-                } else if is_orphan {
-                    // A member may have shown it to a client, and then not signed, or lost power before syncing it.
-                    let given_up_at = &mut views[index].ancestry.given_up_at;
-                    *given_up_at = ends[anchor].max(*given_up_at);
-                }
-            }
-        }
-    }
-    unconfirmed
 }

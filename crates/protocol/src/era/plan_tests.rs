@@ -12,8 +12,8 @@ use crate::types::{
     Timestamp,
 };
 use crate::wire::{
-    Ancestor, DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone, Origin, Pedigree,
-    PlanSummary, Response, TxnId, View,
+    Ancestor, Ballot, CommitNote, DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone,
+    Origin, Pedigree, PlanSummary, Response, TxnId, View, Vote, Votes,
 };
 
 const RUN: Incarnation = Incarnation(1);
@@ -87,6 +87,7 @@ impl Disks {
             holdings,
             records,
             intents,
+            outcomes: Default::default(),
             cached_views,
             given_up,
             put_out_by,
@@ -158,7 +159,7 @@ impl Disks {
         let plan = self.plan();
         assert_eq!(
             plan.summary.began_at > NOW + LEAP / 2,
-            plan.assignments.iter().any(|it| it.view.txn_gc_ts > NOW)
+            plan.assignments.iter().any(|it| it.view.ancestry.given_up_at > NOW)
         );
         plan.losses.iter().map(|loss| loss.kind).max()
     }
@@ -544,4 +545,61 @@ fn transactions_are_followed_into_and_out_of_a_lossy_range() {
         [true, false, false]
     );
     assert_eq!(plan(4, &[(0, intent("z", &lossy))]).unconfirmed, [intent("z", &lossy)]);
+}
+
+/// Node 10 has an intent in a healthy range, whose record lies with the `managers` that are left of the nodes 0 to 4.
+fn with_orphan(managers: &[u64]) -> (Disks, TxnId) {
+    let healthy = view(KeyRange { start: "m".into(), ..KeyRange::ALL }, 7, [10, 11, 12, 13, 14]);
+    let mut disks = Disks::of(&view(KeyRange::new("", "m"), 7, [0, 1, 2, 3, 4]), managers);
+    (10..15).for_each(|node| _ = disks.hold(node, &healthy));
+    let id = TxnId { at: NOW, nonce: 0 };
+    disks.inventory(10).intents.push(IntentName { id, anchor: "a".into(), scope: healthy.range });
+    (disks, id)
+}
+
+#[test]
+fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
+    let at = NOW.next();
+    let votes = Arc::new(Votes(vec![Vote { scope: KeyRange::ALL, at, key_metas: Vec::new() }]));
+    let is_committed = |rounds: &[u32], note: Option<Option<Vec<_>>>| {
+        let (mut disks, id) = with_orphan(&[0, 1, 2]);
+        disks.copy(2).coverage = Coverage::Nothing;
+        for (node, &round) in (0..).zip(rounds) {
+            let proposal = (Ballot { round, ..Ballot::default() }, votes.clone());
+            disks.inventory(node).outcomes.accepted.push((id, "a".into(), proposal));
+        }
+        let note = note.map(|key_metas| Arc::new(CommitNote { id, at, key_metas }));
+        disks.inventory(SPARES[0]).outcomes.committed.extend(note);
+        let healthy = disks.plan().assignments.remove(1);
+        assert_eq!(healthy.view.ancestry.gap().contains(&at), healthy.commits.is_empty());
+        assert!(!healthy.view.ancestry.gap().contains(&NOW.previous()));
+        !healthy.commits.is_empty()
+    };
+    assert!(
+        is_committed(&[0, 0, 0], None) && !is_committed(&[0, 0], None) && !is_committed(&[0, 0, 1], None)
+    );
+    assert!(is_committed(&[], Some(Some(Vec::new()))) && is_committed(&[0], Some(None)));
+}
+
+#[test]
+fn managers_forget_only_if_no_majority_of_them_has_signed() {
+    let forgets = |managers: &[u64], is_outlived| {
+        let (mut disks, _) = with_orphan(managers);
+        disks.copy(0).halted_by = Some(Arc::new(view(KeyRange::new("", "m"), 6, [5, 6, 7, 8, 9])));
+        disks.copy(0).is_outlived = is_outlived;
+        assert_eq!(disks.loss(), Some(LossKind::RecentWrites));
+        disks.plan().assignments[0].view.txn_gc_ts > NOW
+    };
+    assert!(!forgets(&[0, 1, 2], false) && forgets(&[0, 1], false) && forgets(&[0, 1, 2], true));
+}
+
+#[test]
+fn spares_that_have_forgotten_the_time_still_leap_past_it() {
+    for (began, passed) in [(NOW + LEAP * 5, 0), (NOW + LEAP * 2, 3)] {
+        let mut disks = Disks::of(&first_view(), &[]);
+        disks.1 =
+            Arc::new(PlanSummary { began_at: began, former: vec![Era::FIRST; 2], ..Default::default() });
+        SPARES.into_iter().for_each(|node| disks.inventory(node).wall_clock = NOW + LEAP * passed);
+        assert!(disks.plan().summary.began_at > began + LEAP * passed + LEAP / 2);
+    }
 }

@@ -92,7 +92,7 @@ impl CommitQueue {
 }
 
 fn stores_rows(request: &Request) -> bool {
-    matches!(request, Request::Decide { .. } | Request::ApplyVersions(_))
+    matches!(request, Request::Decide { .. } | Request::ApplyVersions(..))
 }
 
 fn txn_of(request: &Request) -> Option<TxnId> {
@@ -112,7 +112,7 @@ fn count_rows(intents: &Intents, request: &Request) -> usize {
             let locked: usize = intents.of(*id).map(|intent| intent.part.writes_within(scope).len()).sum();
             locked + writes.as_ref().map_or(0, Vec::len)
         }
-        Request::ApplyVersions(rows) => rows.len(),
+        Request::ApplyVersions(rows, _) => rows.len(),
         _ => 0,
     }
 }

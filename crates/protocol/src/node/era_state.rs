@@ -13,6 +13,19 @@ use crate::wire::{Assignment, GivenUp, Message, PlanSummary};
 const KEY: &[u8] = b"era";
 pub(super) const GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
+/// This node's share of the plan, for the signers that have missed theirs.
+pub(super) const ASSIGNMENTS_KEY: &[u8] = b"era share";
+/// Disk format 11 has it here, without commits.
+const OLD_ASSIGNMENTS_KEY: &[u8] = b"era assignments";
+
+pub(super) fn load_assignments(disk: &Disk) -> Vec<Assignment> {
+    disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_else(|| {
+        let old: Vec<_> = disk.load(Table::Meta, OLD_ASSIGNMENTS_KEY).unwrap_or_default();
+        old.into_iter()
+            .map(|(view, unconfirmed)| Assignment { view, unconfirmed, commits: Vec::new() })
+            .collect()
+    })
+}
 
 /// A disk that has no such row is in the first era.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -87,5 +100,25 @@ impl Eras {
 
     pub fn present(&self) -> Era {
         self.row.summary.era
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::KeyRange;
+    use crate::types::memory_store::Memory;
+    use crate::wire::{IntentName, TxnId, View};
+
+    #[test]
+    fn a_share_of_disk_format_11_is_read() {
+        let mut disk = Disk::new(Box::new(Memory::default()), None, Incarnation(1));
+        let intent = IntentName { id: TxnId::default(), anchor: "a".into(), scope: KeyRange::ALL };
+        let old = vec![(Arc::new(View::placeholder(KeyRange::ALL)), vec![intent]); 2];
+        disk.write(vec![Change::put(Table::Meta, OLD_ASSIGNMENTS_KEY, &old)]);
+        assert_eq!(
+            Vec::from_iter(load_assignments(&disk).into_iter().map(|it| (it.view, it.unconfirmed))),
+            old
+        );
     }
 }

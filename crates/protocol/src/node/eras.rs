@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::era_state::{EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY};
+use super::era_state::{ASSIGNMENTS_KEY, EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY, load_assignments};
 use super::identity::Founding;
 use super::pending_milestones::PENDING_MILESTONES_KEY;
 use super::restarts::STARTS_KEY;
@@ -20,8 +20,6 @@ use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
 use crate::wire::{Action, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share};
 
-/// This node's share of the plan, for the signers that have missed theirs.
-const ASSIGNMENTS_KEY: &[u8] = b"era assignments";
 /// A command that has given its arbiter no order for so long is taken to have died. Safety does not depend on that.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 /// A peer counts as reached for so long after its answer.
@@ -284,6 +282,7 @@ impl Node {
             holdings: self.server.holdings(io, detailed),
             records: self.server.records(io),
             intents: self.server.intent_names(),
+            outcomes: if detailed.is_empty() { Default::default() } else { self.server.outcomes() },
             cached_views: detailed
                 .iter()
                 .flat_map(|range| self.cx.peers.views.later_than(range, Default::default()))
@@ -364,6 +363,10 @@ impl Node {
         io.jump_with_history(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
         self.server.begin_era(io, &own);
+        if !summary.has_signer(self.identity.id) {
+            // The era may drop those commits, and no later plan must bring them back.
+            self.server.participant.commit_notes.clear(io);
+        }
         // The plan has judged the disks as they are now, so only their future needs witnesses.
         self.cx.witness_state.lineage.keep_witnesses(|node| summary.has_signer(node));
         self.cx.witness_state.lineage.save(&mut io.disk);
@@ -398,8 +401,7 @@ impl Node {
         let mut share = Share::without_assignments(self.eras.row.summary.clone(), self.eras.given_up.clone());
         share.released.clone_from(&self.eras.released);
         if share.summary.has_signer(to.id) {
-            let load = || self.cx.io.disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_default();
-            let known = self.eras.assignments.get_or_insert_with(load);
+            let known = self.eras.assignments.get_or_insert_with(|| load_assignments(&self.cx.io.disk));
             share.assignments.extend(known.iter().filter(|it| it.view.mentions(to.id)).cloned());
         }
         self.post(to, Message::EraShare(share));

@@ -124,6 +124,10 @@ impl Node {
         self.server.replicas.iter().filter(|replica| replica.is_being_wiped()).count()
     }
 
+    pub fn count_commit_notes(&self) -> usize {
+        self.server.participant.commit_notes.iter().count()
+    }
+
     pub fn count_feeds(&self) -> usize {
         self.feeds.values().map(Vec::len).sum()
     }

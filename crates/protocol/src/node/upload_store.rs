@@ -119,7 +119,7 @@ impl UploadStore {
                 }
                 None
             }
-            Request::Decide { id, scope, decision, writes: None } => {
+            Request::Decide { id, scope, decision, writes: None, .. } => {
                 let is_its_prepare = |waiting: &AwaitingUpload| {
                     matches!(&waiting.prepare.request, Request::PrepareUploaded { prepare, .. }
                         if prepare.id == *id && prepare.part.scope.overlaps(scope))

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use super::ceiling::{deletion_of_times, log_first_time};
+use super::mvcc::versions;
 use super::outliving::Suspicion;
+use super::participant::Participant;
 use super::pedigrees::deletion_of_pedigrees;
+use super::replicas::Replicas;
 use super::server::Server;
 use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
+use crate::types::transitions::Transition;
 use crate::types::{Bug, Coverage, Direction, KeyRange, Timestamp};
-use crate::wire::{Assignment, Epoch, Holding, IntentName, View};
+use crate::wire::{Assignment, CommitNote, Epoch, Holding, Intent, IntentName, Outcomes, View, Write};
 
 impl Replica {
     /// Whether a recovery has to reckon with it. Anything less is lost without harm.
@@ -27,6 +31,32 @@ impl Replica {
                 let seat = self.view.member(io.me.peer.id).and_then(|seat| seat.thin.as_ref());
                 Coverage::Thin { base: seat.map_or(cursor, |thin| thin.base), cursor }
             }
+        }
+    }
+}
+
+impl Participant {
+    /// Names the keys whose writes are lost with an intent from before a recovery. Any that some signer had applied are here by now.
+    pub(super) fn log_if_orphan(&self, io: &mut Io, replicas: &Replicas, intent: &Intent) {
+        let Intent { id, part, .. } = intent;
+        if !intent.expired
+            || replicas.get(&part.scope.start).is_none_or(|it| id.at > it.view.ancestry.given_up_at)
+        {
+            return;
+        }
+        let since_start = |key: &[u8]| self.newest(io, key).filter(|version| version.at > id.at);
+        let is_kept = |Write { key, value, .. }: &Write| match (since_start(key), value) {
+            (Some(version), Some(value)) if version.is_live() => {
+                versions::exact(io.disk.store(), key.clone(), version.at)
+                    .is_some_and(|row| row.value == *value)
+            }
+            (version, value) => value.is_none() && version.is_some_and(|it| !it.is_live()),
+        };
+        let keys = part.keys_of_writes().filter(|key| !part.writes_of(key).last().is_some_and(is_kept));
+        let ranges = part.ranges.iter().map(|it| &it.range.start).filter(|key| since_start(key).is_none());
+        let keys = Vec::from_iter(keys.chain(ranges).cloned());
+        if !keys.is_empty() {
+            io.log(Transition::OrphanDropped { txn: id.name(&intent.anchor), keys });
         }
     }
 }
@@ -82,6 +112,14 @@ impl Server {
             .collect()
     }
 
+    pub fn outcomes(&self) -> Outcomes {
+        let retained = self.manager.retained().filter_map(|it| CommitNote::of(it.id, &it.decision));
+        Outcomes {
+            committed: self.participant.commit_notes.iter().cloned().chain(retained).collect(),
+            accepted: self.manager.proposals().collect(),
+        }
+    }
+
     /// At or above every timestamp that this disk has served, and the start of every transaction that it knows.
     pub fn latest_timestamp(&self, io: &mut Io) -> Timestamp {
         let intents = self.participant.intents.iter().map(|intent| intent.id.at);
@@ -97,6 +135,12 @@ impl Server {
     /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
     pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment]) {
         log_first_time(io);
+        // The notes stay for a repeat, which may have to do without the signers that knew.
+        for (view, note) in assignments.iter().flat_map(|it| it.commits.iter().map(|note| (&it.view, note))) {
+            let decision = note.decision().expect("a plan has whole decisions");
+            self.participant.commit_notes.add(io, note.clone());
+            self.participant.apply_decision(io, &mut self.replicas, note.id, &view.range, &decision);
+        }
         io.disk.write(Vec::from_iter(
             self.replicas.iter().map(Replica::deletion).chain([deletion_of_pedigrees()]),
         ));
@@ -118,7 +162,7 @@ impl Server {
         );
     }
 
-    fn take_seat(&mut self, io: &mut Io, Assignment { view, unconfirmed }: &Assignment) -> Replica {
+    fn take_seat(&mut self, io: &mut Io, Assignment { view, unconfirmed, .. }: &Assignment) -> Replica {
         let me = io.me.peer.id;
         let mut view = view.clone();
         if io.planted(Bug::DecideOrphans) {

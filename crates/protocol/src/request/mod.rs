@@ -14,6 +14,7 @@ mod counting;
 mod digesting;
 mod draft;
 mod evaluate;
+mod given_up;
 mod packed_values;
 mod permit;
 #[cfg(test)]
@@ -32,5 +33,6 @@ pub(crate) use client_request::ClientRequest;
 pub(crate) use combining::{Combiner, SeenTickets};
 pub(crate) use compaction::Compaction;
 pub(crate) use digesting::Digesting;
+pub(crate) use given_up::GivenUpQuery;
 pub(crate) use presplitting::Presplitting;
 pub(crate) use shared_page::SharedPage;

@@ -2,13 +2,20 @@
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use super::locking::Bystanders;
+use super::stragglers::{Lockers, Stragglers};
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
-use crate::types::{Bug, Key, KeyRange, Peer};
-use crate::wire::{Decision, Prepare, Reply, Request, Retained, Row, TxnId, View, Write};
+use crate::types::{Bug, Key, KeyRange, Peer, encoded_size};
+use crate::wire::{CommitNote, Decision, Prepare, Reply, Request, Retained, Row, TxnId, View, Write};
+
+/// So many parts get the whole decision in their notes, or as many as fit into the bytes. To send it to all would grow with the square
+/// of a wide transaction's size.
+const WHOLE_NOTES: usize = 4;
+const WHOLE_NOTES_BYTES: usize = 64 << 10;
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
@@ -19,17 +26,37 @@ pub(crate) struct Unconfirmed {
     prepare: Option<(Arc<Prepare>, Arc<View>)>,
     /// Those of that view, until they have been sent the writes.
     bystanders: Bystanders,
+    note: Option<Arc<CommitNote>>,
+    lockers: Lockers,
     call: Option<Call>,
 }
 
 impl Unconfirmed {
     pub(super) fn without_writes(scope: &KeyRange) -> Self {
-        Self { scope: scope.clone(), prepare: None, bystanders: Bystanders::new(), call: None }
+        let (prepare, bystanders, note, lockers, call) = Default::default();
+        Self { scope: scope.clone(), prepare, bystanders, note, lockers, call }
     }
 
     pub(super) fn prepared_in(prepare: &Arc<Prepare>, view: &Arc<View>, bystanders: Bystanders) -> Self {
-        let scope = prepare.part.scope.clone();
-        Self { scope, prepare: Some((prepare.clone(), view.clone())), bystanders, call: None }
+        let locked = Some((prepare.clone(), view.clone()));
+        Self { prepare: locked, bystanders, ..Self::without_writes(&prepare.part.scope) }
+    }
+
+    fn may_write(&self) -> bool {
+        self.prepare.as_ref().is_none_or(|(prepare, _)| prepare.part.changed_key().is_some())
+    }
+
+    /// A member that was silent before the transaction began is left out, or one that is down would make every note stay.
+    fn lockers_in(&self, cx: &mut Context, view: &View, id: TxnId) -> Lockers {
+        let mut lockers = Lockers::from_iter(view.peers().map(|peer| peer.id));
+        if let Some((_, locked)) = &self.prepare {
+            let (now, detector) = (cx.io.now, &cx.peers.detector);
+            let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(id.at.0));
+            let lately = age + cx.io.tuning.commit_timeout;
+            lockers.retain(|node| locked.id() != view.id() || !self.bystanders.contains(node));
+            lockers.retain(|node| !detector.is_doubtful(*node) || detector.heard_within(now, *node, lately));
+        }
+        lockers
     }
 
     /// Sends the decision to the members of `tile`. Bystanders get the new versions instead. They have no lock to
@@ -45,10 +72,16 @@ impl Unconfirmed {
             let rows: Arc<[Row]> = decision.rows(prepare.part.writes_within(range)).collect();
             if !rows.is_empty() {
                 let bystanders = view.peers().filter(|&peer| is_bystander(peer));
-                Call::tell(&mut cx.io, view, &range.start, bystanders, Request::ApplyVersions(rows));
+                Call::tell(
+                    &mut cx.io,
+                    view,
+                    &range.start,
+                    bystanders,
+                    Request::ApplyVersions(rows, self.note.clone()),
+                );
             }
         }
-        let request = decide(id, range, decision, None);
+        let request = decide(id, range, decision, None, self.note.clone());
         let targets = view.peers().map(|peer| (peer, request.clone()));
         Call::with_reserves(cx, view, &range.start, targets, is_bystander)
             .with_timeout(2 * cx.io.tuning.commit_timeout)
@@ -69,11 +102,27 @@ pub(crate) struct Announcement {
     parts: Vec<Unconfirmed>,
     /// Whether some part was confirmed by other nodes than those that locked it.
     pub(super) straddled: bool,
+    stragglers: Stragglers,
 }
 
 impl Announcement {
-    pub(super) fn new(id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
-        Self { id, decision, parts, straddled: false }
+    pub(super) fn new(id: TxnId, decision: Decision, mut parts: Vec<Unconfirmed>) -> Self {
+        // Only the coordinator knows for sure that there is no other part.
+        let is_alone = parts.iter().filter(|it| it.may_write()).count() < 2
+            && parts.iter().all(|it| it.prepare.is_some());
+        if !is_alone && let Some(whole) = CommitNote::of(id, &decision) {
+            let stride = parts.len().div_ceil(WHOLE_NOTES.max(WHOLE_NOTES_BYTES / encoded_size(&whole)));
+            let bare = || Arc::new(CommitNote { id, at: whole.at, key_metas: None });
+            for (index, part) in parts.iter_mut().enumerate() {
+                part.note = Some(if index % stride == 0 { whole.clone() } else { bare() });
+            }
+        }
+        Self { id, decision, parts, straddled: false, stragglers: Stragglers::default() }
+    }
+
+    /// It has none to wait for if some segment has yet to confirm, since the notes must then stay.
+    pub(super) fn take_stragglers(&mut self) -> Stragglers {
+        if self.parts.is_empty() { std::mem::take(&mut self.stragglers) } else { Stragglers::default() }
     }
 
     pub fn of_retained(commit: &Retained) -> Self {
@@ -100,7 +149,7 @@ impl Announcement {
 
     /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        let Self { id, decision, parts, straddled } = self;
+        let Self { id, decision, parts, straddled, stragglers } = self;
         let mut index = 0;
         while let Some(part) = parts.get_mut(index) {
             let Some(call) = &mut part.call else {
@@ -114,6 +163,8 @@ impl Announcement {
                     if *decision != Decision::Abort {
                         let prepare = whole.prepare.clone();
                         parts.push(Unconfirmed {
+                            note: whole.note.clone(),
+                            lockers: whole.lockers_in(cx, &tile.view, *id),
                             scope: tile.range,
                             prepare,
                             bystanders: Bystanders::new(),
@@ -134,17 +185,23 @@ impl Announcement {
                 prepare.part.ranges.is_empty() && !call.view().may_be_rival_of(locked)
             }) {
                 Some((prepare, _)) => call.ask_again(cx, is_missing, || {
-                    decide(*id, &part.scope, decision, Some(prepare.part.writes_within(&part.scope).to_vec()))
+                    let writes = prepare.part.writes_within(&part.scope).to_vec();
+                    decide(*id, &part.scope, decision, Some(writes), part.note.clone())
                 }),
                 None => call.ask_later(is_missing),
             }
             let presumed = if cx.io.planted(Bug::BystandersConfirm) { call.reserves().count() } else { 0 };
             if call.answers().count() + presumed >= call.view().majority() {
-                *straddled |= parts.swap_remove(index).was_handed_off();
+                let part = parts.swap_remove(index);
+                *straddled |= part.was_handed_off();
+                if let Some(call) = part.call.filter(|_| part.note.is_some()) {
+                    stragglers.add(call, part.lockers);
+                }
             } else {
                 index += 1;
             }
         }
+        stragglers.poll(cx);
         if parts.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
 }
@@ -154,8 +211,9 @@ pub(super) fn decide(
     scope: &KeyRange,
     decision: &Decision,
     writes: Option<Vec<Write>>,
+    note: Option<Arc<CommitNote>>,
 ) -> Request {
-    Request::Decide { id, scope: scope.clone(), decision: Arc::new(decision.within(scope)), writes }
+    Request::Decide { id, scope: scope.clone(), decision: Arc::new(decision.within(scope)), writes, note }
 }
 
 #[cfg(test)]
@@ -215,7 +273,7 @@ mod tests {
         let decision = Decision::Commit { at: Timestamp(1), key_metas: Vec::new() };
         part.announce(&mut cx, &Tile { range: KeyRange::ALL, view: view_of(line) }, prepare.id, &decision);
         std::iter::from_fn(|| cx.io.outbox.next_loopback())
-            .any(|message| matches!(message, Message::Request { request: Request::ApplyVersions(_), .. }))
+            .any(|message| matches!(message, Message::Request { request: Request::ApplyVersions(..), .. }))
     }
 
     /// A cache that has overflowed may be filled again with the rival.

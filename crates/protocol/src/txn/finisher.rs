@@ -8,18 +8,24 @@ use std::task::{Poll, ready};
 use super::announcement::{Announcement, Unconfirmed, decide};
 use super::read_locks::ReadLocks;
 use super::recovery::{Recovered, TxnRecovery};
+use super::stragglers::Stragglers;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
-use crate::types::transitions::{RecoveryCause, Transition, TxnName, TxnOutcome};
-use crate::types::{Bug, Event, Instant, Key, KeyRange};
-use crate::wire::{Decision, Message, Request, Retained, TxnId};
+use crate::types::transitions::{RecoveryCause, Transition, TxnOutcome};
+use crate::types::{Bug, Event, Instant, Key};
+use crate::wire::{CommitNote, Decision, Message, Request, Retained, TxnId};
+
+/// In commit timeouts. That allows for one repeat of the announcement.
+const WAIT_FOR_STRAGGLERS: u32 = 3;
 
 #[derive(Debug)]
 enum Stage {
     Deciding(Box<TxnRecovery>, RecoveryCause),
     Announcing(Announcement, Retention),
-    Closing(Decision),
+    Closing(Decision, Stragglers),
+    /// After that instant, the commit's notes are left where they are.
+    DroppingNotes(Stragglers, Instant),
     /// Until then at most, it keeps the watchdog from recovering the parts that are still in this node's commit queue.
     Applying(Instant),
 }
@@ -91,9 +97,6 @@ impl Finisher {
                     }
                     let recovered = ready!(recovery.advance(cx));
                     log_recovery(&mut cx.io, id, &self.anchor, &recovered, *cause);
-                    if matches!(recovered, Recovered::Forgotten) && recovery.is_orphan {
-                        log_orphan(&mut cx.io, server, id, &self.anchor);
-                    }
                     let Some((decision, parts)) = apply(&mut cx.io, server, id, recovered) else {
                         return Poll::Ready(());
                     };
@@ -104,9 +107,9 @@ impl Finisher {
                         ready!(retention.advance(cx, &self.anchor, announcement));
                     }
                     cx.io.events.add(Event::CommitStraddledHandoff, announcement.straddled.into());
-                    Stage::Closing(announcement.decision.clone())
+                    Stage::Closing(announcement.decision.clone(), announcement.take_stragglers())
                 }
-                Stage::Closing(decision) => {
+                Stage::Closing(decision, stragglers) => {
                     for manager in ready!(cx.view_of(&self.anchor)).peers() {
                         cx.io.send_unhurried(
                             manager,
@@ -116,6 +119,13 @@ impl Finisher {
                                 decision: decision.clone(),
                             },
                         );
+                    }
+                    let until = cx.io.now + cx.io.tuning.commit_timeout * WAIT_FOR_STRAGGLERS;
+                    Stage::DroppingNotes(std::mem::take(stragglers), until)
+                }
+                Stage::DroppingNotes(stragglers, until) => {
+                    if stragglers.drop_notes(cx, id).is_pending() {
+                        ready!(cx.io.sleep_until(*until));
                     }
                     if !self.is_recovery {
                         return Poll::Ready(());
@@ -160,7 +170,7 @@ impl Retention {
                     Ok(()) => {
                         cx.io.count(Event::CommitRetained);
                         let Retained { id, unconfirmed, .. } = announcement.to_retain(anchor);
-                        cx.io.log(Transition::CommitRetained { txn: name_of(id, anchor), unconfirmed });
+                        cx.io.log(Transition::CommitRetained { txn: id.name(anchor), unconfirmed });
                         return Poll::Ready(());
                     }
                     Err(_) => Self::NotBefore(cx.io.now),
@@ -199,6 +209,7 @@ fn apply(
     let is_large = held().map(|part| part.writes.len()).sum::<usize>() > io.tuning.page_rows;
     let with_views = || held().map(|part| Some((&part.scope, &server.replicas.get(&part.scope.start)?.view)));
     if is_large && let Some(scopes) = with_views().collect::<Option<Vec<_>>>() {
+        let note = CommitNote::of(id, &decision);
         // As requests, the parts wait for their turns in the commit queue.
         for (scope, view) in scopes {
             Call::tell(
@@ -206,11 +217,11 @@ fn apply(
                 view,
                 &scope.start,
                 std::iter::once(io.me.peer),
-                decide(id, scope, &decision, None),
+                decide(id, scope, &decision, None, note.clone()),
             );
         }
     } else {
-        server.participant.apply_decision(io, &mut server.replicas, id, &KeyRange::ALL, &decision);
+        server.participant.apply_and_note(io, &mut server.replicas, id, &decision);
     }
     Some((decision, parts))
 }
@@ -222,26 +233,12 @@ pub(super) fn log_recovery(
     recovered: &Recovered,
     cause: RecoveryCause,
 ) {
-    let txn = name_of(id, anchor);
+    let txn = id.name(anchor);
     let outcome = outcome_of(recovered);
     io.log(match recovered {
         Recovered::Closed(_) => Transition::OutcomeLearned { txn, outcome, cause },
         _ => Transition::CommitRecovered { txn, outcome, cause },
     });
-}
-
-fn log_orphan(io: &mut Io, server: &Server, id: TxnId, anchor: &Key) {
-    let writes = server.participant.intents.of(id).flat_map(|intent| &intent.part.writes);
-    let mut keys = Vec::from_iter(writes.map(|write| write.key.clone()));
-    let ranges = server.participant.intents.of(id).flat_map(|intent| &intent.part.ranges);
-    keys.extend(ranges.map(|write| write.range.start.clone()));
-    if !keys.is_empty() {
-        io.log(Transition::OrphanDropped { txn: name_of(id, anchor), keys });
-    }
-}
-
-fn name_of(id: TxnId, anchor: &Key) -> TxnName {
-    TxnName { id: format!("{id:?}"), anchor: anchor.clone() }
 }
 
 fn outcome_of(recovered: &Recovered) -> TxnOutcome {

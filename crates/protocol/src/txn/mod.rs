@@ -18,6 +18,7 @@ mod recovery;
 mod residue;
 mod roots;
 mod sequencing;
+mod stragglers;
 mod succession;
 mod tiles;
 mod upload;

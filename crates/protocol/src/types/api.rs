@@ -134,6 +134,12 @@ impl From<Operation> for Transaction {
     }
 }
 
+impl Answer {
+    pub fn empty_at(timestamp: Timestamp) -> Self {
+        Self { timestamp, outcome: Outcome { conditions_held: true, effects: Vec::new() } }
+    }
+}
+
 /// What a node does for leases of its own accord. There is only so much of it, and it is never shed.
 #[derive(Clone, Debug)]
 pub enum Upkeep {
@@ -146,6 +152,8 @@ pub enum Upkeep {
     /// Asks such a majority for the reports of the last [`BACKLOG_REMEMBERED`]. The answer has one page, whose entries have a
     /// lease as their `lease` and rights as their `value`. They were `modified` as long before the answer as they were reported.
     AskBacklog(Vec<LeaseId>),
+    /// The answer's timestamp says when a recovery last gave up writes in this range, and is zero if none has.
+    AskGivenUp(KeyRange),
 }
 
 /// Holds if `field relation operand` is true of every key in the range. If the range has no key,

@@ -23,7 +23,9 @@ pub const QUIET_RANGES: &[u8] = b"\0\0quiet/";
 /// The revision of the latest backup of all keys, and the one up to which an operator has released the holds.
 pub const BACKED_UP: &[u8] = b"\0\0backed-up";
 pub const RELEASED: &[u8] = b"\0\0released";
-pub(crate) const ATTACHMENTS: &[u8] = b"\0\0attached/";
+/// How far the search for leased keys has got that follows a recovery.
+pub const REATTACHED: &[u8] = b"\0\0reattached";
+pub const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";
 pub(crate) const RESIDUES: &[u8] = b"\0\0residue/";

@@ -3,6 +3,8 @@
 //! Old disks can give one view two successors, and nothing need show it at the time. So every view
 //! has a digest, and names its nearest ancestors by theirs. Its members keep the names of the others in a pedigree.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
@@ -65,6 +67,7 @@ enum ObsoleteCause {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedAncestry", into = "EncodedAncestry")]
 pub(crate) struct Ancestry {
     pub line: Line,
     /// The nearest first.
@@ -74,11 +77,55 @@ pub(crate) struct Ancestry {
     /// The two views that the last merge has ended, however long ago that was.
     halves: Option<[ViewId; 2]>,
     obsolete: Vec<Obsolete>,
-    /// When an operator last gave up writes to these keys. Clients may have read those, so the history begins here.
+    /// When an operator last gave up writes to these keys. Clients may have read those, so the history has a gap up to here.
     pub given_up_at: Timestamp,
+    gap_start: Timestamp,
+}
+
+/// The gap's start lies in the upper half of the last number, since the disk formats up to 11 have only its end there.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Ancestry")]
+struct EncodedAncestry {
+    line: Line,
+    ancestors: Vec<Ancestor>,
+    since_merge: u8,
+    halves: Option<[ViewId; 2]>,
+    obsolete: Vec<Obsolete>,
+    gap: u128,
+}
+
+impl From<Ancestry> for EncodedAncestry {
+    fn from(
+        Ancestry { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start }: Ancestry,
+    ) -> Self {
+        let gap = u128::from(gap_start.0) << u64::BITS | u128::from(given_up_at.0);
+        Self { line, ancestors, since_merge, halves, obsolete, gap }
+    }
+}
+
+impl From<EncodedAncestry> for Ancestry {
+    fn from(
+        EncodedAncestry { line, ancestors, since_merge, halves, obsolete, gap }: EncodedAncestry,
+    ) -> Self {
+        let (gap_start, given_up_at) = (Timestamp((gap >> u64::BITS) as u64), Timestamp(gap as u64));
+        Self { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start }
+    }
 }
 
 impl Ancestry {
+    /// The revisions that clients may have read with writes that were then given up.
+    pub fn gap(&self) -> Range<Timestamp> {
+        self.gap_start..self.given_up_at
+    }
+
+    pub fn widen_gap(&mut self, other: Range<Timestamp>) {
+        if !other.is_empty() {
+            self.gap_start =
+                if self.gap().is_empty() { other.start } else { self.gap_start.min(other.start) };
+            self.given_up_at = self.given_up_at.max(other.end);
+        }
+    }
+
     /// Turns the ancestry that was copied from `parent` into that of its successor.
     pub fn descend(&mut self, parent: Ancestor) {
         self.obsolete.clear();
@@ -96,7 +143,7 @@ impl Ancestry {
             self.ancestors.extend(next);
         }
         self.since_merge = 0;
-        self.given_up_at = self.given_up_at.max(other.given_up_at);
+        self.widen_gap(other.gap());
     }
 
     pub fn ancestors(&self) -> &[Ancestor] {

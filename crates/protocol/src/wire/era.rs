@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::epoch::Epoch;
 use super::pedigree::Pedigree;
-use super::txn::TxnId;
+use super::txn::{Proposal, TxnId};
+use super::txn_state::CommitNote;
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::{
@@ -61,6 +62,8 @@ pub(crate) struct Assignment {
     pub view: Arc<View>,
     /// Intents that are anchored here and lie in ranges which have lost writes. Those who confirmed them may be gone.
     pub unconfirmed: Vec<IntentName>,
+    /// What some signer knows to have committed, and some source has only locked. The sources apply it as they install the plan.
+    pub commits: Vec<Arc<CommitNote>>,
 }
 
 /// A plan as far as it concerns one node: the assignments whose views mention it. The arbiter's has them all.
@@ -168,12 +171,22 @@ pub(crate) struct Inventory {
     /// The newest views that it knows of segments in which it has nothing.
     pub records: Vec<(KeyRange, Epoch)>,
     pub intents: Vec<IntentName>,
+    /// Only if details were asked for.
+    pub outcomes: Outcomes,
     /// The views that it has used as a coordinator, in the ranges whose details were asked for.
     pub cached_views: Vec<Arc<View>>,
     /// From the share with which it began its era.
     pub given_up: Arc<GivenUp>,
     /// The seals that it has signed, if one of them is that of an era which has put it out.
     pub put_out_by: Vec<Era>,
+}
+
+/// What a disk knows of the transactions that may have left intents.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outcomes {
+    pub committed: Vec<Arc<CommitNote>>,
+    /// What its open records have accepted, each with its anchor.
+    pub accepted: Vec<(TxnId, Key, Proposal)>,
 }
 
 /// The runs for which a disk speaks.

@@ -16,7 +16,7 @@ use super::row::Row;
 use super::sequencer::Stamp;
 use super::transfer::{PullCursor, TxnStateCursor};
 use super::txn::{Decision, Prepare, TxnId, UploadId, Votes, Write};
-use super::txn_state::Retained;
+use super::txn_state::{CommitNote, Retained};
 use super::view::View;
 use crate::types::{KeyRange, LeaseId, Read, Timestamp, Value, encoded_size};
 
@@ -99,9 +99,11 @@ pub(crate) enum Request {
         decision: Arc<Decision>,
         /// Sent only to a replica that has said that it lacks them.
         writes: Option<Vec<Write>>,
+        /// Present if other segments may have intents of this commit.
+        note: Option<Arc<CommitNote>>,
     },
     /// Brings committed versions to a member that was not asked to lock them. It gets no answer.
-    ApplyVersions(Arc<[Row]>),
+    ApplyVersions(Arc<[Row]>, Option<Arc<CommitNote>>),
     /// Has the managers remember a commit, however far the transaction GC timestamp rises.
     RetainCommit(Arc<Retained>),
 
@@ -173,7 +175,7 @@ impl Request {
         match self {
             Request::Prepare(prepare) => prepare.part.weight(),
             Request::Decide { writes: Some(writes), .. } => Write::weigh(writes),
-            Request::ApplyVersions(rows) | Request::Repair { rows, .. } => Row::weigh(rows),
+            Request::ApplyVersions(rows, _) | Request::Repair { rows, .. } => Row::weigh(rows),
             Request::Read { query, .. } => query.slices.iter().map(|slice| 2 * slice.range.start.len()).sum(),
             _ => 0,
         }

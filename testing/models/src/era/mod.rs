@@ -10,6 +10,7 @@
 //! - [`orphan`]: a transaction that was under way has one outcome in a segment, in every later era.
 
 pub mod arbiter;
+pub mod known_commits;
 pub mod leftovers;
 pub mod orphan;
 pub mod plan;

@@ -13,6 +13,7 @@ use torc_checker::{
     Answer, Entry, Notice, Operation, Outcome, Page, Read, Request, Response, Revision, Span, Step, Watch,
 };
 use torc_protocol::era::Era;
+use torc_protocol::time::Timestamp;
 
 use super::eras::Eras;
 use super::translate;
@@ -113,9 +114,9 @@ impl<'a> Histories<'a> {
     /// The line that owns a revision of `span` which `era` has served.
     fn line_with(&self, era: Era, span: &Span, revision: Revision) -> Result<Era, &'static str> {
         let mut given_up = self.eras.plan_of(era).into_iter().flat_map(|plan| &plan.given_up);
-        if given_up
-            .any(|(range, at)| revision < at.0.cast_signed() && range.overlaps(&translate::range(span)))
-        {
+        if given_up.any(|(range, gap)| {
+            gap.contains(&Timestamp(revision.cast_unsigned())) && range.overlaps(&translate::range(span))
+        }) {
             return Err("a range has served the history that it gave up");
         }
         let mut line = self.eras.line_of(era);
@@ -216,7 +217,6 @@ fn read_at(revision: Revision, key: &str, entry: Option<&Entry>) -> Operation {
 mod tests {
     use torc_protocol::era::IssuedPlan;
     use torc_protocol::keys::KeyRange;
-    use torc_protocol::time::Timestamp;
 
     use super::*;
     use crate::script::{get, put};
@@ -238,7 +238,7 @@ mod tests {
     /// The key is written at the revisions 1 and 2. A recovery gives up the keys from `a` to `m`, and a read then finds `version`.
     fn judge(key: &str, at: Option<Revision>, version: Option<i64>, is_dropped: bool) -> Result<(), String> {
         let (mut eras, lossy, leap) = (Eras::default(), KeyRange::new("a", "m"), Timestamp(LEAP as u64));
-        let given_up = vec![(lossy.clone(), leap)];
+        let given_up = vec![(lossy.clone(), Timestamp::ZERO..leap)];
         eras.add(&IssuedPlan {
             era: NEXT,
             base: Era::FIRST,

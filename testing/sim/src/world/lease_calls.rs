@@ -148,7 +148,7 @@ fn failure(error: Error) -> Reply {
         | Error::Refused(Refusal::Overflow | Refusal::AppendTooLong | Refusal::NumberTaken) => {
             panic!("no request gives cause for this: {error}")
         }
-        Error::Refused(_) => Reply::Refused,
+        Error::Refused(_) | Error::ReceiptsLost => Reply::Refused,
     }
 }
 

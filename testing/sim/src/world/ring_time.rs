@@ -4,6 +4,7 @@
 //! logged ceiling for the clock of an earlier run. So can a recovery that gives writes up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Revision, Span, Step};
@@ -34,8 +35,8 @@ pub(super) struct RingTime {
     pub held: Option<Revision>,
     /// The highest revision at which a client has asked for a compaction.
     compacted: Revision,
-    /// The segments whose history a plan has ended, and where.
-    given_up: Vec<(KeyRange, Timestamp)>,
+    /// The gaps that plans have made in the histories of segments.
+    given_up: Vec<(KeyRange, Range<Timestamp>)>,
 }
 
 impl RingTime {
@@ -88,24 +89,26 @@ impl RingTime {
                 self.origin = at - now;
             }
         }
-        let ends_history = |lossy: &KeyRange| plan.given_up.iter().any(|(range, _)| range == lossy);
+        let ends_history = |lossy: &KeyRange| {
+            plan.given_up.iter().any(|(range, gap)| range == lossy && gap.start == Timestamp::ZERO)
+        };
         assert!(
             plan.lossy.iter().map(|(range, _)| range).all(ends_history),
             "a lossy range keeps its history"
         );
-        plan.given_up.iter().for_each(|&(_, at)| self.check_clock(now, at));
+        plan.given_up.iter().for_each(|(_, gap)| self.check_clock(now, gap.end));
         self.given_up.extend(plan.given_up.iter().cloned());
     }
 
     pub fn note_lost_history(&mut self, now: Duration) {
-        self.given_up.push((KeyRange::ALL, self.origin + now + self.explained_lead()));
+        self.given_up.push((KeyRange::ALL, Timestamp::ZERO..self.origin + now + self.explained_lead()));
     }
 
     /// For a call that was refused as compacted.
     pub fn check_compacted(&self, now: Duration, history: Duration, operation: &Operation) {
         let revisions = revisions_read(operation);
         let must_be_kept = |&(span, revision): &(&Span, Revision)| match self.held {
-            _ if self.is_given_up(span, Timestamp(revision.cast_unsigned())) => false,
+            _ if self.gaps_in(span).any(|gap| gap.contains(&Timestamp(revision.cast_unsigned()))) => false,
             Some(held) if held <= revision && self.hold_is_in_force(now) => true,
             _ => revision >= self.compacted && self.is_younger_than(now, revision, history),
         };
@@ -119,13 +122,13 @@ impl RingTime {
         let next_leap = self.leaps.iter().find(|&&(_, reached)| after <= reached);
         let latest_time = next_leap.map_or(self.origin, |&(origin, _)| origin) + now + self.explained_lead();
         assert!(
-            after < latest_time - history || self.is_given_up(span, after),
+            after < latest_time - history || self.gaps_in(span).any(|gap| after < gap.end),
             "a watch after {after:?} was compacted too early"
         );
     }
 
-    fn is_given_up(&self, span: &Span, time: Timestamp) -> bool {
-        self.given_up.iter().any(|(range, at)| time < *at && range.overlaps(&translate::range(span)))
+    fn gaps_in(&self, span: &Span) -> impl Iterator<Item = &Range<Timestamp>> {
+        self.given_up.iter().filter(|(range, _)| range.overlaps(&translate::range(span))).map(|(_, gap)| gap)
     }
 
     pub fn hold_is_in_force(&self, now: Duration) -> bool {
@@ -159,7 +162,7 @@ mod tests {
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn plan(lossy: &[KeyRange], leap: Option<Timestamp>, given_up_at: Timestamp) -> IssuedPlan {
-        let given_up = vec![(KeyRange::new("a", "m"), given_up_at)];
+        let given_up = vec![(KeyRange::new("a", "m"), Timestamp::ZERO..given_up_at)];
         IssuedPlan {
             era: Default::default(),
             base: Default::default(),

@@ -1,5 +1,9 @@
 //! A commit writes two segments, and an operator gives up the majority of the one with its record.
 
+mod lost_lease_rows;
+
+mod known_outcomes;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -541,6 +545,8 @@ fn confirmed_by_the_lost(seed: u64, asks_in_time: bool, bug: Option<Bug>) -> Opt
     let mut dispute = Dispute::cast(seed, bug)?;
     let (holder, bystander, unaware) = (dispute.healthy[0], dispute.healthy[1], dispute.lost[0]);
     let asks = |packet: &Envelope| packet.carries(RequestKind::PromiseVotes);
+    // With its notes, the plan itself would finish the commit.
+    dispute.ring.retune(|tuning| tuning.commit_note_bytes = 0);
     dispute.commit_at("a", move |it| {
         let is_kept_from = match it.to {
             to if to == bystander => it.carries(RequestKind::Prepare),
@@ -549,9 +555,12 @@ fn confirmed_by_the_lost(seed: u64, asks_in_time: bool, bug: Option<Bug>) -> Opt
         };
         dropped_if(is_always_lost(it) || asks(it) || is_kept_from)
     });
-    let Dispute { ring, lost, survivors, healthy, .. } = &mut dispute;
+    let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
     let is_closed = |ring: &Scenario| !survivors.iter().chain(&lost[1..]).any(|&it| has_record(ring, it));
     assert!(ring.step_until(PROMISE, is_closed) && has_lock(ring, holder));
+    // It would repeat its announcement.
+    ring.kill(*coordinator);
+    ring.start(*coordinator);
     healthy.drain(1..).for_each(|node| ring.destroy(node));
     healthy.push(survivors[0]);
     let operator = Operator { patience: SECOND, ..LOSING_RECENT_WRITES };

@@ -82,7 +82,7 @@ impl Participant {
         caller: Caller,
         query: &CountQuery,
     ) {
-        if query.at < replica.oldest_readable() {
+        if !replica.is_readable_at(query.at) {
             return io.reply(caller, Reply::HistoryCollected);
         }
         let lags = Some(replica.watermarks.resolved_ts) < query.resolved_ts

@@ -12,7 +12,7 @@ use super::parked::{ParkedRead, PendingReply};
 use crate::io::Io;
 use crate::replica::participant::Participant;
 use crate::replica::replicas::Replicas;
-use crate::types::{Bug, Event, KeyRange, Sender, Timestamp};
+use crate::types::{Bug, Event, Sender, Timestamp};
 use crate::wire::{
     Decision, Intent, Message, ReadMode, RecentStamps, StampQuery, StampReport, StampState, TxnId,
 };
@@ -128,7 +128,7 @@ impl Participant {
     fn apply_early(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId, decision: &Decision) {
         let scopes: Vec<_> = self.intents.of(id).map(|intent| intent.part.scope.clone()).collect();
         if !scopes.is_empty() {
-            self.apply_decision(io, replicas, id, &KeyRange::ALL, decision);
+            self.apply_and_note(io, replicas, id, decision);
             self.stamp_queries.note_applied(id, scopes);
         }
     }

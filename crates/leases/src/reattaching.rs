@@ -1,0 +1,193 @@
+//! After a recovery that has given up writes, goes through all keys and gives each leased one its rows back.
+//!
+//! A key and its lease's rows lie in different segments, so either can outlast the other. But a key's version names its lease. Until the
+//! search is done, no lease ends whose list of keys may be short, and none is said to be gone whose row may have been lost.
+
+use std::time::Duration;
+
+use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction, Upkeep};
+use torc_protocol::keys::{Key, KeyRange, Value, prefix_range, successor};
+use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED};
+use torc_protocol::time::Timestamp;
+
+use crate::call::Call;
+use crate::ending::all_of;
+use crate::host::Host;
+use crate::rows::{Lease, Renewal, decode, delete, encode, is_attached, is_unchanged};
+
+/// A lost lease's time to live is unknown, and too short a guess would end it early.
+const REVIVED_TTL: Duration = Duration::from_secs(24 * 3600);
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replica that sees another make progress leaves the work to that for so long.
+const STAND_BY: Duration = Duration::from_secs(5);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const PAGES_PER_STEP: usize = 16;
+const KEYS_PER_COMMIT: usize = 16;
+
+/// The row `REATTACHED`.
+#[derive(Default)]
+struct Progress {
+    /// That of the recovery for which the search has begun.
+    given_up_at: Timestamp,
+    /// Absent once it is done.
+    next_key: Option<Key>,
+    written: Timestamp,
+}
+
+impl Progress {
+    fn has_passed(&self, given_up_at: Timestamp) -> bool {
+        self.given_up_at >= given_up_at && self.next_key.is_none()
+    }
+}
+
+/// The replicas of the first renewals do this. Once in a run is enough, since every recovery restarts them.
+pub(crate) async fn reattach_keys(host: &impl Host, renewals: &KeyRange) {
+    if !renewals.contains(&Renewal::key_after_end(LeaseId::NONE)) {
+        return;
+    }
+    while search(host).await.is_err() {
+        host.sleep(BETWEEN_LOOKS).await;
+    }
+}
+
+async fn search(host: &impl Host) -> Result<(), Refusal> {
+    let call = || Call::new(host, STEP_TIMEOUT);
+    let given_up_at = call().given_up_at(KeyRange::ALL).await?;
+    if given_up_at == Timestamp::ZERO {
+        return Ok(());
+    }
+    let mut last_seen = None;
+    loop {
+        let progress = call().progress().await?;
+        if progress.has_passed(given_up_at) {
+            return Ok(());
+        }
+        if last_seen.replace(progress.written).is_some_and(|written| written != progress.written) {
+            host.sleep(STAND_BY).await;
+            continue;
+        }
+        let start = progress.next_key.filter(|_| progress.given_up_at >= given_up_at);
+        let next_key = search_from(host, start.unwrap_or(CLIENT_KEYS.start), given_up_at).await?;
+        let key = Key::from_static(REATTACHED);
+        let conditions = vec![is_unchanged(&key, progress.written)];
+        let then = vec![Operation::Put { key, value: encode(&(given_up_at, next_key)) }];
+        let answer = call().execute(Transaction { conditions, then, otherwise: Vec::new() }).await?;
+        if answer.outcome.conditions_held {
+            last_seen = Some(answer.timestamp);
+        }
+    }
+}
+
+/// Gives the key at which to go on.
+async fn search_from(
+    host: &impl Host,
+    mut start: Key,
+    given_up_at: Timestamp,
+) -> Result<Option<Key>, Refusal> {
+    let call = || Call::new(host, STEP_TIMEOUT);
+    for _ in 0..PAGES_PER_STEP {
+        let (range, limit) = (KeyRange { start, ..CLIENT_KEYS }, Some(host.settings().rows_per_page));
+        let (page, _) = call().read(Read { limit, detail: Detail::Keys, ..Read::of(range) }).await?;
+        // A put that keeps a key's lease does not write its attachment again.
+        let leased = page.entries.iter().filter(|it| it.lease != LeaseId::NONE && it.created < given_up_at);
+        for entries in Vec::from_iter(leased).chunks(KEYS_PER_COMMIT) {
+            call().reattach(entries).await?;
+        }
+        match page.entries.last() {
+            Some(last) if page.more => start = successor(&last.key),
+            _ => return Ok(None),
+        }
+    }
+    Ok(Some(start))
+}
+
+fn if_absent(row: &Key, then: Vec<Operation>, otherwise: Vec<Operation>) -> Operation {
+    Operation::Nested(Transaction { conditions: vec![is_unchanged(row, Timestamp::ZERO)], then, otherwise })
+}
+
+impl<H: Host> Call<'_, H> {
+    pub(crate) async fn given_up_at(&self, range: KeyRange) -> Result<Timestamp, Refusal> {
+        Ok(self.host.upkeep(Upkeep::AskGivenUp(range), self.time_left()).await?.timestamp)
+    }
+
+    /// Returns once every key of the lease is in its list.
+    pub(crate) async fn await_whole_list(&self, id: LeaseId) -> Result<(), Refusal> {
+        let given_up_at = self.given_up_at(id.attachments()).await?;
+        if given_up_at > Timestamp::ZERO
+            && self.get(&id.key()).await?.0.is_some_and(|it| it.modified < given_up_at)
+        {
+            self.await_search(given_up_at).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for all leases.
+    pub(crate) async fn await_whole_lists(&self) -> Result<(), Refusal> {
+        self.await_search(self.given_up_at(prefix_range(ATTACHMENTS)).await?).await
+    }
+
+    /// For a lease that has been found without a row. It fails if the search has granted that again.
+    pub(crate) async fn rule_out_revival(&self, id: LeaseId) -> Result<(), Refusal> {
+        let given_up_at = self.given_up_at(KeyRange::single(&id.key())).await?;
+        self.await_search(given_up_at).await?;
+        let is_revived = |entry: Entry| Lease::from_entry(&entry).is_revived;
+        if given_up_at > Timestamp::ZERO && self.get(&id.key()).await?.0.is_some_and(is_revived) {
+            return Err(Refusal::Unavailable);
+        }
+        Ok(())
+    }
+
+    async fn await_search(&self, given_up_at: Timestamp) -> Result<(), Refusal> {
+        while given_up_at > Timestamp::ZERO && !self.progress().await?.has_passed(given_up_at) {
+            self.host.sleep(BETWEEN_LOOKS.min(self.time_left())).await;
+        }
+        Ok(())
+    }
+
+    async fn progress(&self) -> Result<Progress, Refusal> {
+        let (Some(entry), _) = self.get(&Key::from_static(REATTACHED)).await? else {
+            return Ok(Progress::default());
+        };
+        let (given_up_at, next_key) = decode(&entry.value);
+        Ok(Progress { given_up_at, next_key, written: entry.modified })
+    }
+
+    async fn reattach(&self, entries: &[&Entry]) -> Result<(), Refusal> {
+        let leases = self.find_recent(&Vec::from_iter(entries.iter().map(|it| it.lease))).await?;
+        let mut mendings = Vec::new();
+        for (&&Entry { ref key, lease: id, modified, .. }, lease) in entries.iter().zip(leases) {
+            let row = id.attachment(key);
+            let attach =
+                if_absent(&row, vec![Operation::Put { key: row.clone(), value: Value::new() }], Vec::new());
+            let mut if_open = vec![attach.clone()];
+            if let Some(lease) = &lease {
+                let renew = Renewal::put(lease.renewal_key(), lease.ttl);
+                let conditions = vec![lease.exists(), is_unchanged(&lease.renewal_key(), Timestamp::ZERO)];
+                if_open.push(Operation::Nested(Transaction {
+                    conditions,
+                    then: vec![renew],
+                    otherwise: Vec::new(),
+                }));
+            }
+            let if_gone = if self.given_up_at(KeyRange::single(&id.key())).await? > modified {
+                if lease.is_none_or(|lease| lease.is_revived) {
+                    self.host.note_revived(id, key);
+                }
+                let renew = Renewal::put(Renewal::key(REVIVED_TTL, id), REVIVED_TTL);
+                vec![Lease::put_revived(id, REVIVED_TTL, &[KeyRange::single(key)]), renew, attach]
+            } else {
+                // The lease has ended, and it is the key's deletion that was lost.
+                vec![delete(key)]
+            };
+            let if_closed = vec![if_absent(&row, vec![delete(key)], Vec::new())];
+            let without_row = if_absent(&Renewal::key_after_end(id), if_gone, if_closed);
+            let then = vec![if_absent(&id.key(), vec![without_row], if_open)];
+            mendings.push(Transaction {
+                conditions: vec![is_attached(key, id)],
+                then,
+                otherwise: Vec::new(),
+            });
+        }
+        self.execute(all_of(mendings)).await.map(drop)
+    }
+}

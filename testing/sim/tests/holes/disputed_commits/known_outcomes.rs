@@ -1,0 +1,113 @@
+//! The survivors have every part of a commit between them, and one of them may know its outcome.
+
+use super::*;
+
+/// Both keys exist, and the survivors are among those that will lock `a`.
+fn before_the_commit(note_bytes: usize) -> (Dispute, impl Fn(&Envelope) -> bool + Clone + use<>) {
+    let mut dispute = Dispute::any();
+    dispute.ring.retune(|tuning| tuning.commit_note_bytes = note_bytes);
+    write_both(&mut dispute.ring, dispute.coordinator);
+    dispute.ring.run_for(PROMISE);
+    let spared = dispute.lost[1..].to_vec();
+    (dispute, move |it: &Envelope| {
+        is_always_lost(it) || it.carries(RequestKind::Prepare) && spared.contains(&it.to)
+    })
+}
+
+impl Dispute {
+    /// The rest are restarted, and the operator comes long after the last record has been collected.
+    fn lose_and_recover(&mut self) {
+        let ring = &mut self.ring;
+        self.lost.iter().chain([&self.coordinator]).for_each(|&node| ring.destroy(node));
+        ring.run_for(6 * PROMISE);
+        for node in ring.running() {
+            ring.kill(node);
+            ring.start(node);
+        }
+        lose(ring, is_always_lost);
+        self.recover();
+    }
+
+    /// How often each key has been written.
+    fn versions(&mut self) -> [i64; 2] {
+        assert!(self.has("a"));
+        ["a", "z"].map(|key| {
+            let deadline = self.ring.now() + PROMISE;
+            let response = self.ring.insist(self.healthy[0], deadline, |_| Request::of([get(key)]));
+            response.expect("the read should succeed").answers[0].entries()[0].version
+        })
+    }
+}
+
+/// The survivors of the lossy range have only the intent.
+fn applied_in_the_healthy_range(anchor: &str, note_bytes: usize) -> [i64; 2] {
+    let (mut dispute, is_lost) = before_the_commit(note_bytes);
+    let survivors = dispute.survivors.clone();
+    let told = Vec::from_iter(dispute.ring.running().into_iter().filter(|it| !survivors.contains(it)));
+    dispute.commit_at(anchor, move |it| dropped_if(is_lost(it) || tells_others(it, &told)));
+    assert!(survivors.iter().all(|&node| has_lock(&dispute.ring, node)));
+    let is_cut = crosses(&survivors);
+    lose(&mut dispute.ring, move |it| is_always_lost(it) || is_cut(it));
+    dispute.ring.run_for(2 * PROMISE);
+    dispute.lose_and_recover();
+    dispute.versions()
+}
+
+/// The healthy range has only the intent.
+fn applied_by_a_survivor(note_bytes: usize) -> [i64; 2] {
+    let (mut dispute, is_lost) = before_the_commit(note_bytes);
+    let told = dispute.survivors[0];
+    dispute.commit_at("a", move |it| dropped_if(is_lost(it) || tells_others(it, &[told])));
+    assert!(dispute.ring.step_until(SECOND, |ring| !has_lock(ring, told)));
+    dispute.lose_and_recover();
+    dispute.versions()
+}
+
+#[test]
+fn a_commit_that_any_signer_has_applied_is_kept_whole() {
+    let note_bytes = Tuning::default().commit_note_bytes;
+    assert_eq!(applied_in_the_healthy_range("a", note_bytes), [2, 2]);
+    assert_eq!(applied_in_the_healthy_range("z", note_bytes), [2, 2]);
+    assert_eq!(applied_by_a_survivor(note_bytes), [2, 2]);
+}
+
+#[test]
+fn without_notes_it_would_be_torn() {
+    assert_eq!(applied_in_the_healthy_range("a", 0), [1, 2]);
+    assert_eq!(applied_in_the_healthy_range("z", 0), [1, 2]);
+    assert_eq!(applied_by_a_survivor(0), [2, 1]);
+}
+
+#[test]
+fn a_commit_that_all_have_confirmed_leaves_no_note() {
+    let Dispute { mut ring, coordinator, .. } = Dispute::any();
+    let has_notes = |ring: &Scenario| {
+        ring.running().into_iter().any(|node| ring.node(node).expect("it runs").count_commit_notes() > 0)
+    };
+    for max_direct_writes in [0, 16] {
+        ring.retune(|tuning| tuning.max_direct_writes = max_direct_writes);
+        write_both(&mut ring, coordinator);
+        assert!(ring.step_until(SECOND, has_notes));
+        assert!(ring.step_until(2 * SECOND, |ring| !has_notes(ring)));
+    }
+}
+
+#[test]
+fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
+    let (mut dispute, is_lost) = before_the_commit(Tuning::default().commit_note_bytes);
+    let via = dispute.healthy[0];
+    let held = version_of_z(&dispute.ring, via).expect("it is written").0.cast_signed();
+    dispute.ring.hold(via, held);
+    dispute.commit_at("a", move |it| dropped_if(is_lost(it) || tells_others(it, &[])));
+    dispute.lose_and_recover();
+    dispute.ring.run_for(PROMISE);
+    assert_eq!(value_of_z(&mut dispute.ring, via).as_deref(), Some("z 0"));
+    for (span, count_only) in
+        [(Span::key("z"), false), (Span::new("y", "zz"), false), (Span::new("y", "zz"), true)]
+    {
+        let past = Read { revision: Some(held), count_only, ..Read::of(span) };
+        let outcome = dispute.ring.call(via, Request::of([Step::Read(past)]), PROMISE);
+        assert!(matches!(outcome, Outcome::Answered(_)), "the held revision is gone");
+    }
+    dispute.ring.judge().unwrap();
+}

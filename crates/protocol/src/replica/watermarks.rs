@@ -8,6 +8,9 @@ use crate::replica::transfer::failed::Failed;
 use crate::types::{Key, Timestamp};
 use crate::wire::{Heartbeat, Merging, TxnId, Watermarks};
 
+/// An idle manager takes a commit for nine seconds, which with a tick is within the ten that are promised.
+const IDLE_LATENESS: f64 = 1.8;
+
 /// What a node has lately heard from the members of one segment, itself included.
 pub(crate) struct GroupStatus<'a> {
     /// From those that are alive and vote.
@@ -68,9 +71,9 @@ impl Server {
         if replica.last_activity_ts > replica.cursor() {
             self.participant.mark(io, now);
         }
-        self.manager.late_ts = whole_buckets(now - io.tuning.max_lateness);
+        self.manager.late_ts = now - io.tuning.max_lateness.mul_f64(IDLE_LATENESS);
         if replica.last_activity_ts > watermarks.txn_gc_ts {
-            self.manager.raise_floor(io, self.manager.late_ts);
+            self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
         }
         let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
         let txn_gc_ts = raise_gc_timestamps(io, replica, history_gc_ts, group.everyone);

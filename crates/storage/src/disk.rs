@@ -26,6 +26,7 @@ use crate::reserve::Measurement;
 use crate::rest::Rests;
 use crate::span::Span;
 use crate::tables::Tables;
+use crate::values::may_point;
 use crate::{lost, recovery};
 
 const AWAIT_ROOM: Duration = Duration::from_millis(500);
@@ -44,6 +45,9 @@ const OLD_FILE_SECONDS: Range<u64> = 60..240;
 const OLD_FILE_DIVISOR: usize = 16;
 /// A checkpoint may rest for this fraction of the time that its file took to fill, so that the next does not catch up with it.
 const RESTS_DIVISOR: u32 = 16;
+/// A checkpoint reads the rows of deleted ranges for their pointers, and syncs wait for it once the next file is full. So a file
+/// ends early when those rows take this fraction of its usual size.
+const DELETED_DIVISOR: usize = 2;
 /// A node that stops waits for it.
 const MOST_RESTS: Duration = Duration::from_secs(3);
 
@@ -76,6 +80,8 @@ pub struct Disk {
     unwritten: Mutex<Unwritten>,
     active: Mutex<ActiveFile>,
     tables: Arc<Tables>,
+    /// What the engine has in the ranges that the active file deletes.
+    deleted_bytes: AtomicU64,
     pub wal_bytes: AtomicU64,
     pub scrubbed_bytes: AtomicU64,
 }
@@ -144,6 +150,7 @@ impl Disk {
             unwritten: Mutex::default(),
             active: active.into(),
             tables,
+            deleted_bytes: 0.into(),
             wal_bytes: 0.into(),
             scrubbed_bytes: 0.into(),
         };
@@ -171,6 +178,19 @@ impl Disk {
 
     pub fn is_purging(&self) -> bool {
         self.tables.is_purging.load(Ordering::Relaxed)
+    }
+
+    /// It reads only the tables' indexes, which are in memory.
+    pub fn note_deleted(&self, table: Table, span: &Span) {
+        if may_point(table) {
+            self.deleted_bytes.fetch_add(self.engine().bytes_in(table, span), Ordering::Relaxed);
+        }
+    }
+
+    /// Deletions never wait for a checkpoint that lacks room.
+    pub fn has_deleted_enough(&self) -> bool {
+        self.deleted_bytes.load(Ordering::Relaxed) >= (self.tables.sizes.wal_file / DELETED_DIVISOR) as u64
+            && !self.tables.backlog.is_stalled()
     }
 
     pub fn has_much_to_free(&self) -> bool {
@@ -267,8 +287,9 @@ impl Disk {
         if may_grow || room.is_stalled {
             return;
         }
+        let ends_for_deletions = self.has_deleted_enough() && !self.tables.backlog.is_running();
         // The file after an empty one would have the same name, and be removed by its checkpoint.
-        if (is_full || wants_checkpoint) && synced.end > synced.file_start {
+        if (is_full || wants_checkpoint || ends_for_deletions) && synced.end > synced.file_start {
             // This holds syncs back, and so the writers, when the engine cannot keep up.
             self.tables.backlog.wait();
             if self.tables.backlog.is_stalled() {
@@ -390,6 +411,7 @@ impl Disk {
         // Replicas take the same writes, and should not all checkpoint at the same moment.
         active.weight = fastrand::usize(..=self.full_size(is_busy) / 4);
         active.old_at = draw_old_age();
+        self.deleted_bytes.store(0, Ordering::Relaxed);
         let rests = Rests(
             (mem::replace(&mut active.began_at, Instant::now()).elapsed() / RESTS_DIVISOR).min(MOST_RESTS),
         );

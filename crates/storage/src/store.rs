@@ -419,6 +419,10 @@ impl Store for DiskStore {
         self.cold_spans.push_back((self.written, Span::new(first, Some(&successor(last)))));
     }
 
+    fn has_deleted_enough(&self) -> bool {
+        self.disk.has_deleted_enough()
+    }
+
     fn is_purging(&self) -> bool {
         self.disk.is_purging()
     }
@@ -607,6 +611,7 @@ fn apply(
             let span = Span::new(&start, end.as_deref());
             if !span.is_empty() {
                 cache.delete_span(&span, at);
+                disk.note_deleted(table, &span);
                 let action = if end.is_some() { Action::DeleteRange } else { Action::DeleteOnward };
                 log(action, &start, &end.unwrap_or_default());
             }

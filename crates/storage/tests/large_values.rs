@@ -349,3 +349,31 @@ fn the_cache_gives_way_while_the_process_is_short_of_memory() {
     assert!(rows_kept_with(-1 << 30) < ROWS * 2 / 3);
     assert_eq!(rows_kept_with(1 << 30), ROWS);
 }
+
+#[test]
+fn a_large_range_is_deleted_over_many_checkpoints_and_its_values_go() {
+    const KEYS: u16 = 2000;
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open(dir.path());
+    for key in 0..KEYS {
+        let value = noise(key.into(), if key % 10 == 0 { VALUE_BYTES } else { 500 });
+        store.write(vec![Change::Put { table: Table::Current, key: key.to_be_bytes().into(), value }]);
+    }
+    store.syncer().sync();
+    drop(store);
+    assert!(room_after_restart(dir.path()) > 0);
+
+    let (mut store, mut waits) = (open(dir.path()), 0);
+    for first in (0..KEYS).step_by(50) {
+        let [start, end] = [first, first + 50].map(|key| key.to_be_bytes().to_vec());
+        store.write(vec![Change::DeleteRange { table: Table::Current, start, end: Some(end) }]);
+        waits += usize::from(store.has_deleted_enough());
+        while store.has_deleted_enough() {
+            store.syncer().sync();
+        }
+    }
+    assert!((8..=20).contains(&waits), "a megabyte has taken {waits} checkpoints");
+    store.syncer().sync();
+    drop(store);
+    assert_eq!(room_after_restart(dir.path()), 0);
+}

@@ -41,3 +41,21 @@ fn a_reply_to_many_reads_of_a_trimmed_queue_stays_small() {
     assert!(matches!(ring.call(MachineId(1), reads, PROMISE), Outcome::Answered(_)));
     ring.judge().unwrap();
 }
+
+#[test]
+fn dropped_rows_are_deleted_only_as_fast_as_the_store_can_purge_them() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, small_and_forgetful());
+    let slow = MachineId(2);
+    write(&mut ring, slow, |attempt| Request::of([put("k", attempt.to_string())]));
+    ring.settle();
+    let has_row = |ring: &Scenario, node| ring.copy_disk(node).unwrap().keys().contains(&b"k".to_vec());
+    ring.set_purging(slow, true);
+    write(&mut ring, slow, |_| drop_of(Span::new("j", "l")));
+    ring.run_for(6 * PROMISE);
+    assert!(has_row(&ring, slow) && !has_row(&ring, MachineId(0)));
+    ring.set_purging(slow, false);
+    ring.run_for(PROMISE);
+    write(&mut ring, slow, |attempt| Request::of([put("z", format!("for a sync {attempt}"))]));
+    ring.run_for(PROMISE);
+    assert!(!has_row(&ring, slow));
+}

@@ -116,6 +116,10 @@ impl Store for CountingStore {
         self.store.mark_cold(first, last);
     }
 
+    fn has_deleted_enough(&self) -> bool {
+        self.store.has_deleted_enough()
+    }
+
     fn is_purging(&self) -> bool {
         self.store.is_purging()
     }

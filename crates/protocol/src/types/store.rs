@@ -157,6 +157,12 @@ pub trait Store {
         false
     }
 
+    /// Whether further deletions of ranges of versions should wait. It catches up after a sync, and too many at once would hold
+    /// all syncs up.
+    fn has_deleted_enough(&self) -> bool {
+        false
+    }
+
     /// Counts the rows that have been looked up or scanned. The node does that itself, so only a store that wraps another has
     /// to pass this on.
     fn visits(&self) -> usize {

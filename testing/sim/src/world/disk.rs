@@ -255,6 +255,10 @@ impl Mounted {
 }
 
 impl Store for Mounted {
+    fn has_deleted_enough(&self) -> bool {
+        self.is_purging()
+    }
+
     fn is_purging(&self) -> bool {
         self.disk.platter().is_purging
     }

@@ -21,6 +21,10 @@ impl<S> Metered<S> {
 }
 
 impl<S: Store> Store for Metered<S> {
+    fn has_deleted_enough(&self) -> bool {
+        self.store.has_deleted_enough()
+    }
+
     fn is_purging(&self) -> bool {
         self.store.is_purging()
     }

@@ -7,19 +7,36 @@ use crate::types::Instant;
 const BUSY_BYTES: u64 = 64 << 10;
 const BUSY_FOR: Duration = Duration::from_secs(10);
 
+/// A transfer waits only for the bytes of its own precedence, and of those listed before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Precedence {
+    /// Until it has ended, a group has no majority or some keys stay locked.
+    Awaited,
+    /// It brings only what a replica has missed, and a vote depends on it.
+    CatchUp,
+    Bulk,
+}
+
 /// Keeps all that a node fetches, or all that it sends, within its present rate for copies.
 #[derive(Debug, Default)]
 pub(crate) struct Throttle {
-    pub next_at: Instant,
+    /// For each precedence: when its bytes so far, and those of higher ones, will have been paid for.
+    next_at: [Instant; Precedence::Bulk as usize + 1],
     /// Until then, more than anti-entropy has lately passed.
     pub busy_until: Instant,
 }
 
 impl Throttle {
-    pub fn spend(&mut self, rate: u64, from: Instant, bytes: u64) {
-        self.next_at = self.next_at.max(from) + Duration::from_micros(bytes * 1_000_000 / rate);
+    pub fn next_at(&self, precedence: Precedence) -> Instant {
+        self.next_at[precedence as usize]
+    }
+
+    pub fn spend(&mut self, precedence: Precedence, rate: u64, from: Instant, bytes: u64) {
+        for next_at in &mut self.next_at[precedence as usize..] {
+            *next_at = from.max(*next_at) + Duration::from_micros(bytes * 1_000_000 / rate);
+        }
         if bytes >= BUSY_BYTES {
-            self.busy_until = self.next_at + BUSY_FOR;
+            self.busy_until = self.next_at(Precedence::Bulk) + BUSY_FOR;
         }
     }
 }

@@ -9,4 +9,6 @@ pub(crate) struct Destination<'a> {
     pub key: &'a Key,
     /// Set when a chunk brings rows or leads on to another, and while a wipe makes room for them.
     pub has_advanced: bool,
+    /// Whether the group has no majority until this replica votes.
+    pub is_needed: bool,
 }

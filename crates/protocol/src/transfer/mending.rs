@@ -7,6 +7,7 @@ use super::catch_up::{ask_for_statuses, statuses_in};
 use super::destination::Destination;
 use super::download::Download;
 use super::hole_sources::{HoleSources, Supply};
+use crate::io::Precedence;
 use crate::membership::view_name;
 use crate::quorum::{Call, Context};
 use crate::replica::{Failed, Filling, Hole, Replica};
@@ -96,7 +97,8 @@ impl Mending {
 
 impl Copying {
     fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, has_advanced } = destination;
+        let Destination { server, key, has_advanced, is_needed } = destination;
+        let precedence = if *is_needed { Precedence::Awaited } else { Precedence::CatchUp };
         while let Some(&source) = self.sources.last() {
             let Some(download) = &mut self.download else {
                 if cx.io.disk.space() == Space::Exhausted {
@@ -104,7 +106,7 @@ impl Copying {
                 }
                 // A small hole does not wait behind other copies, since its segment may be waiting for it.
                 if matches!(&self.step, Step::Versions(PullPosition::Keys(from, _)) if !from.is_empty()) {
-                    ready!(cx.io.sleep_until(cx.io.downlink.next_at));
+                    ready!(cx.io.sleep_until(cx.io.downlink.next_at(precedence)));
                 }
                 let replica = server.replicas.get(key).ok_or(Failed)?;
                 self.download = Some(Download::begin(cx, replica, key, source, self.request()));
@@ -122,7 +124,12 @@ impl Copying {
                     }
                 }
                 Reply::Chunk(chunk) => {
-                    cx.io.downlink.spend(cx.io.copy_rate(), cx.io.now, chunk.file.size());
+                    cx.io.downlink.spend(
+                        precedence,
+                        cx.io.pull_rate(precedence),
+                        cx.io.now,
+                        chunk.file.size(),
+                    );
                     *has_advanced |= !chunk.file.is_empty();
                     self.filling.absorb(
                         &mut cx.io,

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::destination::Destination;
 use super::download::Download;
-use crate::io::{Io, Prefetch};
+use crate::io::{Io, Precedence, Prefetch};
 use crate::quorum::Context;
-use crate::replica::{Failed, Ingest};
+use crate::replica::{Contents, Failed, Ingest, Replica};
 use crate::types::{Event, Instant, Sender, Store, Timestamp};
 use crate::wire::{Chunk, Load, MAX_SCALE, Reply, Request, Row, View};
 
@@ -34,6 +34,8 @@ pub(crate) struct Pull {
     prefetch: Prefetch,
     /// Set for a catch-up in a thin seat or a very busy segment, which is short and must not queue behind bulk copies.
     is_urgent: bool,
+    /// That of the last request.
+    precedence: Precedence,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
     busy_until: Instant,
     not_before: Instant,
@@ -87,6 +89,7 @@ impl Pull {
             ingest,
             prefetch: Prefetch::default(),
             is_urgent: false,
+            precedence: Precedence::Bulk,
             busy_until: Instant(0),
             not_before: Instant(0),
             has_backlog: false,
@@ -100,7 +103,7 @@ impl Pull {
     }
 
     pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, has_advanced } = destination;
+        let Destination { server, key, has_advanced, is_needed } = destination;
         loop {
             let replica = server.replicas.get(key).ok_or(Failed)?;
             // The task runs again when the wipe has ended, or the rows have been loaded.
@@ -125,12 +128,17 @@ impl Pull {
                 continue;
             }
             let Some(download) = &mut self.download else {
+                let precedence = self.precedence(replica, *is_needed);
+                let next_at = cx.io.downlink.next_at(precedence);
+                // The source has asked for its pause at the former precedence.
+                let has_become_awaited = precedence == Precedence::Awaited && self.precedence != precedence;
+                let not_before = if has_become_awaited { next_at } else { next_at.max(self.not_before) };
                 if (self.ingest.until == Timestamp::MAX || self.has_backlog)
                     && !self.is_urgent
                     && !self.has_spent_nothing
-                    && cx.io.sleep_until(cx.io.downlink.next_at.max(self.not_before)).is_pending()
+                    && cx.io.sleep_until(not_before).is_pending()
                 {
-                    self.busy_until = self.busy_until.max(cx.io.downlink.next_at);
+                    self.busy_until = self.busy_until.max(next_at);
                     return Poll::Pending;
                 }
                 if self.ingest.walks_far(replica) && !cx.flow.walk_budget.take() {
@@ -146,7 +154,10 @@ impl Pull {
                     return Poll::Pending;
                 }
                 // A vote or a lock may be waiting for the few writes that a replica has missed.
-                let is_background = (self.ingest.may_replace_disk || self.has_backlog) && !self.is_urgent;
+                let is_background = (self.ingest.may_replace_disk || self.has_backlog)
+                    && !self.is_urgent
+                    && precedence != Precedence::Awaited;
+                self.precedence = precedence;
                 let request = Request::Pull(self.ingest.cursor(&cx.io, replica, scale, is_background)?);
                 self.download = Some(Download::begin(cx, replica, key, self.source, request));
                 continue;
@@ -167,7 +178,12 @@ impl Pull {
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
                     self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     self.has_spent_nothing = chunk.file.is_empty();
-                    cx.io.downlink.spend(cx.io.copy_rate(), asked_at, chunk.file.size());
+                    cx.io.downlink.spend(
+                        self.precedence,
+                        cx.io.pull_rate(self.precedence),
+                        asked_at,
+                        chunk.file.size(),
+                    );
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
                     self.is_source_crowded = chunk.pause > MAX_PAUSE;
@@ -205,6 +221,20 @@ impl Pull {
     /// Whether it has got a chunk since then, or has only been waiting for the line.
     pub fn has_advanced_since(&self, since: Instant) -> bool {
         self.busy_until >= since || self.download.as_ref().is_some_and(|it| it.confirmed_at >= since)
+    }
+
+    fn precedence(&self, replica: &Replica, is_needed: bool) -> Precedence {
+        let Self { ingest, .. } = self;
+        let copies_all = ingest.may_replace_disk
+            && (ingest.is_full_copy() || replica.contents != Contents::Whole || replica.is_thin());
+        // Only a pull that locks are waiting for does without that list.
+        if is_needed || !ingest.lists_own_rows {
+            Precedence::Awaited
+        } else if ingest.until == Timestamp::MAX && !copies_all {
+            Precedence::CatchUp
+        } else {
+            Precedence::Bulk
+        }
     }
 
     /// How many chunks to ask for in one.

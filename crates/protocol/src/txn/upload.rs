@@ -11,7 +11,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::tiles::touched_tiles;
-use crate::io::Io;
+use crate::io::{Io, Precedence};
 use crate::quorum::Context;
 use crate::types::{Instant, KeyRange, NodeId, Peer};
 use crate::wire::{CallId, Message, Payload, Prepare, Reply, Request, TxnPart, UploadId, View, Write};
@@ -97,10 +97,11 @@ impl Uploads {
                 let payload = Payload { file: part.file().cloned(), writes: part.writes.into() };
                 let (io, [mut not_before, mut waits_for_all_until]) = (&mut cx.io, [Instant(0); 2]);
                 if payload.file.is_some() {
-                    not_before = io.uplink.next_at;
+                    not_before = io.uplink.next_at(Precedence::Bulk);
                     waits_for_all_until = io.now + WAIT_FOR_ALL.min((deadline - io.now) / 3);
                     if not_before < deadline {
                         io.uplink.spend(
+                            Precedence::Bulk,
                             cx.flow.file_rate(io),
                             io.now,
                             (payload.file_bytes() * tile.view.members.len()) as u64,

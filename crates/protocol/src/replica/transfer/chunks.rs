@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use crate::io::{Allowance, Io};
+use crate::io::{Allowance, Io, Precedence};
 use crate::replica::mvcc::history::{self, FirstVersions};
 use crate::replica::mvcc::layout::{Timeline, parse};
 use crate::replica::mvcc::range_tombstones::RangeTombstones;
@@ -76,8 +76,9 @@ pub(crate) fn next_chunk(
         return Reply::ChangeIndexTruncated;
     };
     let file = rows.finish();
-    io.uplink.spend(io.copy_rate(), io.now, file.size());
-    let pause = io.uplink.next_at - io.now;
+    let precedence = if cursor.is_background { Precedence::Bulk } else { Precedence::Awaited };
+    io.uplink.spend(precedence, io.pull_rate(precedence), io.now, file.size());
+    let pause = io.uplink.next_at(precedence) - io.now;
     Reply::Chunk(Box::new(Chunk {
         file,
         range_tombstones: cursor.range_tombstones(replica, dropped, next.as_ref()),

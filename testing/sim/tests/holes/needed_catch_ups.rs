@@ -1,0 +1,51 @@
+//! A node that is busy with many repairs has to catch up in a small segment, whose group cannot do without it.
+
+use torc_checker::{Request, Span};
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario};
+
+const VIA: MachineId = MachineId(0);
+const VALUE_BYTES: usize = 1000;
+
+fn fill(ring: &mut Scenario, prefix: &str, values: usize) {
+    let row = |attempt, n| {
+        put(
+            &format!("{prefix}/{n:04}"),
+            format!("{:VALUE_BYTES$}", format!("{prefix} {n} of {values} {attempt}")),
+        )
+    };
+    write(ring, VIA, |attempt| Request::of((0..values).map(|n| row(attempt, n))));
+}
+
+#[test]
+fn it_does_not_queue_behind_the_repairs() {
+    let tuning = Tuning {
+        chunk_bytes: 2 * VALUE_BYTES,
+        sample_bytes: VALUE_BYTES as u64,
+        min_segment_bytes: 200 * VALUE_BYTES as u64,
+        max_segment_bytes: 200 * VALUE_BYTES as u64,
+        reboot_grace: SECOND,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    (0..24).for_each(|part| fill(&mut ring, &format!("k{part:02}"), 100));
+    ring.settle();
+    ring.destroy(MachineId(2));
+    ring.retune_later_starts(|tuning| tuning.link_bandwidth = 200 * VALUE_BYTES as u64);
+    let newcomer = ring.add_machine();
+    let full_seat =
+        |ring: &Scenario| ring.report(newcomer)?.seats.into_iter().find(|it| it.voting && !it.thin);
+    assert!(ring.step_until(30 * PROMISE, |ring| full_seat(ring).is_some()));
+    let start = String::from_utf8(full_seat(&ring).unwrap().range.start.to_vec()).unwrap().max("a".into());
+
+    ring.retune(|tuning| tuning.link_bandwidth = 5 * VALUE_BYTES as u64);
+    ring.run_for(3 * SECOND);
+    ring.kill(newcomer);
+    fill(&mut ring, &start, 70);
+    ring.start(newcomer);
+    ring.run_for(PROMISE);
+    ring.kill(MachineId(1));
+    assert_eq!(read(&mut ring, VIA, Span::key(&format!("{start}/0000"))).len(), 1);
+    ring.judge().unwrap();
+}

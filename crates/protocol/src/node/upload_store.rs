@@ -151,7 +151,11 @@ fn complete(mut incoming: Incoming, Payload { writes, file }: &Payload) -> Incom
     if let Request::PrepareUploaded { prepare, .. } = incoming.request {
         let mut prepare: Prepare = Arc::unwrap_or_clone(prepare);
         let part = &mut prepare.part;
+        let stubs = std::mem::take(&mut part.writes);
         part.writes = writes.iter().filter(|write| part.scope.contains(&write.key)).cloned().collect();
+        for (write, stub) in part.writes.iter_mut().zip(stubs) {
+            write.inherited = stub.inherited;
+        }
         part.set_file(file.clone());
         incoming.request = Request::Prepare(Arc::new(prepare));
     }

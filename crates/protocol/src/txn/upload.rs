@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::tiles::touched_tiles;
 use crate::io::{Io, Precedence};
 use crate::quorum::Context;
-use crate::types::{Instant, KeyRange, NodeId, Peer};
+use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Value};
 use crate::wire::{CallId, Message, Payload, Prepare, Reply, Request, TxnPart, UploadId, View, Write};
 
 /// A query also keeps the member from dropping what it has.
@@ -163,7 +163,11 @@ impl Uploads {
             return view.peers().map(|peer| (peer, whole.clone())).collect();
         };
         let mut bare = Prepare::clone(prepare);
-        bare.part.writes.clear();
+        // Attempts share the upload, but may differ in what their writes inherit. So stubs bring that.
+        while bare.part.writes.pop_if(|last| last.inherited.is_none()).is_some() {}
+        for stub in &mut bare.part.writes {
+            (stub.key, stub.value) = (Key::new(), Some(Value::new()));
+        }
         bare.part.set_file(None);
         let bare = Request::PrepareUploaded { upload: upload.id, prepare: Arc::new(bare) };
         let is_refused = |peer: Peer| upload.progress_at(peer) == Progress::Refused;

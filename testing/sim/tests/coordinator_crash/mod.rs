@@ -5,6 +5,7 @@ mod blackouts;
 mod crowds;
 mod direct;
 mod duels;
+mod many_keys;
 mod many_segments;
 mod sequencer;
 

@@ -65,6 +65,7 @@ impl Participant {
         replica.note_version(io, &first, at);
         replica.last_activity_ts = replica.last_activity_ts.max(at);
         replica.void_comparison();
+        self.validations.set_back_for(std::iter::once(range.clone()));
         batch.extend(self.tombstone_runs.before_ingesting(&range));
         batch.push(Change::Ingest { ingestion: ingestion.into(), source });
         io.disk.write(batch);

@@ -25,7 +25,7 @@ pub(crate) struct WaitingPrepare {
 }
 
 impl WaitingPrepare {
-    pub(super) fn is_of(&self, id: TxnId, scope: &KeyRange) -> bool {
+    pub(in crate::replica) fn is_of(&self, id: TxnId, scope: &KeyRange) -> bool {
         self.prepare.id == id && self.prepare.part.scope.overlaps(scope)
     }
 }

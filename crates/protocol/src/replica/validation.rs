@@ -1,0 +1,220 @@
+//! Validates a transaction's reads: whether this replica knows of no write that would have changed them. It may well have
+//! missed some.
+//!
+//! A range may hold millions of deleted rows that no known run covers, so the walk stops after some and goes on in a later
+//! turn. To the rest of the protocol, the prepare is meanwhile one that the network has yet to deliver. What has been walked stays
+//! valid, since the walk is set back for any key that is stored behind it.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::task::Poll;
+
+use super::locks::waiters::WaitingPrepare;
+use super::mvcc::layout::parse;
+use super::mvcc::versions::newest_in;
+use super::participant::Participant;
+use super::replicas::Replicas;
+use super::state::Replica;
+use crate::io::{Io, Prefetch};
+use crate::types::keys::successor;
+use crate::types::{Bug, Direction, Heads, Key, KeyRange, Store, Timestamp, Tuning};
+use crate::wire::{Caller, Observation, Reply, Row, TxnId, Version};
+
+const MAX_UNFINISHED: usize = 64;
+/// One step passes the deleted rows of this many pages.
+const PAGES_PER_STEP: usize = 2;
+
+/// No unseen key is alive in the reads before this one, nor in this one below `from`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Validated {
+    read: usize,
+    from: Key,
+}
+
+impl Validated {
+    /// The ranges that are left, each with the index of its read.
+    fn rest(self, reads: &[Observation]) -> impl Iterator<Item = (usize, KeyRange)> {
+        let onward = KeyRange { start: self.from, ..KeyRange::ALL };
+        reads.iter().enumerate().skip(self.read).map(move |(index, Observation { range, .. })| {
+            (index, if index == self.read { range.intersect(&onward) } else { range.clone() })
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Unfinished {
+    request: WaitingPrepare,
+    validated: Validated,
+    prefetch: Prefetch,
+    awaits_rows: bool,
+}
+
+/// The prepares whose reads have yet to be walked to their ends. They take turns.
+#[derive(Debug, Default)]
+pub(crate) struct Validations(VecDeque<Unfinished>);
+
+impl Validations {
+    pub(super) fn add(&mut self, io: &mut Io, request: WaitingPrepare, validated: Validated) {
+        if self.0.len() == MAX_UNFINISHED {
+            return io.reply(request.caller, Reply::NotServing);
+        }
+        self.0.push_back(Unfinished {
+            request,
+            validated,
+            prefetch: Prefetch::default(),
+            awaits_rows: false,
+        });
+    }
+
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.0.iter().any(|unfinished| unfinished.request.caller == caller)
+    }
+
+    pub fn can_go_on(&self) -> bool {
+        self.0.front().is_some_and(|next| !next.awaits_rows)
+    }
+
+    /// For a transaction that has been decided without this replica.
+    pub(super) fn withdraw(&mut self, id: TxnId, scope: &KeyRange) {
+        self.0.retain(|unfinished| !unfinished.request.is_of(id, scope));
+    }
+
+    /// Must be told of every range in which a live version is about to be stored.
+    pub(super) fn set_back_for(&mut self, written: impl Iterator<Item = KeyRange> + Clone) {
+        for Unfinished { request, validated, .. } in &mut self.0 {
+            for range in written.clone() {
+                let walked = &request.prepare.part.reads[..=validated.read];
+                if let Some(read) = walked.iter().position(|read| read.range.overlaps(&range)) {
+                    *validated = Validated { read, from: range.start }.min(validated.clone());
+                }
+            }
+        }
+    }
+}
+
+impl Participant {
+    /// Gives a read that no longer holds, if there is one. Pending if it has only moved `validated` on.
+    pub(super) fn validate<'a>(
+        &mut self,
+        io: &Io,
+        replica: &Replica,
+        reads: &'a [Observation],
+        validated: &mut Validated,
+    ) -> Poll<Option<&'a Observation>> {
+        let present = self.range_tombstones.mask(io.disk.store(), Timestamp::MAX);
+        let seen_alive = |read: &'a Observation| read.rows.iter().filter(|row| row.version.is_live());
+        // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
+        let may_be_deleted = |row: &Row| match newest_in(&present, &row.key) {
+            Some(here) => here.at > row.version.at,
+            None => row.version.at <= replica.watermarks.tombstone_gc_ts,
+        };
+        let mut step = Step::new(&io.tuning);
+        for (index, range) in validated.clone().rest(reads) {
+            let (read, mut is_all_seen, mut still_alive) = (&reads[index], true, 0);
+            self.tombstone_runs.scan(
+                &Heads(&present),
+                &range,
+                Direction::Ascending,
+                Timestamp::MAX,
+                |key, record| {
+                    let here = parse(record).0;
+                    if !here.is_live() {
+                        return step.pass(&range, key);
+                    }
+                    match version_seen(io, read, key) {
+                        Some(seen) if seen.at >= here.at => still_alive += usize::from(seen.is_live()),
+                        _ => is_all_seen = false,
+                    }
+                    if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                },
+            );
+            if let Some(from) = step.ended_before {
+                *validated = Validated { read: index, from };
+                return Poll::Pending;
+            }
+            if !is_all_seen || still_alive < seen_alive(read).count() && seen_alive(read).any(may_be_deleted)
+            {
+                return Poll::Ready(Some(read));
+            }
+        }
+        // Deletions set no walk back.
+        Poll::Ready(reads[..validated.read].iter().find(|read| seen_alive(read).any(may_be_deleted)))
+    }
+
+    /// For a dry run: reads what the next step will.
+    pub(super) fn touch_reads(
+        &self,
+        store: &dyn Store,
+        tuning: &Tuning,
+        reads: &[Observation],
+        validated: Validated,
+    ) {
+        let present = self.range_tombstones.mask(store, Timestamp::MAX);
+        let mut step = Step::new(tuning);
+        for (index, range) in validated.rest(reads) {
+            // One live row more than was read ends the real walk.
+            let mut live = 0..reads[index].rows.len();
+            self.tombstone_runs.preview(
+                &Heads(&present),
+                &range,
+                Direction::Ascending,
+                Timestamp::MAX,
+                |key, record| match parse(record).0.is_live() {
+                    true => live.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())),
+                    false => step.pass(&range, key),
+                },
+            );
+            if step.ended_before.is_some() {
+                return;
+            }
+        }
+    }
+
+    /// Takes one step for one unfinished validation, and serves its prepare if that was the last.
+    pub fn go_on_validating(&mut self, io: &mut Io, replicas: &mut Replicas) {
+        let Some(mut next) = self.validations.0.pop_front() else { return };
+        let reads = &next.request.prepare.part.reads;
+        let touch = |store: &dyn Store| self.touch_reads(store, &io.tuning, reads, next.validated.clone());
+        next.awaits_rows =
+            next.prefetch.poll(&mut io.disk, PAGES_PER_STEP * io.tuning.page_rows, touch).is_some();
+        if next.awaits_rows {
+            return self.validations.0.push_front(next);
+        }
+        let WaitingPrepare { caller, segment, prepare } = next.request;
+        match replicas.admit(io, &segment, true) {
+            Ok(replica) if self.defers(io, replica, caller, &prepare) => {}
+            Ok(replica) => self.lock_validated(io, replica, caller, prepare, next.validated),
+            Err(reply) => io.reply(caller, reply),
+        }
+    }
+}
+
+/// Counts the deleted rows that one turn passes.
+struct Step {
+    rows_left: usize,
+    ended_before: Option<Key>,
+}
+
+impl Step {
+    fn new(tuning: &Tuning) -> Self {
+        Self { rows_left: PAGES_PER_STEP * tuning.page_rows, ended_before: None }
+    }
+
+    fn pass(&mut self, range: &KeyRange, key: &[u8]) -> ControlFlow<()> {
+        // The size of a request limits its single keys.
+        self.rows_left -= usize::from(range.only_key().is_none());
+        if self.rows_left > 0 {
+            return ControlFlow::Continue(());
+        }
+        self.ended_before = Some(successor(key));
+        ControlFlow::Break(())
+    }
+}
+
+fn version_seen(io: &Io, read: &Observation, key: &[u8]) -> Option<Version> {
+    if io.planted(Bug::ValidateByHighestTimestamp) {
+        return read.rows.iter().map(|row| row.version).max_by_key(|version| version.at);
+    }
+    let index = read.rows.binary_search_by(|row| row.key[..].cmp(key)).ok()?;
+    Some(read.rows[index].version)
+}

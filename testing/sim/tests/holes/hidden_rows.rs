@@ -1,0 +1,72 @@
+//! A replica that gets a drop after many later writes does not know which stretches are empty. To validate a read of the range,
+//! it has to pass every hidden row.
+
+use torc_checker::{Outcome, Request, Span, Step};
+use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
+use torc_sim::script::*;
+use torc_sim::{Fate, Layout, MachineId, Scenario};
+
+const VIA: MachineId = MachineId(0);
+const OTHER: MachineId = MachineId(1);
+const LATE: MachineId = MachineId(2);
+const KEYS: usize = 20_000;
+
+fn ring_with_a_late_drop() -> Scenario {
+    let tuning =
+        Tuning { page_rows: 64, min_segment_bytes: 1 << 29, light_work: 1 << 30, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    ring.settle();
+    ring.ignore_invariants();
+    let fill = |ring: &mut Scenario, prefix: &str, first: usize| {
+        let row = |attempt, n| put(&format!("{prefix}{n:05}"), format!("{prefix} {n} {attempt}"));
+        write(ring, VIA, |attempt| Request::of((first..first + 200).map(|n| row(attempt, n))));
+    };
+    (0..KEYS).step_by(200).for_each(|first| fill(&mut ring, "k", first));
+    ring.run_for(PROMISE);
+    lose(&mut ring, |it| {
+        it.to == LATE && it.carries(RequestKind::Prepare) || it.from == LATE && it.carries(RequestKind::Pull)
+    });
+    write(&mut ring, VIA, |_| drop_of(Span::new("k", "m")));
+    lose(&mut ring, |it| it.from == LATE && it.carries(RequestKind::Pull));
+    fill(&mut ring, "l", 0);
+    ring.run_for(SECOND / 10);
+    heal(&mut ring);
+    ring.run_for(2 * PROMISE);
+    ring.max_rows_a_turn = KEYS / 4;
+    ring
+}
+
+fn read_and_write() -> Request {
+    Request::of([range("k", "l"), put("z", "after the read")])
+}
+
+#[test]
+fn they_are_passed_in_short_turns_although_the_lock_is_needed() {
+    let mut ring = ring_with_a_late_drop();
+    lose(&mut ring, |it| it.to == OTHER && it.carries(RequestKind::Prepare));
+    assert!(matches!(ring.call(VIA, read_and_write(), SECOND), Outcome::Answered(_)));
+    ring.judge().unwrap();
+}
+
+/// Only the late replica has both the new key and the reader's prepare, so nobody else can object.
+#[test]
+fn a_key_that_is_written_behind_the_walk_is_noticed() {
+    let mut ring = ring_with_a_late_drop();
+    ring.intercept(|it| match (it.from, it.to) {
+        (VIA, OTHER) if it.carries(RequestKind::Prepare) => Fate::Drop,
+        (VIA, _) if it.carries(RequestKind::Pull) => Fate::Drop,
+        (OTHER, VIA) if carries_any(it, &[RequestKind::Prepare, RequestKind::ApplyVersions]) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    ring.overload(LATE, SECOND / 200, PROMISE);
+    let reader = ring.submit(VIA, 1, read_and_write(), PROMISE);
+    ring.run_for(SECOND / 20);
+    ring.submit(OTHER, 2, Request::of([put("k", "new"), Step::Delete(Span::key("z"))]), PROMISE);
+    ring.run_for(SECOND);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    let Some(Outcome::Answered(response)) = ring.outcome(reader) else { panic!("it has no answer") };
+    assert_eq!(response.answers[0].entries().len(), 1, "the new key was overlooked");
+    ring.judge().unwrap();
+}

@@ -35,6 +35,11 @@ fn ring_of(replicas: u8, bytes: usize) -> Scenario {
     ring
 }
 
+/// The votes then name every overwritten key, as those on a disk of format 11 may.
+fn keep_records_large(ring: &mut Scenario) {
+    ring.retune(|tuning| tuning.upload_bytes = usize::MAX);
+}
+
 fn fill(ring: &mut Scenario, values: usize, value_bytes: usize) {
     for n in 0..values {
         let value = |attempt| format!("{n:04} {attempt:03}") + &"v".repeat(value_bytes - 8);
@@ -97,6 +102,7 @@ fn slow_sources_send_a_copy_once() {
 #[test]
 fn a_member_catches_up_on_the_largest_records() {
     let mut ring = ring_with_segments_of(512 * MIB);
+    keep_records_large(&mut ring);
     let overwrite = |round, attempt| {
         Request::of((0..1000).map(|n| put(&format!("{n:04000}"), format!("{round} {attempt} {n}"))))
     };
@@ -186,6 +192,7 @@ fn a_long_catch_up_ends_although_one_of_its_sources_keeps_restarting() {
 #[test]
 fn a_catch_up_on_the_largest_records_outlasts_changes_of_view() {
     let mut ring = ring_of(5, 512 * MIB);
+    keep_records_large(&mut ring);
     let overwrite = |round, attempt| {
         Request::of((0..1000).map(|n| put(&format!("{n:04000}"), format!("{round} {attempt} {n}"))))
     };

@@ -14,6 +14,7 @@ mod crowds;
 mod damaged_timelines;
 mod days;
 mod full_links;
+mod full_members;
 mod gateways;
 mod holds;
 mod hot_values;

@@ -13,11 +13,13 @@ use super::pull::Pull;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Failed, Replica, Server, whole_buckets};
-use crate::types::{KeyRange, Sender, Timestamp};
+use crate::types::{KeyRange, Sender, Space, Timestamp};
 use crate::wire::{Heartbeat, TxnId, View};
 
 /// A quiescent segment has few writes, and anti-entropy after each would take as many packets as the commit did.
 const MIN_GAIN_WHILE_QUIESCENT: Duration = Duration::from_secs(10);
+/// A member without room fetches a chunk in vain in each round. It gets most deletions from their coordinators.
+const PAUSE_WITHOUT_ROOM: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct AntiEntropy {
@@ -52,6 +54,16 @@ impl AntiEntropy {
         };
         let disputed = server.disputed_writers(&replica.range);
         expired.extend(disputed.filter(|&(_, at)| is_settled(at)).map(|(id, _)| id));
+        if io.disk.space() >= Space::Scarce {
+            // The round may end with its first source, which must not be one that lacks room too.
+            others.sort_by_key(|(_, heartbeat)| std::cmp::Reverse(heartbeat.watermarks.resolved_ts));
+            let fetched = replica.has_deletions_to;
+            let is_due = others.iter().any(|(_, heartbeat)| heartbeat.watermarks.resolved_ts > fetched)
+                && io.timestamp() > fetched + PAUSE_WITHOUT_ROOM;
+            if fetched > replica.cursor() && expired.is_empty() && !is_due {
+                return None;
+            }
+        }
         let needed = replica.view.majority() - 1;
         // Locks cannot wait for the slowest disk, so then every voter is asked at once, and the first majority counts.
         let sources = others.get(..if expired.is_empty() { needed } else { needed.max(others.len()) })?;

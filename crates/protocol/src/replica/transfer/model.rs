@@ -19,8 +19,10 @@ use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::replica::txn_manager::TxnManager;
 use crate::types::memory_store::Memory;
+use crate::types::packing::Packing;
 use crate::types::{
-    Direction, Incarnation, Instant, Key, KeyRange, NodeId, Peer, Sender, Table, Timestamp, Tuning, Value,
+    Direction, Incarnation, Instant, Key, KeyRange, LeaseId, NodeId, Peer, Sender, Table, Timestamp, Tuning,
+    Value,
 };
 use crate::wire::{
     Ballot, Epoch, Merging, PullPosition, Reply, Row, TaskId, TxnId, Version, View, Watermarks,
@@ -386,6 +388,45 @@ fn a_pull_of_a_time_that_the_source_has_collected_brings_the_later_versions() {
     while group.pull(1, 0) {}
     assert!(group.nodes[1].replica(0).watermarks.resolved_ts >= times[1]);
     assert_eq!(group.nodes[1].read(&Key::from_static(b"a"), group.now).unwrap().value, "third");
+}
+
+#[test]
+fn a_thin_copy_that_is_filled_at_the_second_try_lists_every_change_that_it_claims_to() {
+    let mut group = Group::new(Rng::with_seed(0));
+    let (thin, behind, former) = (1, 2, 3);
+    [thin, former].into_iter().for_each(|node| group.pull_everything(node, 0, 0));
+    group.nodes[thin].replica(0).thin_cursor = Some(Timestamp(8 * SECOND));
+    let version = Version { created: group.now, generation: 1, ..Version::tombstone(group.now) };
+    let keys = ["a", "b"].map(Key::from);
+    group.undelivered.extend(keys.iter().map(|key| Row { key: key.clone(), version, value: Value::new() }));
+    group.now.0 += 4 * SECOND;
+    group.deliver_all();
+    group.pull_everything(behind, 0, 0);
+    let first = &mut group.nodes[0];
+    first.io.tuning.chunk_rows = 1;
+    let collected = &mut first.replica(0).watermarks;
+    (collected.history_gc_ts, collected.tombstone_gc_ts) = (collected.resolved_ts, collected.resolved_ts);
+
+    group.begin_pull(thin, 0, 0);
+    assert!(group.pull(thin, 0));
+    group.pull_everything(thin, 0, behind);
+    group.pull_everything(former, 0, thin);
+    assert!(keys.iter().all(|key| group.nodes[former].read(key, group.now).is_some()));
+}
+
+#[test]
+fn a_packed_value_with_a_lease_counts_as_it_was_written() {
+    let mut group = Group::new(Rng::with_seed(0));
+    let node = &mut group.nodes[0];
+    let sizes = [(1, 9000), (2, 5000)].map(|(generation, length)| {
+        let value = Packing::Always.pack(&vec![0; length]).unwrap();
+        let at = Timestamp(generation * SECOND);
+        let version =
+            Version { at, created: Timestamp(SECOND), generation, lease: LeaseId(1), is_packed: true };
+        node.give(&Row { key: "a".into(), version, value });
+        node.replica(0).stats.bytes / 1000
+    });
+    assert_eq!(sizes, [9, 5]);
 }
 
 /// A merge can end the wipe after any of its steps.

@@ -10,6 +10,7 @@ mod inspection;
 mod links;
 mod orphans;
 mod past;
+mod pieces;
 mod plan;
 #[cfg(test)]
 mod plan_tests;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::past::{Past, kept_to};
-use super::plan::{PlannedRange, overlapping};
+use super::pieces::{PlannedRange, overlapping};
 use super::signer::{Signer, Signers};
 use crate::types::{Key, KeyRange, Timestamp};
 use crate::wire::{Assignment, CommitNote, IntentName, TxnId, View};

@@ -8,11 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use super::participant::Participant;
-use super::replicas::Replicas;
 use crate::io::Io;
-use crate::types::{Change, Direction, KeyRange, Table, decode, encoded_size};
-use crate::wire::{CommitNote, Decision, TxnId};
+use crate::types::{Change, Direction, Table, decode, encoded_size};
+use crate::wire::{CommitNote, TxnId};
 
 const PREFIX: &[u8] = b"committed/";
 const END: &[u8] = b"committed0";
@@ -86,13 +84,5 @@ impl CommitNotes {
         let Some((_, size)) = self.notes.remove(&id) else { return false };
         self.bytes -= size;
         self.evictions.remove(&(Reverse(size / SIZE_STEP), id))
-    }
-}
-
-impl Participant {
-    /// Applies a whole decision that has come with no announcement.
-    pub fn apply_and_note(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId, decision: &Decision) {
-        CommitNote::of(id, decision).into_iter().for_each(|note| self.commit_notes.add(io, note));
-        self.apply_decision(io, replicas, id, &KeyRange::ALL, decision);
     }
 }

@@ -13,7 +13,9 @@ use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Coverage, Direction, KeyRange, Timestamp};
-use crate::wire::{Assignment, CommitNote, Epoch, Holding, Intent, IntentName, Outcomes, View, Write};
+use crate::wire::{
+    Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, TxnId, View, Write,
+};
 
 impl Replica {
     /// Whether a recovery has to reckon with it. Anything less is lost without harm.
@@ -36,6 +38,12 @@ impl Replica {
 }
 
 impl Participant {
+    /// Applies a whole decision that has come with no announcement.
+    pub fn apply_and_note(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId, decision: &Decision) {
+        CommitNote::of(id, decision).into_iter().for_each(|note| self.commit_notes.add(io, note));
+        self.apply_decision(io, replicas, id, &KeyRange::ALL, decision);
+    }
+
     /// Names the keys whose writes are lost with an intent from before a recovery. Any that some signer had applied are here by now.
     pub(super) fn log_if_orphan(&self, io: &mut Io, replicas: &Replicas, intent: &Intent) {
         let Intent { id, part, .. } = intent;

@@ -165,3 +165,13 @@ async fn a_renewal_that_fails_or_is_given_up_is_reported_once_the_ring_is_back()
         assert!(matches!(ring.reports_of(1)[..], [at] if at < ring.is_back_at + SECOND / 3));
     }
 }
+
+/// An open bug: the node cannot name the leases of requests that it has no room to read.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an unread renewal is not reported")]
+async fn a_renewal_that_waits_unread_beyond_a_full_queue_is_reported() {
+    let ring = Ring::new(SECOND / 8, None, Duration::ZERO);
+    timeout(8 * SECOND, ring.renew(200_000).count()).await.unwrap_err();
+    assert_ne!(ring.reports_of(130_000), []);
+    assert_ne!(ring.reports_of(200_000), [], "an unread renewal is not reported");
+}

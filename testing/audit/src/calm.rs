@@ -16,6 +16,8 @@ use crate::load::Recorder;
 use crate::record::{Micros, Period, SECOND};
 
 const LENGTH: Micros = 15 * SECOND;
+/// If stalls leave no stretch this long, in which short leases come due, the calm goes on for up to three times its length.
+const UNBROKEN: Micros = 7 * SECOND;
 const PAUSE: Duration = Duration::from_millis(50);
 /// The promises assume that no sync takes longer.
 const LONGEST_SYNC: Micros = SECOND / 2;
@@ -25,7 +27,8 @@ pub async fn observe(recorder: &Arc<Recorder>, folder: &Path) -> Result<()> {
     let (recorder, file) = (recorder.clone(), File::create(folder.join("probe"))?);
     let probe = move || {
         let mut calm = Period { began: 0, ended: 0 };
-        while calm.ended < LENGTH {
+        let mut longest = 0;
+        while calm.ended < LENGTH || longest < UNBROKEN && calm.ended < 3 * LENGTH {
             sleep(PAUSE);
             file.write_all_at(&calm.ended.to_ne_bytes(), 0)?;
             file.sync_data()?;
@@ -36,6 +39,7 @@ pub async fn observe(recorder: &Arc<Recorder>, folder: &Path) -> Result<()> {
                 calm.began = now;
             }
             calm.ended = now;
+            longest = longest.max(now - calm.began);
         }
         recorder.record().calms.push(calm);
         Ok(())

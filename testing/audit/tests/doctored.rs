@@ -356,24 +356,12 @@ fn a_lease_that_ends_early_or_late_or_in_parts_is_caught() {
 }
 
 #[test]
-fn only_a_backlog_in_its_own_life_gives_a_lease_its_time_again_and_no_more() {
-    // Lease 1 is due after second 16. The renewal is of another lease.
-    let is_late = |inspected, renewed, took| {
-        let mut record = honest();
-        resend(&mut record, INSPECTION, inspected);
-        let (began, request, outcome) = (at(renewed), Request::Renew(9), answer(100, []));
-        record.calls.push(Call { node: "a node".into(), began, ended: began + took, request, outcome });
-        judge(&record).broken().contains(&45)
-    };
-    assert!(!is_late(17, 10, SECOND));
-    assert!(is_late(17, 10, SECOND / 4), "there was no backlog");
-    assert!(is_late(17, 5, SECOND), "it was over before the grant");
-    assert!(is_late(18, 17, SECOND), "it began after the lease was due");
-    assert!(is_late(21, 10, SECOND), "the lease has had its time again");
+fn a_slow_renewal_of_another_lease_excuses_no_late_one() {
     assert_breaks(45, |record| {
-        let slow_look = Call { ended: at(15), ..record.calls[INSPECTION].clone() };
+        // Lease 1 is due after second 16.
         resend(record, INSPECTION, 17);
-        record.calls.push(slow_look);
+        let (request, outcome) = (Request::Renew(9), answer(100, []));
+        record.calls.push(Call { node: "a node".into(), began: at(10), ended: at(11), request, outcome });
     });
 }
 

@@ -97,10 +97,9 @@ fn assert_each_passes(faults: &str) {
     assert_bears_on_the_usual(&assert_passes(&["--once", "--history-secs=300", faults]));
 }
 
-/// A promise without a case passes too. The ordinary load has many for each of these. It may have none for 45, since
-/// one stall of the machine ends the calm in which that is judged.
+/// A promise without a case passes too. The ordinary load has many for each of these.
 fn assert_bears_on_the_usual(report: &str) {
-    for promise in [1, 2, 3, 4, 6, 7, 25, 26, 27, 28, 31, 34, 38, 39, 40, 44, 47, 91, 92] {
+    for promise in [1, 2, 3, 4, 6, 7, 25, 26, 27, 28, 31, 34, 38, 39, 40, 44, 45, 47, 91, 92] {
         assert!(report.contains(&format!("\n{promise:3}  kept in")), "{promise} is untested: {report}");
     }
 }

@@ -97,12 +97,11 @@ impl LeaseClients {
 
     /// Nobody renews any more, so every lease must end, and leave neither keys nor rows of the store's own.
     pub fn await_every_end(&mut self, world: &mut World) -> Result<(), String> {
-        if world.has_lossy_era() {
-            // A key stays if the row of its lease was lost.
-            return Ok(());
-        }
         world.note(format_args!("=== every lease must end"));
-        let own_rows = Request::Scan(Span::new("\0\0", "\0\x01"));
+        // A loss may take a lease's renewal, or bring its keys back. Every lease that still has a renewal must end all the same.
+        let (start, end) =
+            if world.has_lossy_era() { ("\0\0renewal/", "\0\0renewal0") } else { ("\0\0", "\0\x01") };
+        let own_rows = Request::Scan(Span::new(start, end));
         world.await_that(time_limit(world), |world| {
             let via = self.dice.pick(&world.running()).expect("a whole ring has nodes");
             match world.lease_call(via, own_rows.clone(), Duration::from_secs(10)) {
@@ -110,6 +109,9 @@ impl LeaseClients {
                 other => Err(format!("a lease does not end: {other:?}")),
             }
         })?;
+        if world.has_lossy_era() {
+            return Ok(());
+        }
         if self.load.has_atomics {
             self.poll_every_folder(world)?;
         }

@@ -62,7 +62,8 @@ fn a_large_lease_ends_on_slow_links_in_about_one_try() {
         }
         await_end(&mut ring, 5 * SECOND);
         let megabytes = (sent(&ring) - before) >> 20;
-        assert!(megabytes < 12, "the nodes have sent {megabytes} MiB");
+        // One try takes about eight.
+        assert!(megabytes < 16, "the nodes have sent {megabytes} MiB");
     }
 }
 

@@ -8,10 +8,6 @@ use crate::record::{Call, Lease, Micros, Op, Outcome, QUEUES, Record, Request, R
 
 /// The promised second, and another for the commit that ends the lease on a machine which all the nodes share.
 const LATENESS: Micros = 2 * SECOND;
-/// A node whose renewals wait this long counts them as behind, and refuses grants.
-const SLOW_CALL: Micros = SECOND / 2;
-/// For how long the last report of a backlog stands.
-const BACKLOG_STANDS: Micros = 2 * SECOND;
 
 /// What the clients know of a lease whose grant was answered.
 #[derive(Default)]
@@ -45,10 +41,9 @@ pub fn check<'a>(
             }
         }
     }
-    let hitches = hitches(record);
     for (lease, life) in &lives {
         life.check_end(*lease, record, verdict);
-        life.check_lateness(*lease, record, &hitches, verdict);
+        life.check_lateness(*lease, record, verdict);
     }
     for call in &record.calls {
         let Request::Txn(txn) = &call.request else { continue };
@@ -96,19 +91,6 @@ fn lives(record: &Record) -> BTreeMap<Lease, Life<'_>> {
         }
     }
     lives
-}
-
-/// The calls on leases that failed or were held up, the earliest first. Nodes that are short of processor time have such
-/// outages and backlogs without any fault.
-fn hitches(record: &Record) -> Vec<&Call> {
-    use Request::{Grant, Inspect, Renew};
-    let is_hitch = |call: &&Call| {
-        matches!(call.request, Grant { .. } | Renew(_) | Inspect(_))
-            && (call.outcome.reply().is_none() || call.ended - call.began >= SLOW_CALL)
-    };
-    let mut hitches = Vec::from_iter(record.calls.iter().filter(is_hitch));
-    hitches.sort_by_key(|hitch| hitch.began);
-    hitches
 }
 
 fn lease_of(request: &Request) -> Option<Lease> {
@@ -166,33 +148,19 @@ impl Life<'_> {
         }
     }
 
-    fn check_lateness(&self, lease: Lease, record: &Record, hitches: &[&Call], verdict: &mut Verdict) {
+    fn check_lateness(&self, lease: Lease, record: &Record, verdict: &mut Verdict) {
         let may_be_renewed = self.renewals.iter().any(|call| matches!(call.outcome, Outcome::Unknown(_)));
         let longest = record.at_the_slowest(self.ttl + LATENESS);
-        let mut due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
-        let seen_after = |time| self.alive.iter().find(|call| call.began > time);
-        let first_due = due;
-        // A slow ending would hold up a look at this very lease, and must not excuse itself.
-        for hitch in
-            hitches.iter().filter(|hitch| !matches!(hitch.request, Request::Inspect(id) if id == lease))
-        {
-            // Promise 46 gives the lease its whole TTL again.
-            if hitch.began < due && seen_after(due).is_some() {
-                due = due.max(hitch.ended + BACKLOG_STANDS + longest);
-            }
-        }
-        let is_calm_until =
-            |due| record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
-        if due > first_due && is_calm_until(first_due) {
-            verdict.spared_leases += 1;
-        }
-        if is_calm_until(due)
+        let due = self.renewals.iter().map(|call| call.ended + longest).max().unwrap_or_default();
+        let is_calm =
+            record.calms.iter().any(|calm| calm.began <= self.renewals[0].began && due <= calm.ended);
+        if is_calm
             && !may_be_renewed
             && self.revoked.is_none()
             && self.ttl <= 60 * SECOND
             && !self.alive.is_empty()
         {
-            let late = seen_after(due);
+            let late = self.alive.iter().find(|call| call.began > due);
             verdict.check(&[45], due, late.is_none(), || {
                 format!("lease {lease} had to end by {due} µs: {late:?}")
             });

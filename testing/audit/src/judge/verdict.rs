@@ -13,8 +13,6 @@ const SHOWN_OF_A_KIND: usize = 2;
 pub struct Verdict {
     cases: BTreeMap<Promise, usize>,
     breaches: BTreeMap<Vec<Promise>, Vec<(Micros, String)>>,
-    /// How many outlasted their time in the calm, after an outage or a backlog.
-    pub(super) spared_leases: usize,
 }
 
 impl Verdict {
@@ -63,13 +61,6 @@ impl Display for Verdict {
                 (breaches, cases) => format!("BROKEN in {breaches} of {cases}"),
             };
             writeln!(f, "{promise:3}  {state:26} {text:.80}")?;
-        }
-        if self.spared_leases > 0 {
-            writeln!(
-                f,
-                "\nThe ring was not healthy throughout the calm, which gave {} leases more time.",
-                self.spared_leases
-            )?;
         }
         for (promises, breaches) in &self.breaches {
             let mut earliest = Vec::from_iter(breaches);

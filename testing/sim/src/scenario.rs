@@ -82,6 +82,11 @@ impl Scenario {
         Topology::of(self)
     }
 
+    /// Runs until a new machine has been let in, which takes longer if one of its seeds is dead.
+    pub fn await_join(&mut self, id: MachineId) {
+        assert!(self.step_until(Duration::from_secs(10), |ring| ring.is_in_ring(id)), "{id:?} does not join");
+    }
+
     /// Calls the operator of the seeds, until every group is fully replicated.
     pub fn tend(&mut self, time_limit: Duration) -> Result<(), String> {
         let mut healing = Healing::default();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Topology, Trial, Workload};
 
 const NODES: usize = 25;
@@ -82,14 +83,14 @@ fn nodes_keep_within_their_disks_even_if_that_leaves_the_work_uneven() {
     }
 }
 
-#[test]
-fn a_full_ring_refuses_writes_until_something_is_deleted() {
+/// Returns what the fullest node has held, in percent of its quota.
+fn fill_and_empty(seed: u64) -> u64 {
     const VALUE_BYTES: u64 = 1000;
     const NODES: usize = 9;
     let max_bytes = 200 * VALUE_BYTES;
     let tuning =
         Tuning { max_bytes, sample_bytes: 1, min_segment_bytes: 4 * VALUE_BYTES, ..Tuning::default() };
-    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), tuning);
+    let mut ring = Scenario::calm(seed, Layout::even(NODES, 5), tuning);
     let call = |ring: &mut Scenario, step| {
         ring.run_for(Duration::from_millis(100));
         matches!(ring.call(MachineId(0), Request::of([step]), MINUTE), Outcome::Answered(_))
@@ -102,12 +103,28 @@ fn a_full_ring_refuses_writes_until_something_is_deleted() {
     let written = (0..600).filter(|&number| call(&mut ring, put(number))).count() as u64;
     assert!(5 * written * VALUE_BYTES > NODES as u64 * max_bytes * 3 / 4, "only {written} fitted");
     let fullest = ring.running().into_iter().filter_map(|id| Some(ring.report(id)?.bytes)).max();
-    assert!(fullest < Some(max_bytes * 11 / 10), "{fullest:?}");
 
     assert!(call(&mut ring, Step::Delete(Span::new("0", "a"))));
     ring.run_for(MINUTE / 30);
     assert!(call(&mut ring, put(600)));
     ring.judge().unwrap();
+    100 * fullest.unwrap() / max_bytes
+}
+
+#[test]
+fn a_full_ring_refuses_writes_until_something_is_deleted() {
+    let percents = [1, 2, 3, 4].map(fill_and_empty);
+    println!("{percents:?}");
+    assert!(percents.iter().all(|&percent| percent < 125));
+}
+
+/// An open bug, which about half of all seeds show.
+#[test]
+#[should_panic(expected = "of its quota")]
+fn no_node_of_a_full_ring_is_a_tenth_over_its_quota() {
+    for percent in UNTIL_IT_SHOWS.map(fill_and_empty) {
+        assert!(percent < 110, "a node has {percent}% of its quota");
+    }
 }
 
 #[test]

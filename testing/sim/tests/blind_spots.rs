@@ -7,7 +7,7 @@ use torc_protocol::config::Bug;
 use torc_sim::{Fault, Options, Trace, simulate};
 
 /// Far more than any of them needs. The search ends at the first find.
-const SEEDS: u64 = 500;
+const SEEDS: u64 = 2048;
 
 fn assert_found(bug: Bug, fault: Fault, complaint: &str) {
     let options = Options { bug: Some(bug), faults: Some(vec![fault]), ..Options::default() };

@@ -82,8 +82,12 @@ fn a_full_copy_waits_while_the_store_purges_and_then_goes_on() {
 #[test]
 fn repair_starts_within_seconds_and_keeps_to_the_bandwidth() {
     let mut ring = filled_ring();
+    // The writes are too old for a thin copy, which is not paced, and the full one does not wait for a reboot.
+    ring.run_for(30 * SECOND);
+    ring.retune(|tuning| tuning.reboot_grace = tuning.repair_after);
     let before = copied(&ring);
-    ring.add_machine_at(1);
+    let newcomer = ring.add_machine_at(1);
+    ring.await_join(newcomer);
     ring.destroy(VICTIM);
     ring.run_for(10 * SECOND);
     assert!(copied(&ring) > before, "the repair should have begun");

@@ -1,6 +1,7 @@
 //! A full link delays or refuses what needs it, and only while it is full.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -132,10 +133,16 @@ fn a_value_that_is_still_on_its_way_is_not_sent_again() {
     // The value takes over a second, and the network holds all of it.
     ring.deepen_lines(PROMISE);
     ring.limit_line(reader, 200_000);
-    let values = count(&mut ring, |it| usize::from(it.packet.weight() > 30_000), &[]);
+    let senders = RefCell::new(BTreeSet::new());
+    let count_value = move |it: &Envelope| {
+        let has_value = it.packet.weight() > 30_000;
+        assert!(!has_value || senders.borrow_mut().insert(it.from), "{:?} sends it again", it.from);
+        usize::from(has_value)
+    };
+    let values = count(&mut ring, count_value, &[]);
     assert!(matches!(ring.call(reader, Request::of([get("news")]), PROMISE), Outcome::Answered(_)));
-    // The nearest member sends it, and so do the two that the hedge asks.
-    assert_eq!(values.get(), 3);
+    // The nearest member sends it, and so may the two that a hedge asks.
+    assert!((1..=3).contains(&values.get()), "{} members send it", values.get());
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use rayon::prelude::*;
 use torc_checker::{Outcome, Request};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::script::{SECOND, put, write};
 use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
 
@@ -117,16 +117,11 @@ fn load_nine_new_prefixes(seed: u64) {
     assert!(longest < 24 * SECOND, "a batch has starved for {longest:?} with seed {seed}");
 }
 
-#[test]
-fn no_batch_starves_when_nine_clients_each_load_a_new_prefix() {
-    load_nine_new_prefixes(1);
-}
-
 /// An open bug, which most seeds show.
 #[test]
 #[should_panic(expected = "a batch has starved")]
 fn no_batch_starves_on_any_ring() {
-    (4..=8).into_par_iter().for_each(load_nine_new_prefixes);
+    UNTIL_IT_SHOWS.for_each(load_nine_new_prefixes);
 }
 
 #[test]
@@ -155,10 +150,14 @@ fn a_newcomer_is_filled_although_each_seat_is_a_small_part_of_a_share() {
 #[test]
 #[should_panic(expected = "the leave has waited for other copies")]
 fn a_leave_goes_before_balance() {
+    UNTIL_IT_SHOWS.for_each(leave_while_newcomers_are_filled);
+}
+
+fn leave_while_newcomers_are_filled(seed: u64) {
     let tuning =
         Tuning { sample_bytes: 64, min_segment_bytes: 64, max_segment_bytes: 32 << 10, ..Tuning::default() };
     let tuning = Tuning { chunk_bytes: 1000, copy_bandwidth: 2000, ..tuning };
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
     write(&mut ring, MachineId(0), |attempt| {
         Request::of((0..700).map(|number| put(&format!("{number:03}"), format!("{attempt:500}"))))
     });

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::{Event, Events};
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -88,18 +89,19 @@ fn stamped_writers_tie_neither_with_those_of_another_sequencer_nor_with_unstampe
 #[test]
 #[should_panic(expected = "share a revision")]
 fn writers_tie_if_residues_are_not_locked() {
-    (0..20).for_each(|seed| _ = crowd_under_faults(seed, Some(Bug::ShareResidues)));
+    UNTIL_IT_SHOWS.for_each(|seed| _ = crowd_under_faults(seed, Some(Bug::ShareResidues)));
 }
 
 #[test]
 #[should_panic(expected = "share a revision")]
 fn writers_tie_if_all_sequencers_share_residues() {
-    (0..20).for_each(|seed| _ = crowd_with_rival_sequencers(seed, Some(Bug::ShareResiduesOfSequencers)));
+    UNTIL_IT_SHOWS
+        .for_each(|seed| _ = crowd_with_rival_sequencers(seed, Some(Bug::ShareResiduesOfSequencers)));
 }
 
 /// How many revisions are shared by puts at the two ends of the keys.
-fn ties_between_segments(layout: Layout) -> usize {
-    let mut ring = ring(1, Layout { sites: &[0], ..layout }, None);
+fn ties_between_segments(seed: u64, layout: Layout) -> usize {
+    let mut ring = ring(seed, Layout { sites: &[0], ..layout }, None);
     assert_ne!(Topology::of(&ring).group_of("a").range, Topology::of(&ring).group_of("z").range);
     let mut calls = Vec::new();
     for round in 0..200 {
@@ -118,16 +120,15 @@ fn ties_between_segments(layout: Layout) -> usize {
 
 #[test]
 fn writers_never_tie_in_a_ring_whose_nodes_have_every_key() {
-    assert_eq!(ties_between_segments(Layout::even(5, 5)), 0);
+    assert_eq!(ties_between_segments(1, Layout::even(5, 5)), 0);
 }
 
 /// A limit: groups that are to commit without each other would need a fixed share of all timestamps each.
 #[test]
 #[should_panic(expected = "writers of different groups share a revision")]
 fn writers_of_different_groups_never_tie() {
-    assert_eq!(
-        ties_between_segments(Layout::even(NODES, 3)),
-        0,
-        "writers of different groups share a revision"
-    );
+    for seed in UNTIL_IT_SHOWS {
+        let ties = ties_between_segments(seed, Layout::even(NODES, 3));
+        assert_eq!(ties, 0, "writers of different groups share a revision");
+    }
 }

@@ -54,6 +54,7 @@ fn aftermath(seed: u64, trouble: fn(&mut Scenario)) -> Aftermath {
     let mut ring = Scenario::calm(seed, Layout::even(21, 5), Tuning::default());
     ring.settle();
     ring.ignore_invariants();
+    ring.keep_packets_in_order();
     traffic(&mut ring, 4 * SECOND);
     ring.processor = Some(PROCESSOR);
     traffic(&mut ring, 6 * SECOND);

@@ -29,6 +29,7 @@ fn busy_ring(tuning: Tuning) -> Scenario {
     let mut ring = Scenario::calm(1, Layout::even(15, 5), tuning);
     ring.settle();
     ring.ignore_invariants();
+    ring.keep_packets_in_order();
     ring
 }
 

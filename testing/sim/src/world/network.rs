@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use torc_protocol::{Kind, Lane, MessageKind, Packet, RequestKind};
 
 use super::lines::Lines;
@@ -114,6 +115,8 @@ pub(super) struct Network {
     straggling: BTreeMap<Kind, Option<Duration>>,
     rule: Option<Rule>,
     held: Vec<Envelope>,
+    /// When the last packet of each connection arrives, if those keep their order.
+    last_arrivals: Option<FxHashMap<(MachineId, MachineId, Lane), Duration>>,
     pub lines: Lines,
     /// Only while it is being counted.
     pub link_use: Option<BTreeMap<MachineId, LinkUse>>,
@@ -133,6 +136,12 @@ impl World {
     /// Lets `rule` decide the fate of every packet from now on, in place of any earlier rule.
     pub fn intercept(&mut self, rule: impl FnMut(&Envelope) -> Fate + 'static) {
         self.network.rule = Some(Box::new(rule));
+    }
+
+    /// From now on no packet overtakes another on its connection, as with real nodes. This is for stories about latency, in
+    /// which an abort that came before its prepare would leave a lock for a second.
+    pub fn keep_packets_in_order(&mut self) {
+        self.network.last_arrivals = Some(FxHashMap::default());
     }
 
     /// Sends on the held packets that `chosen` picks.
@@ -195,7 +204,12 @@ impl World {
     fn launch(&mut self, envelope: Envelope) -> Option<Slot> {
         let extra_delay = self.network.message_fault_for(&envelope, self.now).and_then(|fault| fault.delay);
         let delay = self.delay(&envelope);
-        let at = self.cross_lines(&envelope, delay)? + extra_delay.unwrap_or_default();
+        let mut at = self.cross_lines(&envelope, delay)? + extra_delay.unwrap_or_default();
+        if let Some(last_arrivals) = &mut self.network.last_arrivals {
+            let last = last_arrivals.entry((envelope.from, envelope.to, envelope.lane)).or_default();
+            at = at.max(*last);
+            *last = at;
+        }
         self.trace_packet(&envelope, format_args!("due {:.6}", at.as_secs_f64()));
         Some(self.schedule.plan(at, WorldEvent::Arrival(envelope)))
     }

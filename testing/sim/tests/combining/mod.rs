@@ -13,12 +13,14 @@ use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::room::{Room, Space};
 use torc_protocol::{MessageKind, ReplyKind};
+use torc_sim::scenes::{UNTIL_IT_SHOWS, first_scene};
 use torc_sim::script::{self, PROMISE, SECOND, heal, lose, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 use adders::{Adders, add, put};
 
 const ON_TIME: Duration = Duration::from_millis(350);
+const TICKETS: &str = "\0\0ticket/";
 
 /// The keys `a` and `z` have a group each. The clients use a gateway at each site.
 fn adders(seed: u64, planted_bug: Option<Bug>) -> Adders {
@@ -238,10 +240,22 @@ fn beside_others(mut adders: Adders, operation: Operation) -> (Vec<Option<Refusa
     (refusals, adders.slowest("add"))
 }
 
+fn members(adders: &Adders, key: &str) -> Vec<MachineId> {
+    Topology::of(&adders.ring).group_of(key).machines()
+}
+
+/// No node has both `key` and `z`.
+fn adders_with_z_apart_from(key: &str) -> Adders {
+    first_scene(|seed| {
+        let adders = adders(seed, None);
+        let of_z = members(&adders, "z");
+        members(&adders, key).iter().all(|node| !of_z.contains(node)).then_some(adders)
+    })
+}
+
 fn warm_adders() -> Adders {
-    let mut adders = adders(1, None);
-    let [a, z] = ["a", "z"].map(|key| Topology::of(&adders.ring).group_of(key).machines());
-    assert!(a.iter().all(|node| !z.contains(node)), "{a:?} and {z:?}");
+    let mut adders = adders_with_z_apart_from("a");
+    adders.ring.keep_packets_in_order();
     (0..30).for_each(|_| adders.send("first", [add("a"), put("z")]));
     adders.slowest("first");
     adders
@@ -271,19 +285,40 @@ fn its_dead_segment_holds_the_others_up_only_briefly() {
     assert!(refusals == [Some(Refusal::Unavailable)] && slowest < SECOND, "{refusals:?}, {slowest:?}");
 }
 
-#[test]
-fn writers_that_collide_do_without_the_tickets_segment() {
-    let mut adders = adders(1, None);
+fn collide_at_z(adders: &mut Adders) {
     (0..30).for_each(|_| adders.send("first", [add("z")]));
     adders.finish();
-    let tickets = Topology::of(&adders.ring).group_of("\0\0ticket/").machines();
-    tickets.into_iter().for_each(|node| adders.ring.crash(node));
+}
+
+fn do_without_the_tickets_segment(mut adders: Adders) {
+    members(&adders, TICKETS).into_iter().for_each(|node| adders.ring.crash(node));
     for _ in 0..5 {
         (0..3).for_each(|_| adders.send("add", [add("z")]));
         adders.run_for(SECOND);
     }
     assert!(adders.slowest("add") < 5 * SECOND);
     adders.check_sum("z").unwrap();
+}
+
+#[test]
+fn writers_that_collide_do_without_the_tickets_segment() {
+    let mut adders = adders_with_z_apart_from(TICKETS);
+    collide_at_z(&mut adders);
+    do_without_the_tickets_segment(adders);
+}
+
+/// An open bug: only its ticket can tell what has become of a write that was sent to a dead combiner.
+#[test]
+#[should_panic(expected = "the first as OutcomeUnknown")]
+fn writers_that_collide_do_without_the_tickets_segment_and_their_combiner() {
+    do_without_the_tickets_segment(first_scene(|seed| {
+        let mut adders = adders(seed, None);
+        collide_at_z(&mut adders);
+        let (mut shared, of_z) = (members(&adders, TICKETS), members(&adders, "z"));
+        shared.retain(|node| of_z.contains(node));
+        let combines = |node| adders.ring.node(node).unwrap().events().get(Event::BatchCommitted) > 0;
+        matches!(shared[..], [node] if combines(node)).then_some(adders)
+    }));
 }
 
 #[test]
@@ -337,9 +372,17 @@ fn a_flood_of_adds_is_refused_without_effect_beyond_what_the_batches_take() {
     assert!((1..6000).contains(&refusals.len()), "{} of 10,000 were refused", refusals.len());
 }
 
-/// Writes 6 Mbit/s, which the combiner has to send up to three times. Returns how many of the last 500 were on time, and refused.
-fn overfill_a_combiners_link() -> (usize, usize) {
-    let mut adders = adders(1, None);
+/// What has become of the last 500 writes.
+#[derive(Debug)]
+struct Overfilled {
+    on_time: usize,
+    served: usize,
+    refused: usize,
+}
+
+/// Writes 6 Mbit/s, which the combiner has to send up to three times.
+fn overfill_a_combiners_link(seed: u64) -> Overfilled {
+    let mut adders = adders(seed, None);
     adders.ring.deepen_lines(SECOND / 2);
     adders.ring.running().into_iter().for_each(|id| adders.ring.limit_line(id, 10_000_000));
     for number in 0..1000_usize {
@@ -352,29 +395,43 @@ fn overfill_a_combiners_link() -> (usize, usize) {
     }
     adders.finish();
     let later = adders.ended.iter().filter(|call| call.kind == "later");
-    let on_time = later.clone().filter(|call| call.result.is_ok() && call.took < ON_TIME).count();
-    let refused = later.filter(|call| matches!(call.result, Err(Refusal::Overloaded))).count();
-    (on_time, refused)
+    let served = later.clone().filter(|call| call.result.is_ok());
+    Overfilled {
+        on_time: served.clone().filter(|call| call.took < ON_TIME).count(),
+        served: served.count(),
+        refused: later.filter(|call| matches!(call.result, Err(Refusal::Overloaded))).count(),
+    }
 }
 
 #[test]
+fn a_combiner_with_a_full_link_goes_on_committing_and_refuses_the_rest() {
+    let writes = overfill_a_combiners_link(1);
+    println!("{writes:?}");
+    assert!(writes.served > 0 && writes.served + writes.refused >= 450, "{writes:?}");
+}
+
+fn demand_of_a_full_link(is_enough: fn(&Overfilled) -> bool) {
+    for writes in UNTIL_IT_SHOWS.map(overfill_a_combiners_link) {
+        assert!(is_enough(&writes), "too few were on time: {writes:?}");
+    }
+}
+
+/// An open bug: in about four rings of ten, every write that is served is late.
+#[test]
+#[should_panic(expected = "too few were on time")]
 fn a_combiner_with_a_full_link_answers_few_writes_late() {
-    let (on_time, refused) = overfill_a_combiners_link();
-    assert!(on_time > 0 && on_time + refused >= 450, "{on_time} were on time and {refused} refused");
+    demand_of_a_full_link(|writes| writes.on_time > 0 && writes.on_time + writes.refused >= 450);
 }
 
-/// It serves about as many as this asks for, so a change of timing alone can make it pass.
 #[test]
-#[should_panic(expected = "were on time")]
+#[should_panic(expected = "too few were on time")]
 fn a_combiner_with_a_full_link_serves_some_on_time_and_refuses_the_rest() {
-    let (on_time, refused) = overfill_a_combiners_link();
-    assert!(on_time >= 100 && on_time + refused >= 450, "{on_time} were on time and {refused} refused");
+    demand_of_a_full_link(|writes| writes.on_time >= 100 && writes.on_time + writes.refused >= 450);
 }
 
 /// The link idles while a batch is decided, and old and new combiners fight whenever a seat has moved.
 #[test]
-#[should_panic(expected = "were on time")]
+#[should_panic(expected = "too few were on time")]
 fn a_combiner_gets_three_quarters_of_what_its_link_could_carry() {
-    let (on_time, _) = overfill_a_combiners_link();
-    assert!(on_time >= 150, "only {on_time} were on time");
+    demand_of_a_full_link(|writes| writes.on_time >= 150);
 }

@@ -7,6 +7,7 @@ use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::era::{self, Stage};
 use torc_protocol::events::Event;
+use torc_sim::scenes::{first_scene, scenes};
 use torc_sim::script::*;
 use torc_sim::{CommandId, Layout, MachineId, Scenario};
 
@@ -142,8 +143,8 @@ fn two_operators_who_race_leave_one_ring_and_nobody_out() {
 }
 
 /// One of three signers misses the plan, and is in reach of the two members that were given up. It must not help them to go on.
-fn signer_among_the_silent(planted_bug: Option<Bug>) -> Result<(), String> {
-    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning { planted_bug, ..Tuning::default() });
+fn signer_among_the_silent(seed: u64, planted_bug: Option<Bug>) -> Option<Result<(), String>> {
+    let mut ring = Scenario::calm(seed, Layout::even(8, 5), Tuning { planted_bug, ..Tuning::default() });
     ring.ignore_invariants();
     let members = ring.settle().group_of("k").machines();
     let cut_off = |ring: &mut Scenario, count: usize| {
@@ -156,17 +157,22 @@ fn signer_among_the_silent(planted_bug: Option<Bug>) -> Result<(), String> {
     ring.kill_command(command);
     cut_off(&mut ring, 2);
     ring.run_for(12 * PROMISE);
+    // The plan may have been on its way already.
+    if ring.era_of(members[2]) != ring.era_of(members[4]) {
+        return None;
+    }
     cut_off(&mut ring, 3);
     ring.run_for(PROMISE);
     ring.call(members[4], Request::of([put("k", "old era")]), PROMISE);
     read(&mut ring, members[0], Span::key("k"));
-    ring.judge()
+    Some(ring.judge())
 }
 
 #[test]
 fn a_signer_that_has_missed_the_plan_does_not_work_on() {
-    signer_among_the_silent(None).unwrap();
-    assert!(signer_among_the_silent(Some(Bug::WorkWhileSealed)).is_err(), "the story proves nothing");
+    first_scene(|seed| signer_among_the_silent(seed, None)).unwrap();
+    let planted = scenes(|seed| signer_among_the_silent(seed, Some(Bug::WorkWhileSealed)));
+    assert!(planted.take(20).any(|verdict| verdict.is_err()), "the story proves nothing");
 }
 
 /// Nobody is silent, so the seals arrive within a few round trips of the proposal.

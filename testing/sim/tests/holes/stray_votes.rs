@@ -5,6 +5,7 @@ use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::{MessageKind, RequestKind};
+use torc_sim::scenes::first_scene;
 use torc_sim::script::*;
 use torc_sim::{Envelope, Layout, MachineId, Scenario, Topology};
 
@@ -147,7 +148,7 @@ fn play(seed: u64, disguise: Disguise) -> Option<[bool; 2]> {
 }
 
 fn assert_whole(disguise: Disguise) {
-    let [a, z] = (1..60).find_map(|seed| play(seed, disguise)).expect("some seed makes `a` the anchor");
+    let [a, z] = first_scene(|seed| play(seed, disguise));
     assert_eq!(a, z, "half of the commit shows");
 }
 

@@ -5,6 +5,7 @@ mod wrecks;
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{RecoveryOutcome, Stage};
+use torc_sim::scenes::scenes;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -152,7 +153,7 @@ fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
 /// Each thin member has copied another part of the old rows, which its change index does not list.
 #[test]
 fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys() {
-    for seed in 0..4 {
+    let half_filled = scenes(|seed| {
         let tuning = Tuning { history: 3 * SECOND, chunk_rows: 2, ..Tuning::default() };
         let mut ring = Scenario::calm(seed, Layout::even(12, 5), tuning);
         let mut full = ring.settle().group_of("k").machines();
@@ -168,7 +169,9 @@ fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys()
         full.iter().for_each(|&machine| ring.destroy(machine));
         ring.run_for(PROMISE);
         let survived = most_keys(&ring);
-        assert!(survived < 32, "the copy has ended");
+        (survived < 32).then_some((ring, thin, survived))
+    });
+    for (mut ring, thin, survived) in half_filled.take(4) {
         ring.recover(LOSING_OLDER_DATA);
         ring.settle();
         ring.assert_equal_copies();

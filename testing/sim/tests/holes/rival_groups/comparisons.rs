@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use torc_protocol::report::{SeatReport, WitnessVerdict};
 use torc_sim::Fate;
+use torc_sim::scenes::scenes;
 
 use super::*;
 
@@ -138,7 +139,7 @@ fn a_write_that_a_stalled_group_has_not_resolved_goes_on_in_it() {
 
 #[test]
 fn a_member_keeps_a_commit_that_it_applies_while_it_compares() {
-    for seed in SEEDS {
+    let applied_late = scenes(|seed| {
         let mut ring = ring_with_filler(seed, 9);
         ring.retune(|tuning| tuning.max_direct_writes = 0);
         let group = ring.settle().group_of("k").machines();
@@ -162,7 +163,9 @@ fn a_member_keeps_a_commit_that_it_applies_while_it_compares() {
         let late = Vec::from_iter(inside.iter().copied().filter(|&node| !has_stored(&ring, node, "inside")));
         ring.release(|_| true);
         ring.run_for(SECOND);
-        assert!(late.iter().any(|&node| has_stored(&ring, node, "inside")), "nobody has applied it late");
+        late.iter().any(|&node| has_stored(&ring, node, "inside")).then_some((ring, inside, late))
+    });
+    for (mut ring, inside, late) in applied_late.take(SEEDS.count()) {
         holdouts_once_scattered(&mut ring, &inside);
         assert_kept(&ring, &late, "inside");
     }

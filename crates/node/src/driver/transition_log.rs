@@ -24,8 +24,7 @@ impl TransitionLog {
             Transition::Sealed { .. }
             | Transition::SealReleased { .. }
             | Transition::EraBegun { .. }
-            | Transition::OrphanDropped { .. }
-            | Transition::DoubtDropped { .. } => return tracing::warn!(kind, "{transition}"),
+            | Transition::OrphanDropped { .. } => return tracing::warn!(kind, "{transition}"),
             Transition::CommitRecovered { .. } | Transition::CommitRetained { .. } => &mut self.commits,
             Transition::BecameSlow { .. } | Transition::NoLongerSlow => &mut self.health,
             _ => &mut self.views,

@@ -125,10 +125,6 @@ pub enum Transition {
         txn: TxnName,
         keys: Vec<Key>,
     },
-    /// A recovery by an earlier release may have left the replicas of this key different. Writing it again mends that.
-    DoubtDropped {
-        key: Key,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -294,8 +290,7 @@ impl Transition {
             | Self::Sealed { .. }
             | Self::SealReleased { .. }
             | Self::EraBegun { .. }
-            | Self::OrphanDropped { .. }
-            | Self::DoubtDropped { .. } => false,
+            | Self::OrphanDropped { .. } => false,
         }
     }
 }
@@ -355,11 +350,6 @@ impl fmt::Display for Transition {
                 write!(f, "dropped {txn}, whose outcome was lost in a recovery; it would have written")?;
                 keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
             }
-            Self::DoubtDropped { key } => write!(
-                f,
-                "an earlier release's recovery may have left the replicas of \"{}\" different; write that key again",
-                key.escape_ascii()
-            ),
             Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
             Self::SiteBack { site } => write!(f, "site {site} answers again"),
             Self::CutOff => {

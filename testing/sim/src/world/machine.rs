@@ -346,6 +346,15 @@ impl World {
         }
     }
 
+    /// Leaves the machine down, with rows such as an earlier release may have written.
+    pub fn edit_disk(&mut self, id: MachineId, changes: Vec<torc_protocol::store::Change>) {
+        self.kill(id);
+        let disk = Disk::holding(self.copy_disk(id).expect("it has a disk"));
+        disk.mount().write(changes);
+        disk.persist(disk.batches_written());
+        self.machines[id.0].disk = Some(disk);
+    }
+
     fn lose_rows(&mut self, id: MachineId, choose: impl FnOnce(&Image) -> LostRows) {
         self.kill(id);
         let Some(mut image) = self.copy_disk(id) else { return };

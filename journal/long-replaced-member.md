@@ -1,0 +1,15 @@
+# A long-replaced member took a range back to its day, without any flag
+
+A model testing recoveries at 363cd6d6 found this. All five members were lost, and a machine that had been replaced long before was started. The command spoke as it does of a lost second, and all 100 live keys went.
+
+**The cause.** Only a thin base could make a loss count as older data, and the command never printed how far the copies reached.
+
+**The fix.** The command always prints the revision up to which writes are kept, and its age. It asks for `--give-up-older-data` if each copy's node was stopped, paused or alone for longer than the history
+while the ring's time ran, or if some signer has cached a later view without it. A node notes such an absence on disk, so a second restart does not hide it.
+
+**Rejected.** The age of the resolved timestamp, or of the last vote, also grows while the operator thinks. Nearly every real recovery would then need the flag, and it would mean nothing.
+
+**What is left.** A member that was cut off together with other nodes, and ran on, passes for recent if every other node has restarted since. Only the printed age shows that. In the other direction, a survivor
+that restarts in an idle ring may seem to have been away, since it logs the time only when it serves.
+
+**The tests** are `a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one` and `copies_that_their_group_may_have_left_behind_do_not_pass_for_recent`.

@@ -1,0 +1,13 @@
+# Beside one broken link, a recovery stopped healthy ranges
+
+A model testing recoveries at 363cd6d6 found this. Two sites could not reach each other, and the operator's reached both. One segment was down before, and up to seven afterwards. Once a live site was put out.
+
+**The causes.** A merge waits for every copy that its view names, and the plan seated nodes on both sides. The command also changed its relay after one failed check, although installing the plan restarts that very node.
+
+**The fix.** Before it seals, the command has each future member ping the nodes that it must merge with. It refuses and names the pairs that fail. It does not choose a side itself, since the other would be out for good.
+It gives a relay three seconds to restart, and returns to the operator's node as soon as that answers.
+
+To merge from a majority alone would avoid the wait, but members would then merge different unions, which the simulator's planted bug `MergeFromMajority` shows.
+So a link that breaks after the check still holds those ranges up, until it is mended or one side is stopped and the command is run again.
+
+**The test** is `nothing_is_sealed_while_two_signers_do_not_reach_each_other`. The check takes two round trips, before the pause.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Serialize;
+use torc_protocol::era::Era;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Ailment, Report, SeatReport, UnreachablePeer};
 
@@ -203,12 +204,18 @@ fn strangers(topology: &Topology) -> impl Iterator<Item = Concern> {
             rifts.entry((node.speaks, theirs)).or_default().insert(peer);
         }
     }
-    rifts.into_iter().filter_map(|((ours, theirs), peers)| {
+    let warning = match topology.nodes.iter().any(|node| node.era.era != Era::FIRST) {
+        true => {
+            " If a recovery has gone on without them, they cannot hear of it, and MAY BE SERVING OLD DATA. Stop them."
+        }
+        false => "",
+    };
+    rifts.into_iter().filter_map(move |((ours, theirs), peers)| {
         let mismatch = ours.agree_with(theirs).err()?;
         let peers = name_some(Vec::from_iter(peers.iter().map(ToString::to_string)), NODES_NAMED);
         let text = format!(
             "The torc at {peers} speaks {theirs}, which is {mismatch} for nodes that speak {ours}. \
-             Upgrade one release at a time."
+             Upgrade one release at a time.{warning}"
         );
         Some(Concern { severity: NeedsPerson, text })
     })
@@ -278,6 +285,9 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
             (NeedsPerson, "The nodes that could take them are full: add some, or raise --max-data-gib.")
         }
         prospect => prospect,
+    };
+    let is_place = |node: &&Report| {
+        !node.seats.is_empty() || !node.is_full() && node.sick.is_none() && node.vitals.unreachable.is_none()
     };
     let lacks_disks = |segment: &Segment| segment.missing().next().is_some();
     let is_short = |segment: &Segment| segment.serves() && segment.voters() < replicas;
@@ -351,7 +361,7 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
         (
             "Replicas are missing for",
             ranges(&is_short),
-            match mended_given(topology.nodes.len(), "Too few nodes are left to make new ones: add some.") {
+            match mended_given(topology.nodes.iter().filter(is_place).count(), "Too few nodes are left to make new ones: add some.") {
                 (NeedsPerson, _) if !topology.segments.iter().any(has_lost_one) => too_soon_to_tell,
                 prospect => prospect,
             },
@@ -418,7 +428,14 @@ fn awaited(topology: &Topology) -> Option<Concern> {
         None => peer.address.to_string(),
     };
     let names = missing.iter().map(describe).collect();
-    let text = if topology.can_recover_without_loss() {
+    let text = if topology.can_recover_without_loss() && topology.rests_on_copied_folders() {
+        format!(
+            "The ring is waiting for {}. Start them, and it goes on by itself. Some members run on copied folders. If those \
+             were only moved, and their originals never start again, no write is lost by going on: {} --folders-were-moved",
+            name_some(names, usize::MAX),
+            topology.recover_command()
+        )
+    } else if topology.can_recover_without_loss() {
         format!(
             "The ring is waiting for {}, as after a power cut from which they have stayed dark. Start them, and it \
              goes on by itself. Or go on without them, which loses nothing, since a majority of each key's disks is \
@@ -664,6 +681,37 @@ mod tests {
             topology([1, 2, 3].map(|at| node(at, [seat.clone()]))).verdict().severity
         };
         assert_eq!([severity(false), severity(true)], [Mending, NeedsPerson]);
+    }
+
+    #[test]
+    fn does_not_promise_a_lossless_recovery_that_rests_on_a_copied_folder() {
+        let member = |number, copied| {
+            node(number, [SeatReport { voting: false, copied, ..seat("", "", 1, [1, 2, 3]) }])
+        };
+        let concerns = topology([member(1, false), member(2, true)]).verdict().concerns;
+        let said = String::from_iter(concerns.into_iter().map(|it| it.text));
+        assert!(!said.contains("loses nothing") && said.contains("--folders-were-moved"), "{said}");
+    }
+
+    #[test]
+    fn a_full_spare_is_no_place_for_a_missing_replica() {
+        let asks_for_nodes = |max_bytes| {
+            let member = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
+            let nodes = [member(1), member(2), Report { max_bytes, bytes: 1, ..node(4, []) }];
+            topology(nodes).verdict().concerns.iter().any(|it| it.text.contains("Too few nodes"))
+        };
+        assert_eq!([asks_for_nodes(None), asks_for_nodes(Some(0))], [false, true]);
+    }
+
+    #[test]
+    fn warns_that_nodes_of_another_release_may_have_missed_a_recovery() {
+        let warns = |number| {
+            let old = torc_protocol::formats::Versions { oldest: 1, newest: 1 };
+            let mut report = Report { strangers: vec![(node(2, []).peer.address, old)], ..node(1, []) };
+            report.era.era.number = number;
+            topology([report]).verdict().concerns.iter().any(|it| it.text.contains("MAY BE SERVING"))
+        };
+        assert_eq!([warns(0), warns(1)], [false, true]);
     }
 
     #[test]

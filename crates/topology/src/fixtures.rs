@@ -32,6 +32,8 @@ pub fn seat(start: &'static str, end: &'static str, epoch: u64, members: [u16; 3
         vacated: false,
         trusted: false,
         thin: false,
+        thin_cursor: None,
+        copied: false,
         voting: true,
         complete: true,
         healthy: 3,

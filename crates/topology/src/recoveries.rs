@@ -65,6 +65,15 @@ impl Topology {
             && self.likely_partition().is_none()
     }
 
+    /// Whether the majority of some waiting segment's disks includes a copied folder. A group may be moved as a whole.
+    pub(crate) fn rests_on_copied_folders(&self) -> bool {
+        self.segments.iter().filter(|segment| !segment.serves()).any(|segment| {
+            let originals = segment.members.iter().filter(|it| !it.is_copied);
+            let present = originals.clone().filter(|it| it.status.has_caught_up() || it.is_vacated);
+            present.count() < segment.majority() && originals.count() > 0
+        })
+    }
+
     /// The command, as it would be typed where this picture was taken.
     pub(crate) fn recover_command(&self) -> String {
         let endpoint = self.client_port_of(self.entrance).expect("the entrance has answered");
@@ -82,8 +91,8 @@ pub(crate) fn under_way(topology: &Topology) -> Option<String> {
     }
     topology.is_recovering().then(|| {
         format!(
-            "A recovery has paused the ring, and has not finished. Unless its command is still running, run \
-             `{}` again, with the same flags, to finish it.",
+            "A recovery has paused the ring, and has not finished. If its command has ended, the nodes mostly finish \
+             it or call it off within a minute. Otherwise run `{}` again, with the same flags.",
             topology.recover_command()
         )
     })

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 use torc_protocol::disputes::DisputeReport;
+use torc_protocol::era::Coverage;
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::report::{CoverReport, Report, SeatReport, WitnessVerdict, base_to_reach};
+use torc_protocol::report::{CoverReport, Report, SeatReport, WitnessVerdict};
 use torc_protocol::time::Timestamp;
 
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
@@ -71,6 +72,8 @@ pub struct Member {
     pub is_trusted: bool,
     /// Whether it answers, and the other disks have all that its seat was counted on for.
     pub is_vacated: bool,
+    /// Whether it runs on a copy of the folder with which it was seated.
+    pub is_copied: bool,
     /// Whether it does not answer, and has been silent for longer than a restart takes.
     pub is_gone: bool,
     /// Some of the keys that it has lost to damage on its disk, and has yet to fetch again.
@@ -248,6 +251,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
                 .cloned()
                 .collect(),
             is_vacated: seat.is_some_and(|seat| seat.vacated),
+            is_copied: seat.is_some_and(|seat| seat.copied),
             is_gone: node.is_none() && silence.is_none_or(|&secs| secs >= PASSING_SILENCE),
             ops_per_second: seat.map_or(0, |seat| seat.ops_per_second),
         }
@@ -265,7 +269,7 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     let mut lost_past = None;
     if 2 * members.iter().filter(|member| member.status.has_caught_up()).count() < members.len() {
         missing_holders.extend(holders.iter().filter(|holder| !nodes.contains_key(&holder.id)));
-        lost_past = find_lost_past(&range, view, &members, nodes);
+        lost_past = find_lost_past(&range, view, nodes);
     }
     let awaited = accounts.iter().flat_map(|seat| &seat.awaited_witnesses).map(|&(peer, _)| peer);
     let missing_witnesses = BTreeSet::from_iter(awaited.filter(|peer| !nodes.contains_key(&peer.id)));
@@ -310,25 +314,27 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
     }
 }
 
-fn find_lost_past(
-    range: &KeyRange,
-    view: &SeatReport,
-    members: &[Member],
-    nodes: &HashMap<NodeId, &Report>,
-) -> Option<LostPast> {
-    let is_left = |arc: usize| members.get(arc).is_some_and(|member| member.status.has_caught_up());
-    let base = base_to_reach(view.bases.iter().copied(), is_left);
+fn find_lost_past(range: &KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>) -> Option<LostPast> {
+    let base = view.bases.iter().map(|&(_, base)| base).max()?;
     let members = view.members.iter().map(|(peer, _)| peer);
     let former = view.relieved.iter().chain(&view.thin_seats).map(|(_, peer)| peer);
-    let mut kept_to = Timestamp::ZERO;
+    let mut copies = Vec::new();
     for node in members.chain(former).filter_map(|peer| nodes.get(&peer.id)) {
-        let seats = node.seats.iter().map(|seat| (&seat.range, seat.resolved_ts));
-        let copies = node.former_copies.iter().map(|copy| (&copy.range, copy.resolved_ts));
-        for (_, resolved_ts) in seats.chain(copies).filter(|(held, _)| held.covers(range)) {
-            kept_to = kept_to.max(resolved_ts);
-        }
+        let seats = node.seats.iter().filter(|seat| seat.range.covers(range));
+        copies.extend(seats.map(|seat| coverage(node.peer.id, seat)));
+        let former = node.former_copies.iter().filter(|copy| copy.range.covers(range));
+        copies.extend(former.map(|copy| Coverage::Full { resolved_ts: copy.resolved_ts }));
     }
+    let kept_to = Coverage::kept_to(copies);
     (kept_to < base).then_some(LostPast { kept_to, base })
+}
+
+fn coverage(node: NodeId, seat: &SeatReport) -> Coverage {
+    let is_own = |arc: u8| seat.members.get(usize::from(arc)).is_some_and(|(peer, _)| peer.id == node);
+    match seat.bases.iter().find(|&&(arc, _)| is_own(arc)).zip(seat.thin_cursor) {
+        Some((&(_, base), cursor)) => Coverage::Thin { base, cursor },
+        None => Coverage::Full { resolved_ts: seat.resolved_ts },
+    }
 }
 
 fn status(node: &Report, range: &KeyRange, view: &SeatReport) -> ReplicaStatus {
@@ -352,14 +358,18 @@ mod tests {
 
     #[test]
     fn a_holder_must_reach_the_base_of_the_thin_member_that_is_left() {
-        let lost_past = |survivor| {
+        let lost_past = |survivor, cursor| {
             let bases = vec![(1, Timestamp(200)), (2, Timestamp(100))];
             let copy = FormerCopy { range: KeyRange::ALL, resolved_ts: Timestamp(150) };
-            let thin = node(survivor, [SeatReport { bases, ..thin_seat([1, 2, 3], 2, 6) }]);
+            let thin = node(
+                survivor,
+                [SeatReport { bases, thin_cursor: Some(Timestamp(cursor)), ..thin_seat([1, 2, 3], 2, 6) }],
+            );
             topology([thin, Report { former_copies: vec![copy], ..node(6, []) }]).segments[0].lost_past
         };
-        assert_eq!(lost_past(2), Some(LostPast { kept_to: Timestamp(150), base: Timestamp(200) }));
-        assert_eq!(lost_past(3), None);
+        assert_eq!(lost_past(2, 300), Some(LostPast { kept_to: Timestamp(150), base: Timestamp(200) }));
+        assert_eq!(lost_past(3, 300), None);
+        assert_eq!(lost_past(3, 160), Some(LostPast { kept_to: Timestamp(160), base: Timestamp(200) }));
     }
 
     #[test]

@@ -18,6 +18,7 @@ pub const PROMISE: Duration = Duration::from_secs(10);
 pub const LOSING_NOTHING: Operator = Operator {
     accepts: None,
     trusts_old_disks: false,
+    folders_were_moved: false,
     even_if_healthy: false,
     patience: Duration::from_secs(2),
 };

@@ -255,7 +255,9 @@ impl Node {
     /// A sealed node misses nothing that its seal's plan would keep.
     fn note_absence(&mut self) {
         if !self.is_sealed() {
-            self.server.absence.look(&mut self.cx.io, &mut self.server.replicas);
+            let (now, peers) = (self.cx.io.now, self.ring.contacts.all().map(|it| it.peer.id));
+            let was_heard_within = |node, span| self.cx.peers.detector.heard_within(now, node, span);
+            self.server.absence.look(&mut self.cx.io, &mut self.server.replicas, peers, was_heard_within);
         }
     }
 
@@ -271,6 +273,7 @@ impl Node {
             location: io.location.clone(),
             is_unwilling: me.leaving
                 || me.is_sick
+                || me.is_full
                 || me.keeps_restarting
                 || me.load.bytes >= io.tuning.max_bytes,
             clock,

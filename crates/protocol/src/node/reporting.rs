@@ -66,6 +66,11 @@ impl Node {
             former_locations: replica.view.former_locations(),
             bases: replica.view.bases().collect(),
             thin: replica.is_thin(),
+            thin_cursor: (replica.is_thin() && replica.holes.is_empty()).then(|| replica.cursor()),
+            copied: replica
+                .view
+                .member(descriptor.peer.id)
+                .is_some_and(|seat| cx.witness_state.lineage.is_copied_since(seat.incarnation)),
             given_up_at: replica.view.ancestry.given_up_at,
             resolved_ts: if replica.is_source(cx.io.me) && replica.holes.is_empty() {
                 replica.watermarks.resolved_ts

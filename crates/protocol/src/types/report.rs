@@ -272,6 +272,12 @@ pub struct SeatReport {
     pub bases: Vec<(u8, Timestamp)>,
     /// Whether this node's copy lacks the segment's older writes.
     pub thin: bool,
+    /// Set if it is thin and undamaged. It then has every write between its base and this.
+    #[serde(default)]
+    pub thin_cursor: Option<Timestamp>,
+    /// Whether its files have been copied since its node was seated.
+    #[serde(default)]
+    pub copied: bool,
     /// This node's copy has every write up to this.
     pub resolved_ts: Timestamp,
     /// When an operator last gave up writes to these keys, or zero.
@@ -335,18 +341,6 @@ pub struct CoverReport {
     pub since: u64,
     /// If not, it is still being opened.
     pub is_open: bool,
-}
-
-/// How far a full copy must reach if most of a group's disks are lost, given the base of each thin seat.
-///
-/// A thin copy has the writes above its base, but only one that is left helps. If none is, the highest base is how far the
-/// group is known to have written. It is zero if no seat is thin.
-pub fn base_to_reach(
-    bases: impl Iterator<Item = (u8, Timestamp)> + Clone,
-    is_left: impl Fn(usize) -> bool,
-) -> Timestamp {
-    let lowest_left = bases.clone().filter(|&(arc, _)| is_left(arc.into())).map(|(_, base)| base).min();
-    lowest_left.or_else(|| bases.map(|(_, base)| base).max()).unwrap_or_default()
 }
 
 impl SeatReport {

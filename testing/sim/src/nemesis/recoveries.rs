@@ -44,6 +44,7 @@ impl Nemesis {
         let operator = Operator {
             accepts,
             trusts_old_disks: true,
+            folders_were_moved: false,
             even_if_healthy: true,
             patience: self.dice.millis(700.0, 4e3),
         };

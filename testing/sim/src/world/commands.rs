@@ -23,6 +23,7 @@ pub struct Operator {
     pub accepts: Option<LossKind>,
     /// Whether it confirms a loss although some disks may be old copies.
     pub trusts_old_disks: bool,
+    pub folders_were_moved: bool,
     pub even_if_healthy: bool,
     /// The silence after which a signer is taken for dead.
     pub patience: Duration,
@@ -59,9 +60,9 @@ impl World {
     pub fn begin_recovery(&mut self, entrance: MachineId, operator: Operator) -> CommandId {
         let id = CommandId(self.commands.all.len());
         self.note(format_args!("{id:?} begins at {entrance:?}: {operator:?}"));
-        let Operator { even_if_healthy, patience, .. } = operator;
+        let Operator { even_if_healthy, patience, folders_were_moved, .. } = operator;
         let (seed, grace) = (self.dice.seed(), Duration::ZERO);
-        let options = Options { seed, patience, grace, folders_were_moved: false, even_if_healthy };
+        let options = Options { seed, patience, grace, folders_were_moved, even_if_healthy };
         let procedure = Recovery::new(self.command_time(), options);
         let command = Command {
             procedure: Some(procedure),

@@ -95,3 +95,15 @@ fn folders_that_are_moved_a_minority_at_a_time_need_no_operator() {
         });
     }
 }
+
+#[test]
+fn a_moved_folder_counts_on_the_operators_word() {
+    let Past { mut ring, members, .. } = Past::of(1, Layout::even(7, 5), Tuning::default());
+    ring.copy_files(members[0]);
+    members[3..].iter().for_each(|&member| ring.destroy(member));
+    cut_power(&mut ring);
+    ring.run_for(PROMISE);
+    ring.assert_declined(LOSING_RECENT_WRITES);
+    ring.recover(Operator { folders_were_moved: true, ..LOSING_NOTHING });
+    expect(&mut ring, members[0], Some(&["first"])).unwrap();
+}

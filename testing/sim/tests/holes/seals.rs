@@ -311,3 +311,25 @@ fn nothing_is_sealed_while_two_signers_do_not_reach_each_other() {
     assert_eq!((ends, ring.latest_era()), (vec![MachineId(3), LAST], Some(Era::FIRST)));
     assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
 }
+
+#[test]
+#[should_panic(expected = "the ring stays paused")]
+fn the_nodes_call_off_a_recovery_whose_arbiter_has_died_with_its_command() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    ring.kill_command(command);
+    ring.destroy(ENTRANCE);
+    assert!(ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, LAST)), "the ring stays paused");
+}
+
+#[test]
+#[should_panic(expected = "the read should succeed in time")]
+fn a_range_serves_although_links_between_its_members_break_during_a_recovery() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    run_to(&mut ring, command, Stage::Sealing);
+    lose(&mut ring, |it| it.from != ENTRANCE && it.to != ENTRANCE && it.from.0 % 2 != it.to.0 % 2);
+    run_to(&mut ring, command, Stage::Merging);
+    read(&mut ring, ENTRANCE, Span::key("a"));
+}

@@ -127,23 +127,26 @@ fn a_second_round_without_the_last_full_copy_needs_consent_to_the_loss_of_older_
 }
 
 /// Every node restarts, so that no cache tells of the later group.
-#[test]
-fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
+fn recover_from_a_former_member(take_away: impl Fn(&mut Scenario, MachineId)) {
     let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
     let former = ring.settle().group_of("k").machines()[0];
     write(&mut ring, former, |attempt| Request::of([put("old", format!("old {attempt}"))]));
     ring.run_for(PROMISE);
-    ring.kill(former);
+    take_away(&mut ring, former);
     ring.run_for(6 * PROMISE);
     let members = ring.settle().group_of("k").machines();
     write(&mut ring, members[0], |attempt| Request::of([put("new", format!("new {attempt}"))]));
     members.iter().for_each(|&machine| ring.destroy(machine));
-    ring.start(former);
-    ring.run_for(PROMISE);
-    for machine in ring.running() {
+    for machine in ring.running().into_iter().filter(|&it| it != former) {
         ring.kill(machine);
         ring.start(machine);
     }
+    heal(&mut ring);
+    ring.start(former);
+    ring.run_for(PROMISE);
+    take_away(&mut ring, former);
+    heal(&mut ring);
+    ring.start(former);
     ring.run_for(PROMISE);
     ring.assert_declined(LOSING_RECENT_WRITES);
     ring.recover(LOSING_OLDER_DATA);
@@ -160,7 +163,10 @@ fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys()
         write(&mut ring, full[0], filler);
         ring.run_for(3 * PROMISE);
         full.drain(3..).for_each(|holder| ring.destroy(holder));
-        let keys_on = |ring: &Scenario, machine| ring.copy_disk(machine).expect("it has a disk").keys().len();
+        let keys_on = |ring: &Scenario, machine| {
+            let node = ring.node(machine).expect("it runs");
+            (0..32).filter_map(|n| node.newest_version(&format!("m{n:02}").into())).count()
+        };
         let thin_of = |ring: &Scenario| Topology::of(ring).group_of("k").thin_machines();
         assert!(ring.step_until(PROMISE, |ring| thin_of(ring).len() == 2));
         let thin = thin_of(&ring);
@@ -177,4 +183,26 @@ fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys()
         ring.assert_equal_copies();
         assert_eq!(read(&mut ring, thin[0], Span::new("a", "z")).len(), survived);
     }
+}
+
+#[test]
+fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
+    recover_from_a_former_member(|ring, former| ring.kill(former));
+}
+
+#[test]
+fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
+    recover_from_a_former_member(|ring, former| {
+        lose(ring, move |it| (it.from == former) != (it.to == former))
+    });
+}
+
+#[test]
+#[should_panic(expected = "the recovery has ended with Some(Recovered")]
+fn nor_does_one_that_was_cut_off_together_with_a_spare() {
+    recover_from_a_former_member(|ring, former| {
+        let has_no_seat = |&it: &MachineId| ring.report(it).is_some_and(|report| report.seats.is_empty());
+        let side = [former, ring.running().into_iter().find(has_no_seat).expect("there are spares")];
+        lose(ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+    });
 }

@@ -9,7 +9,8 @@ while the ring's time ran, or if some signer has cached a later view without it.
 
 **Rejected.** The age of the resolved timestamp, or of the last vote, also grows while the operator thinks. Nearly every real recovery would then need the flag, and it would mean nothing.
 
-**What is left.** A member that was cut off together with other nodes, and ran on, passes for recent if every other node has restarted since. Only the printed age shows that. In the other direction, a survivor
+**What is left.** A member that was cut off together with other nodes, and ran on, passes for recent if every other node has restarted since. Only the printed age shows that. If only spares are left, and they have all restarted at once, the ring's time falls back to the former member's, and not even the age does.
+To log the time on every node would show the second case, but an idle node would then keep writing. That was not tried. In the other direction, a survivor
 that restarts in an idle ring may seem to have been away, since it logs the time only when it serves.
 
 **The tests** are `a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one` and `copies_that_their_group_may_have_left_behind_do_not_pass_for_recent`.

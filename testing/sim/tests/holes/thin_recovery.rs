@@ -126,8 +126,8 @@ fn a_second_round_without_the_last_full_copy_needs_consent_to_the_loss_of_older_
     assert_eq!(ring.transcript(command).outcome, Some(RecoveryOutcome::Declined));
 }
 
-/// Every node restarts, so that no cache tells of the later group.
-fn recover_from_a_former_member(take_away: impl Fn(&mut Scenario, MachineId)) {
+/// Every node restarts, so that no cache tells of the later group. With `returns_first`, the former member is back before that.
+fn recover_from_a_former_member(returns_first: bool, take_away: impl Fn(&mut Scenario, MachineId)) {
     let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
     let former = ring.settle().group_of("k").machines()[0];
     write(&mut ring, former, |attempt| Request::of([put("old", format!("old {attempt}"))]));
@@ -137,6 +137,10 @@ fn recover_from_a_former_member(take_away: impl Fn(&mut Scenario, MachineId)) {
     let members = ring.settle().group_of("k").machines();
     write(&mut ring, members[0], |attempt| Request::of([put("new", format!("new {attempt}"))]));
     members.iter().for_each(|&machine| ring.destroy(machine));
+    if returns_first {
+        ring.start(former);
+        ring.run_for(PROMISE);
+    }
     for machine in ring.running().into_iter().filter(|&it| it != former) {
         ring.kill(machine);
         ring.start(machine);
@@ -187,12 +191,12 @@ fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys()
 
 #[test]
 fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
-    recover_from_a_former_member(|ring, former| ring.kill(former));
+    recover_from_a_former_member(true, |ring, former| ring.kill(former));
 }
 
 #[test]
 fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
-    recover_from_a_former_member(|ring, former| {
+    recover_from_a_former_member(false, |ring, former| {
         lose(ring, move |it| (it.from == former) != (it.to == former))
     });
 }
@@ -200,9 +204,16 @@ fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
 #[test]
 #[should_panic(expected = "the recovery has ended with Some(Recovered")]
 fn nor_does_one_that_was_cut_off_together_with_a_spare() {
-    recover_from_a_former_member(|ring, former| {
+    recover_from_a_former_member(false, |ring, former| {
         let has_no_seat = |&it: &MachineId| ring.report(it).is_some_and(|report| report.seats.is_empty());
         let side = [former, ring.running().into_iter().find(has_no_seat).expect("there are spares")];
         lose(ring, move |it| side.contains(&it.from) != side.contains(&it.to));
     });
+}
+
+/// Spares log no time, so the ring's falls back to the former member's.
+#[test]
+#[should_panic(expected = "the recovery has ended with Some(Recovered")]
+fn nor_does_one_that_meets_only_spares_which_have_all_restarted_at_once() {
+    recover_from_a_former_member(false, |ring, former| ring.kill(former));
 }

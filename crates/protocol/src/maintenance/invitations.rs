@@ -1,5 +1,7 @@
 //! The candidate's side of an offer: whether to take a seat to which this node is invited.
 
+use std::collections::BTreeSet;
+
 use super::state::Maintenance;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -67,7 +69,10 @@ impl Maintenance {
         match &mut reconciler.job {
             Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
-                    io.send(from.peer, Message::SeatStillCopying(key.clone()));
+                    // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
+                    for peer in BTreeSet::from([from.peer, handoff.invitation.source.peer]) {
+                        io.send(peer, Message::SeatStillCopying(key.clone()));
+                    }
                     if invitation.reason == Reason::Leave && handoff.is_copying() {
                         invitation
                             .view

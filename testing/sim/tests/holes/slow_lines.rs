@@ -316,3 +316,21 @@ fn a_watch_of_the_largest_values_does_not_flood_its_line() {
     let sent = ring.bytes_on_line(via);
     assert!(sent < 5 * MAX_VALUE_BYTES as u64, "{sent} bytes were sent");
 }
+
+/// Each value takes up the newcomer's bandwidth for 20 s, and the copy outlasts the history.
+#[test]
+fn a_leave_ends_although_the_pulls_of_its_copy_are_far_apart() {
+    let tuning = Tuning { history: 4 * SECOND, max_lateness: 2 * SECOND, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    fill(&mut ring, 3, 300 << 10);
+    ring.retune_later_starts(|tuning| tuning.copy_bandwidth = 15 << 10);
+    ring.add_machine();
+    let leaver = MachineId(2);
+    ring.leave(leaver);
+    for second in 0..100 {
+        write(&mut ring, MachineId(0), |attempt| Request::of([put("a", format!("{second} {attempt}"))]));
+        ring.run_for(SECOND);
+    }
+    assert!(Topology::of(&ring).groups.iter().all(|group| !group.machines().contains(&leaver)));
+    ring.judge().unwrap();
+}

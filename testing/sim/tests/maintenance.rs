@@ -6,7 +6,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
-use torc_sim::script::{SECOND, get, put, range};
+use torc_sim::script::{SECOND, get, put, range, write};
 use torc_sim::{Layout, MachineId, Scenario, Spread, Topology};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -174,4 +174,19 @@ fn seats_follow_a_restart_under_another_host_name() {
     for (peer, location) in &ring.report(MachineId(0)).unwrap().seats[0].members {
         assert_eq!(*location, ring.location(MachineId::at(peer.address)));
     }
+}
+
+#[test]
+fn an_idle_ring_does_not_merge_what_it_would_split_again() {
+    let mut ring = Scenario::calm(1, Layout::even(3, 3), Tuning::default());
+    for (key, kib) in [("a", 1000), ("b", 100)] {
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of([put(key, format!("{attempt}") + &key.repeat(kib << 10))])
+        });
+    }
+    ring.run_for(60 * SECOND);
+    let groups = ring.settle().groups;
+    assert_eq!(groups.len(), 2);
+    ring.run_for(120 * SECOND);
+    assert!(Topology::of(&ring).groups == groups, "the views still change");
 }

@@ -59,3 +59,20 @@ fn dropped_rows_are_deleted_only_as_fast_as_the_store_can_purge_them() {
     ring.run_for(PROMISE);
     assert!(!has_row(&ring, slow));
 }
+
+#[test]
+fn segments_merge_only_once_one_can_hold_their_drops() {
+    let tuning = Tuning { history: 100 * SECOND, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    write(&mut ring, MachineId(1), |attempt| {
+        Request::of((0..32).map(|n| put(&format!("k0600-{n:02}"), format!("{attempt} {n:050}"))))
+    });
+    ring.run_for(3 * PROMISE);
+    assert!(ring.settle().groups.len() > 1);
+    assert!((0..1200).all(|number| has_dropped(&mut ring, number)));
+    ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+    ring.run_for(6 * PROMISE);
+    assert!(ring.settle().groups.len() > 1, "one segment has all the drops");
+    ring.run_for(12 * PROMISE);
+    assert_eq!(ring.settle().groups.len(), 1);
+}

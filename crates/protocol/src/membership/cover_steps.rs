@@ -89,7 +89,7 @@ impl Covers {
 
     /// For a merge. A cover whose root lies in a half that does not list it has been closed. If the merged view
     /// listed it, it would seem to be opening, while other segments are already giving it up.
-    pub(super) fn of_both(left: &View, right: &View) -> Covers {
+    pub fn of_both(left: &View, right: &View) -> Covers {
         let mut covers = left.covers.clone();
         covers
             .listed

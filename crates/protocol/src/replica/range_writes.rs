@@ -34,14 +34,17 @@ impl Participant {
         masked
     }
 
+    pub fn has_room_for_drops(&self, segment: &KeyRange) -> bool {
+        self.range_tombstones.within(segment, Timestamp::ZERO, Timestamp::MAX).count() < MAX_PER_SEGMENT
+    }
+
     pub(super) fn objection_to(&self, io: &Io, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
         if write.file.is_some() {
             return (io.disk.space() >= Space::Low).then_some(Reply::NoRoom);
         }
-        let dropped = |range, after| self.range_tombstones.within(range, after, Timestamp::MAX);
         let objects = write.since < replica.watermarks.tombstone_gc_ts
-            || dropped(&write.range, write.since).next().is_some()
-            || dropped(&replica.range, Timestamp::ZERO).count() >= MAX_PER_SEGMENT
+            || self.range_tombstones.within(&write.range, write.since, Timestamp::MAX).next().is_some()
+            || !self.has_room_for_drops(&replica.range)
             || may_have_changed(io.disk.store(), write);
         objects.then_some(Reply::HistoryCollected)
     }

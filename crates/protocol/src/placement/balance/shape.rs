@@ -6,12 +6,12 @@ use super::expectations::Expectations;
 use super::profile::Profile;
 use super::scale::Scale;
 use crate::io::Io;
-use crate::membership::ViewProposal;
+use crate::membership::{MAX_LISTED, ViewProposal};
 use crate::quorum::Context;
 use crate::reconciler::Reconciler;
-use crate::replica::{Replica, Replicas};
+use crate::replica::{Replica, Replicas, Server};
 use crate::types::{Key, Timestamp};
-use crate::wire::{Heartbeat, Load, Merging, View};
+use crate::wire::{Covers, Heartbeat, Load, Merging, View};
 
 /// In probe intervals: how old a segment's view must be before it may merge, and how long it then tries.
 const MERGE_TIMEOUT: u32 = 20;
@@ -97,21 +97,21 @@ impl Scale {
 
     /// A merge takes three changes of view, which busy keys are better off without.
     fn are_worth_merging(&self, left: &Replica, right: &Replica) -> bool {
-        self.is_below(left.load() + right.load(), MERGEABLE)
-            || self.is_below(right.load(), TINY) && self.is_below(left.load(), 1.0)
+        let most = if self.is_below(right.load(), TINY) { 1.0 } else { MERGEABLE };
+        self.is_below(left.load() + right.load(), most)
     }
 
     /// The split, or the step of a merge, that the segment's steward should propose now.
     pub(crate) fn reshaping(
         &self,
         cx: &Context,
-        replicas: &Replicas,
+        server: &Server,
         replica: &Replica,
         reconcilers: &BTreeMap<Key, Reconciler>,
         expectations: &Expectations,
         oldest_kept: Timestamp,
     ) -> Option<ViewProposal> {
-        let reconciler = reconcilers.get(&replica.range.start)?;
+        let (replicas, reconciler) = (&server.replicas, reconcilers.get(&replica.range.start)?);
         // A merged segment's history begins at the later of the two beginnings, and a recovery must not end its neighbour's.
         let history_start = |half: &Replica| half.view.ancestry.given_up_at.max(oldest_kept);
         let is_aligned = |other: &&Replica| {
@@ -138,7 +138,7 @@ impl Scale {
                 let is_ready = is_settled(&cx.io, reconciler)
                     && is_settled(&cx.io, theirs)
                     && theirs.all_healthy(cx, &right.view);
-                (is_ready && self.are_worth_merging(replica, right))
+                (is_ready && self.are_worth_merging(replica, right) && fit_into_one(server, replica, right))
                     .then_some(ViewProposal::SetMerging(Merging::Absorbing))
             }
             Merging::Absorbing => {
@@ -148,6 +148,7 @@ impl Scale {
                     && let Some(ours) = reconciler.everyone(&replica.view)
                     && let Some(theirs) =
                         reconcilers.get(&right.range.start).and_then(|it| it.everyone(&right.view))
+                    && fit_into_one(server, replica, right)
                     && watermarks_allow_merge(&[ours, theirs].concat())
                 {
                     return Some(ViewProposal::Merge(right.view.clone()));
@@ -159,6 +160,12 @@ impl Scale {
             Merging::Pledged(_) => Some(ViewProposal::SetMerging(Merging::No)),
         }
     }
+}
+
+/// Whether the merged segment would keep the bounds that each half keeps by itself.
+fn fit_into_one(server: &Server, left: &Replica, right: &Replica) -> bool {
+    server.participant.has_room_for_drops(&left.range.hull(&right.range))
+        && Covers::of_both(&left.view, &right.view).listed.len() <= MAX_LISTED
 }
 
 fn have_same_full_members(one: &View, other: &View) -> bool {

@@ -56,6 +56,8 @@ struct Node {
     view: u8,
     pedigree: Set,
     is_whole: bool,
+    /// It knows that ancestors may be missing which no member has.
+    has_gap: bool,
     has_write: bool,
     /// It has restarted, and serves nothing until it has helped to choose a view.
     is_unseated: bool,
@@ -68,8 +70,6 @@ pub struct Ring {
     rollbacks: u8,
     is_written: bool,
     has_lost_copy: bool,
-    /// Whether some group has found that none of its members has all of its pedigree.
-    has_lost_pedigree: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -158,7 +158,8 @@ impl Descent {
 
     /// What the member's pedigree says of `earlier`, if it says anything.
     fn answer(&self, ring: &Ring, member: u8, earlier: u8) -> Option<bool> {
-        let Node { view, pedigree, is_whole, .. } = ring.node(member);
+        let Node { view, pedigree, is_whole, has_gap, .. } = ring.node(member);
+        let is_whole = is_whole && !has_gap;
         let epoch = ring.view(earlier).epoch;
         demand(ring.is_member(member) && ring.view(view).epoch > epoch)?;
         let has_same_epoch = |other| self.has(Flaw::PedigreeListsEpochs) && ring.view(other).epoch == epoch;
@@ -191,6 +192,7 @@ impl Descent {
         next.has_write = view.has_write && view.outsider != node;
         if view.outsider != node {
             next.pedigree = own.pedigree.iter().filter(|_| descends).chain(view.parent).collect();
+            next.has_gap = own.has_gap && descends;
             next.is_whole = own.is_whole && (view.parent == Some(own.view) || self.has(Flaw::WholeAfterAGap));
         }
         ring.nodes[usize::from(node)] = next;
@@ -269,7 +271,12 @@ impl Model for Descent {
                 let (own, theirs) = (ring.node(node), ring.node(from));
                 demand(own.view == theirs.view && ring.is_member(node) && !own.is_whole)?;
                 let pedigree = own.pedigree.union(theirs.pedigree);
-                ring.nodes[usize::from(node)] = Node { pedigree, is_whole: theirs.is_whole, ..own };
+                ring.nodes[usize::from(node)] = Node {
+                    pedigree,
+                    is_whole: theirs.is_whole,
+                    has_gap: own.has_gap || theirs.has_gap,
+                    ..own
+                };
             }
             Step::StopFetching(node) => {
                 let own = ring.node(node);
@@ -278,7 +285,7 @@ impl Model for Descent {
                     it.view == own.view && !it.is_whole && own.pedigree.union(it.pedigree) == own.pedigree
                 };
                 demand(ring.is_member(node) && members.map(|other| ring.node(other)).all(adds_nothing))?;
-                ring.has_lost_pedigree |= own.pedigree != ring.ancestors(own.view).collect();
+                ring.nodes[usize::from(node)].has_gap = true;
                 ring.nodes[usize::from(node)].is_whole = true;
             }
         }
@@ -300,12 +307,9 @@ impl Model for Descent {
                 };
                 ring.nodes.iter().all(is_true)
             }),
-            Property::always(
-                "one line raises no alarm while it has its pedigree",
-                |model: &Self, ring: &Ring| {
-                    !ring.has_one_line() || ring.has_lost_pedigree || !model.is_alarmed(ring)
-                },
-            ),
+            Property::always("one line raises no alarm", |model: &Self, ring: &Ring| {
+                !ring.has_one_line() || !model.is_alarmed(ring)
+            }),
             Property::sometimes("two lines raise an alarm", |model: &Self, ring: &Ring| {
                 model.is_alarmed(ring)
             }),

@@ -52,7 +52,9 @@ impl<'a> Line<'a> {
             && theirs.ancestry.given_up_at != view.ancestry.given_up_at
             && !view.ancestry.has_merged(theirs.id());
         let is_whole = |Held { holding, .. }: Held| {
-            holding.view.id() == view.id() && holding.has_whole_pedigree && holding.pedigree.is_some()
+            holding.view.id() == view.id()
+                && holding.has_whole_pedigree
+                && holding.pedigree.as_ref().is_some_and(|it| it.reaches_back_to(theirs.ancestry.drawn_at()))
         };
         match self.with(Descent::Shown).find_map(|it| entry_of(&it, theirs.id())) {
             Some(entry) if entry.was_given_up || has_loss_between => Descent::GivenUp,

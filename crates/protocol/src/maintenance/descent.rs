@@ -9,7 +9,7 @@ use super::state::Maintenance;
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
-use crate::types::{KeyRange, NodeId, Peer};
+use crate::types::{KeyRange, NodeId, Peer, Timestamp};
 use crate::wire::{Ancestor, Message, Pedigree, View, ViewId, ViewRef};
 
 /// An old ring's pedigrees take tens of kilobytes each, and a node that returns may lack hundreds.
@@ -54,7 +54,7 @@ impl Maintenance {
         replicas: &mut Replicas,
         from: NodeId,
         segment: &ViewRef,
-        pedigree: Pedigree,
+        mut pedigree: Pedigree,
         is_whole: bool,
     ) {
         if let Some(replica) = replicas.get(&segment.key)
@@ -63,8 +63,11 @@ impl Maintenance {
             && let Some(reconciler) = self.reconcilers.get_mut(&segment.key)
         {
             reconciler.pedigrees_from.push(from);
-            // What no member has is lost. That can only make a node keep its copy.
             let is_all = is_whole || unheard(io, replica, &reconciler.pedigrees_from).is_empty();
+            // What no member has is lost. That can only make a node keep its copy.
+            if is_all && !is_whole {
+                pedigree.add_gap(io.timestamp());
+            }
             replicas.extend_pedigree(io, &segment.key, pedigree, is_all);
         }
     }
@@ -76,10 +79,12 @@ impl Maintenance {
         asker: Peer,
         later: &ViewRef,
         earlier: ViewId,
+        drawn_at: Timestamp,
     ) {
         if let Some(replica) = replicas.get(&later.key).filter(|it| it.view.epoch > earlier.epoch) {
-            let found = replica.pedigree(&cx.io).find(earlier);
-            if found.is_some() || replica.has_whole_pedigree {
+            let pedigree = replica.pedigree(&cx.io);
+            let found = pedigree.find(earlier);
+            if found.is_some() || replica.has_whole_pedigree && pedigree.reaches_back_to(drawn_at) {
                 cx.io.send(asker, Message::ViewDescent { later: replica.view.clone(), earlier, found });
             }
         }
@@ -107,6 +112,11 @@ impl Maintenance {
             }
         }
     }
+}
+
+/// Asks whether `later` descends from `own`.
+pub(super) fn question(later: &View, own: &View) -> Message {
+    Message::AskViewDescent { later: later.name(), earlier: own.id(), drawn_at: own.ancestry.drawn_at() }
 }
 
 fn ask(cx: &mut Context, replica: &Replica, members: impl IntoIterator<Item = Peer>) {

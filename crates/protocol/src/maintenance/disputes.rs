@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use super::descent::question;
 use super::state::Maintenance;
 use crate::io::Io;
 use crate::membership::view_name;
@@ -36,8 +37,7 @@ impl Maintenance {
                 let is_certain = is_later || !is_put_off && replica.is_at_odds_with(view);
                 // The group may be waiting for this node, so the first question does not wait for a tick.
                 if reconciler.rivals.meet(io.now, view, is_certain) && !is_certain {
-                    let question = Message::AskViewDescent { later: view.name(), earlier: replica.view.id() };
-                    view.peers().for_each(|peer| io.send(peer, question.clone()));
+                    view.peers().for_each(|peer| io.send(peer, question(view, &replica.view)));
                 }
             }
         }
@@ -109,8 +109,7 @@ impl Maintenance {
             }
             for view in reconciler.rivals.in_doubt() {
                 for peer in view.peers() {
-                    let question = Message::AskViewDescent { later: view.name(), earlier: replica.view.id() };
-                    cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question);
+                    cx.io.send(cx.peers.detector.locate(cx.io.now, peer), question(view, &replica.view));
                 }
             }
             // A restart or a new view has made it forget what it had met, and nobody need send that again.

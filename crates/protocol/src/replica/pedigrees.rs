@@ -6,10 +6,16 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::{Change, Key, Table};
-use crate::wire::{Ancestor, Pedigree, View, ViewId};
+use crate::wire::{Ancestor, Attendance, Member, Origin, Pedigree, View, ViewId};
 
 fn key_of(ViewId { epoch, line }: ViewId) -> Vec<u8> {
     [&b"pedigree/"[..], &epoch.0.to_be_bytes(), &line.0.to_be_bytes()].concat()
+}
+
+/// Whether the member, or the one whose seat it has taken, may not have heard of the last views.
+fn tells_of_absence(member: &Member) -> bool {
+    member.attendance != Attendance::Present
+        || matches!(member.origin, Origin::Relieves { evicted: true, .. })
 }
 
 impl Replica {
@@ -25,10 +31,16 @@ impl Replica {
             return None;
         }
         let mut pedigree = self.pedigree(io);
-        pedigree.add(io.timestamp(), self.view.ancestry.ancestors());
+        let is_news = |member: &Member| !pieces.iter().any(|old| old.view.members.contains(member));
+        if self.view.members.iter().any(|member| tells_of_absence(member) && is_news(member)) {
+            pedigree.add_left_behind(io.timestamp(), self.view.ancestry.ancestors());
+        } else {
+            pedigree.add(io.timestamp(), self.view.ancestry.ancestors());
+        }
         for old in pieces.iter().filter(|old| old.is_ancestor_of(&self.view)) {
             pedigree.merge(old.pedigree(io));
         }
+        pedigree.trim(io.tuning.ancestors_kept);
         let is_known = |ancestor: &Ancestor| {
             pieces.iter().any(|old| old.has_whole_pedigree && old.view.id() == ancestor.id)
         };
@@ -60,6 +72,7 @@ impl Replicas {
     pub fn extend_pedigree(&mut self, io: &mut Io, key: &Key, mut theirs: Pedigree, is_whole: bool) {
         let Some(replica) = self.get_mut(key) else { return };
         theirs.merge(replica.pedigree(io));
+        theirs.trim(io.tuning.ancestors_kept);
         replica.has_whole_pedigree = is_whole;
         io.disk.write(vec![Change::put(Table::Meta, key_of(replica.view.id()), &theirs), replica.record()]);
     }

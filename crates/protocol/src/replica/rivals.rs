@@ -43,10 +43,14 @@ impl Replica {
 
     /// Whether its pedigree shows that its view does not descend from `earlier`.
     pub fn disowns(&self, io: &Io, earlier: &View) -> bool {
-        let is_accounted_for = |ancestor: Ancestor| ancestor.accounts_for(earlier.id());
-        self.view.has_lost_track_of(earlier)
-            && self.has_whole_pedigree
-            && !self.pedigree(io).find(earlier.id()).is_some_and(is_accounted_for)
+        if !self.view.has_lost_track_of(earlier) || !self.has_whole_pedigree {
+            return false;
+        }
+        let pedigree = self.pedigree(io);
+        match pedigree.find(earlier.id()) {
+            Some(ancestor) => !ancestor.accounts_for(earlier.id()),
+            None => pedigree.reaches_back_to(earlier.ancestry.drawn_at()),
+        }
     }
 
     /// Whether it must not adopt `other`, however high its epoch. Only a recovery gives such a copy up.

@@ -150,6 +150,11 @@ impl Ancestry {
         &self.ancestors
     }
 
+    /// When the view was proposed, or an earlier time.
+    pub fn drawn_at(&self) -> Timestamp {
+        self.ancestors.first().map_or(Timestamp::ZERO, |parent| parent.promisers.made_by)
+    }
+
     pub fn has_parent(&self, view: ViewId) -> bool {
         let parents = if self.since_merge == 0 { 2 } else { 1 };
         self.ancestors.iter().take(parents).any(|ancestor| ancestor.id == view)

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use torc_checker::{Request, Span};
 use torc_protocol::MessageKind;
+use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -81,4 +82,67 @@ fn a_member_asks_again_for_only_a_few_pedigrees_at_a_time() {
     });
     ring.run_for(PROMISE);
     assert_eq!(answers.get(), 0, "some pedigree has never had its turn");
+}
+
+/// A ring of one segment whose pedigree is soon full, and its members, of which machine 1 is not among the first three.
+fn forgetful_ring() -> (Scenario, Vec<MachineId>) {
+    let tuning =
+        Tuning { ancestors_kept: 64, site_grace: SECOND, reboot_grace: SECOND, ..small_and_forgetful() };
+    let mut ring = Scenario::calm(0, Layout { sites: &[0], ..Layout::even(7, 5) }, tuning);
+    let mut members = ring.settle().groups[0].machines();
+    members.sort_by_key(|&it| it == MachineId(1));
+    (ring, members)
+}
+
+fn split_and_merge_again(ring: &mut Scenario) {
+    grow(ring, MachineId(1), 30);
+    assert!(ring.settle().groups.len() > 32);
+    ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+    let merged = ring.await_that(200 * PROMISE, |world| {
+        (Topology::of(world).groups.len() == 1).then_some(()).ok_or_else(|| "no single segment".into())
+    });
+    merged.unwrap();
+}
+
+#[test]
+fn members_that_have_missed_more_views_than_a_pedigree_holds_rejoin() {
+    let (mut ring, members) = forgetful_ring();
+    let old_disk = ring.copy_disk(members[2]).expect("it has a disk");
+    members[..2].iter().for_each(|&it| ring.crash(it));
+    ring.run_for(PROMISE);
+    split_and_merge_again(&mut ring);
+    ring.crash(members[2]);
+    ring.roll_back(members[2], old_disk);
+    members[1..3].iter().for_each(|&it| ring.start(it));
+    assert_rejoins(&mut ring, members[0]);
+}
+
+/// Nobody was missing at the time, so the view is forgotten. The simulator fails a run in which it is taken for a rival.
+fn return_on_a_disk_from_a_forgotten_view() -> (Scenario, MachineId) {
+    let (mut ring, members) = forgetful_ring();
+    let old_disk = ring.copy_disk(members[0]).expect("it has a disk");
+    split_and_merge_again(&mut ring);
+    ring.crash(members[0]);
+    ring.roll_back(members[0], old_disk);
+    ring.start(members[0]);
+    ring.run_for(3 * PROMISE);
+    (ring, members[0])
+}
+
+fn has_dispute(ring: &Scenario, node: MachineId) -> bool {
+    ring.report(node).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some())
+}
+
+#[test]
+fn a_forgotten_view_is_no_rival() {
+    let (mut ring, old) = return_on_a_disk_from_a_forgotten_view();
+    assert!(ring.running().into_iter().all(|node| node == old || !has_dispute(&ring, node)));
+    write(&mut ring, MachineId(1), filler);
+}
+
+#[test]
+#[should_panic(expected = "the old disk waits for a person")]
+fn a_disk_from_a_forgotten_view_rejoins() {
+    let (ring, old) = return_on_a_disk_from_a_forgotten_view();
+    assert!(!has_dispute(&ring, old), "the old disk waits for a person");
 }

@@ -10,6 +10,8 @@ full. All replicas did so at the same moment.
 **The fix.** The store adds up what the tables hold in the ranges that a file deletes. At 32 MiB it ends the file as soon as no checkpoint runs, and until then the collector deletes no further versions. That
 covers drops, expired history and the wipes of seats that were given away. It does not wait while checkpoints lack room. The wipe of a new thin member does not wait either, since that has to vote within seconds.
 
+At first the group still stopped for 38 s. One step covered 256 sampled keys, and with a large `--segment-kib` that is the whole segment. A step now covers 4 MiB, or one sampled key.
+
 Tables that count their pointers were the other proposal. They would not help where small and large values are mixed, or with the files that exist already.
 
 **The tests.** `a_large_range_is_deleted_over_many_checkpoints_and_its_values_go` and `dropped_rows_are_deleted_only_as_fast_as_the_store_can_purge_them`.

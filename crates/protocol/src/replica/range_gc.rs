@@ -12,9 +12,9 @@ use super::mvcc::layout::{parse, timeline_key};
 use super::mvcc::versions::{deletion_of, estimate_bytes, scan_current};
 use super::participant::Participant;
 use super::state::Replica;
-use super::wipe::sampled_key_after;
+use super::wipe::{sampled_key_after, samples_per_step};
 use crate::io::{Io, Prefetch};
-use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Timestamp};
+use crate::types::{Change, Direction, End, Heads, Key, KeyRange, Store, Table, Timestamp, Tuning};
 use crate::wire::RangeTombstone;
 
 /// One step's work.
@@ -44,7 +44,7 @@ impl RangeCollector {
         else {
             return Poll::Ready(false);
         };
-        let find = |store: &dyn Store| participant.garbage_in(store, &range, at.max(gc_ts), rows);
+        let find = |store: &dyn Store| participant.garbage_in(store, &range, at.max(gc_ts), &io.tuning);
         if self.prefetch.poll(&mut io.disk, rows + 1, |store| drop(find(store))).is_some() {
             return Poll::Pending;
         }
@@ -76,13 +76,14 @@ impl RangeCollector {
 }
 
 impl Participant {
-    /// Finds the keys that are deleted as of `gc_ts`. It goes through `most` sampled keys, or as many rows.
-    fn garbage_in(&self, store: &dyn Store, range: &KeyRange, gc_ts: Timestamp, most: usize) -> Garbage {
-        let end = sampled_key_after(store, range, most).map_or(range.end.clone(), End::Before);
+    /// Finds the keys that are deleted as of `gc_ts`. It goes through a few megabytes, or one chunk's rows.
+    fn garbage_in(&self, store: &dyn Store, range: &KeyRange, gc_ts: Timestamp, tuning: &Tuning) -> Garbage {
+        let end =
+            sampled_key_after(store, range, samples_per_step(tuning)).map_or(range.end.clone(), End::Before);
         let range = KeyRange { start: range.start.clone(), end };
         let masked = self.range_tombstones.mask(store, gc_ts);
         let (mut stretches, mut deletions) = (Vec::new(), Vec::new());
-        let (mut rest, mut allowance) = (range.clone(), 0..most);
+        let (mut rest, mut allowance) = (range.clone(), 0..tuning.chunk_rows);
         self.tombstone_runs.preview(&Heads(&masked), &range, Direction::Ascending, gc_ts, |key, record| {
             if allowance.next().is_none() {
                 rest.end = End::Before(Key::copy_from_slice(key));

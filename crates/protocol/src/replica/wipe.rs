@@ -10,7 +10,9 @@ use super::state::{Contents, Replica, Wipe};
 use crate::io::Io;
 use crate::replica::mvcc::layout::Timeline;
 use crate::replica::mvcc::versions::{deletion_of, scan_sample};
-use crate::types::{Change, Key, KeyRange, Store, Table, Timestamp};
+use crate::types::{Change, Key, KeyRange, Store, Table, Timestamp, Tuning};
+
+const CHUNKS_PER_STEP: usize = 16;
 
 impl Wipe {
     /// Returns the deletions of one step, and what is left after them. The step covers `samples` of the sampled keys.
@@ -54,6 +56,12 @@ impl Wipe {
     }
 }
 
+/// How many sampled keys one step of a deletion covers. The store can slow deletions down only between steps, and with a large
+/// segment size each sampled key stands for megabytes.
+pub(super) fn samples_per_step(tuning: &Tuning) -> usize {
+    (CHUNKS_PER_STEP * tuning.chunk_bytes / tuning.sample_bytes.max(1) as usize).clamp(1, tuning.chunk_rows)
+}
+
 pub(super) fn sampled_key_after(store: &dyn Store, range: &KeyRange, mut samples: usize) -> Option<Key> {
     let mut found = None;
     scan_sample(store, range, |key, _| {
@@ -92,6 +100,14 @@ mod tests {
     use crate::replica::mvcc::layout::timeline_key;
     use crate::types::Value;
     use crate::types::memory_store::Memory;
+
+    #[test]
+    fn no_step_grows_with_the_size_of_segments() {
+        for sample_bytes in [16, 16 << 10, 2 << 20] {
+            let samples = samples_per_step(&Tuning { sample_bytes, ..Tuning::default() }) as u64;
+            assert!((1..=4 << 20).contains(&(samples * sample_bytes)));
+        }
+    }
 
     #[test]
     fn no_step_grows_with_the_age_of_a_replica_and_the_neighbours_are_spared() {

@@ -11,6 +11,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::room::{Room, Space};
+use torc_sim::scenes::{first_scene, scenes};
 use torc_sim::script::*;
 use torc_sim::{Fate, Fault, Layout, MachineId, Options, Scenario, Topology, Trace, simulate};
 
@@ -603,9 +604,9 @@ fn a_full_ring_takes_the_receipt_of_a_large_answer() {
 }
 
 /// Also returns a majority of the residues' group, which the other segments of a creation in `z` can do without.
-fn ring_with_residues_apart() -> (Scenario, [MachineId; 2]) {
+fn ring_with_residues_apart(seed: u64) -> Option<(Scenario, [MachineId; 2])> {
     let tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
-    let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
+    let mut ring = Scenario::calm(seed, Layout::even(12, 3), tuning);
     write(&mut ring, MachineId(0), filler);
     (1..=40).for_each(|lease| done(&mut ring, Request::Grant { lease, seconds: 3600 }));
     let topology = ring.settle();
@@ -615,13 +616,13 @@ fn ring_with_residues_apart() -> (Scenario, [MachineId; 2]) {
     let spares_the_rest =
         |pair: &[MachineId; 2]| needed.iter().all(|group| !pair.iter().all(|node| group.contains(node)));
     let mut pairs = [[0, 1], [0, 2], [1, 2]].into_iter().map(|pair| pair.map(|seat| residues[seat]));
-    (ring, pairs.find(spares_the_rest).expect("the groups should differ"))
+    Some((ring, pairs.find(spares_the_rest)?))
 }
 
 /// A creation writes the row of its residue without reading it.
 #[test]
 fn a_healthy_listing_is_read_while_the_segment_of_the_residues_is_down() {
-    let (mut ring, majority) = ring_with_residues_apart();
+    let (mut ring, majority) = first_scene(ring_with_residues_apart);
     majority.into_iter().for_each(|node| ring.kill(node));
     ring.run_for(PROMISE);
     let [reader, writer, ..] = ring.running()[..] else { unreachable!("ten nodes are left") };
@@ -640,8 +641,8 @@ fn a_healthy_listing_is_read_while_the_segment_of_the_residues_is_down() {
 #[test]
 #[should_panic(expected = "a doomed creation holds up a healthy listing")]
 fn a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing() {
-    let is_listed = |has_creation: bool| {
-        let (mut ring, majority) = ring_with_residues_apart();
+    let is_listed = |seed, has_creation: bool| {
+        let (mut ring, majority) = ring_with_residues_apart(seed)?;
         let mut others = ring.running().into_iter().filter(|node| !majority.contains(node));
         let (reader, writer) = (others.next().unwrap(), others.next().unwrap());
         lose(&mut ring, move |envelope| majority.contains(&envelope.to));
@@ -650,16 +651,17 @@ fn a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing() {
         }
         ring.run_for(SECOND / 2);
         let reply = ring.lease_call(reader, Request::Scan(Span::new("z", "zz")), SECOND * 3 / 4);
-        matches!(reply, Reply::Entries { .. })
+        Some(matches!(reply, Reply::Entries { .. }))
     };
-    assert!(is_listed(false), "the listing should be healthy");
-    assert!(is_listed(true), "a doomed creation holds up a healthy listing");
+    for seed in scenes(|seed| is_listed(seed, false)?.then_some(seed)).take(50) {
+        assert!(is_listed(seed, true) == Some(true), "a doomed creation holds up a healthy listing");
+    }
 }
 
 /// The members have been rebooted and cannot vote yet, but they answer, so no coordinator doubts them.
 #[test]
 fn a_healthy_listing_is_read_while_the_members_for_the_residues_decline() {
-    let (mut ring, majority) = ring_with_residues_apart();
+    let (mut ring, majority) = first_scene(ring_with_residues_apart);
     lose(&mut ring, |envelope| envelope.carries(RequestKind::PromiseView));
     for node in majority {
         ring.crash(node);

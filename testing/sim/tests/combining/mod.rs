@@ -13,7 +13,7 @@ use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::room::{Room, Space};
 use torc_protocol::{MessageKind, ReplyKind};
-use torc_sim::scenes::{UNTIL_IT_SHOWS, first_scene};
+use torc_sim::scenes::{UNTIL_IT_SHOWS, first_scene, scenes};
 use torc_sim::script::{self, PROMISE, SECOND, heal, lose, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
@@ -245,20 +245,22 @@ fn members(adders: &Adders, key: &str) -> Vec<MachineId> {
 }
 
 /// No node has both `key` and `z`.
-fn adders_with_z_apart_from(key: &str) -> Adders {
-    first_scene(|seed| {
-        let adders = adders(seed, None);
-        let of_z = members(&adders, "z");
-        members(&adders, key).iter().all(|node| !of_z.contains(node)).then_some(adders)
-    })
+fn adders_with_z_apart_from(key: &str, seed: u64) -> Option<Adders> {
+    let adders = adders(seed, None);
+    let of_z = members(&adders, "z");
+    members(&adders, key).iter().all(|node| !of_z.contains(node)).then_some(adders)
 }
 
 fn warm_adders() -> Adders {
-    let mut adders = adders_with_z_apart_from("a");
+    first_scene(warm_up)
+}
+
+fn warm_up(seed: u64) -> Option<Adders> {
+    let mut adders = adders_with_z_apart_from("a", seed)?;
     adders.ring.keep_packets_in_order();
     (0..30).for_each(|_| adders.send("first", [add("a"), put("z")]));
     adders.slowest("first");
-    adders
+    Some(adders)
 }
 
 #[test]
@@ -267,14 +269,28 @@ fn a_members_error_is_its_own() {
     assert!(refusals == [Some(Refusal::NotANumber)] && slowest < ON_TIME, "{refusals:?}, {slowest:?}");
 }
 
-#[test]
-fn so_is_its_full_segment() {
-    let mut adders = warm_adders();
+fn add_beside_a_full_segment(mut adders: Adders) {
     for node in Topology::of(&adders.ring).group_of("z").machines() {
         adders.ring.set_room(node, Room { spare: 0, space: Space::Low });
     }
     let (refusals, slowest) = beside_others(adders, put("z"));
-    assert!(refusals[0] == Some(Refusal::NoRoom) && slowest < ON_TIME, "{refusals:?}, {slowest:?}");
+    assert_eq!(refusals[0], Some(Refusal::NoRoom));
+    assert!(slowest < ON_TIME, "an add was held up for {slowest:?}");
+}
+
+#[test]
+fn so_is_its_full_segment() {
+    let mut adders = warm_adders();
+    // Its seats would go to nodes with room.
+    lose(&mut adders.ring, |packet| packet.carries(MessageKind::SeatInvitation));
+    add_beside_a_full_segment(adders);
+}
+
+/// An open bug: writers then try alone, and defeat the batches for a second or two.
+#[test]
+#[should_panic(expected = "an add was held up")]
+fn adds_are_on_time_while_all_seats_of_a_members_other_segment_move() {
+    scenes(warm_up).take(100).for_each(add_beside_a_full_segment);
 }
 
 #[test]
@@ -302,7 +318,7 @@ fn do_without_the_tickets_segment(mut adders: Adders) {
 
 #[test]
 fn writers_that_collide_do_without_the_tickets_segment() {
-    let mut adders = adders_with_z_apart_from(TICKETS);
+    let mut adders = first_scene(|seed| adders_with_z_apart_from(TICKETS, seed));
     collide_at_z(&mut adders);
     do_without_the_tickets_segment(adders);
 }

@@ -4,6 +4,7 @@ use torc_checker::{Outcome, Request, Span};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{self, Era, Stage};
+use torc_sim::scenes::first_scene;
 use torc_sim::script::*;
 use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
@@ -14,7 +15,11 @@ const ENTRANCE: MachineId = MachineId(0);
 const LAST: MachineId = MachineId(4);
 
 fn ring_of_five() -> Scenario {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    seeded_ring_of_five(1)
+}
+
+fn seeded_ring_of_five(seed: u64) -> Scenario {
+    let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
     write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
     ring.settle();
     ring
@@ -67,11 +72,16 @@ fn a_signer_that_has_missed_the_plan_gets_it_from_its_group() {
 
 #[test]
 fn a_loss_that_shows_only_after_the_sealing_can_be_declined() {
-    let mut ring = ring_of_five();
-    let command = ring.begin_recovery(ENTRANCE, FORCED);
-    run_to(&mut ring, command, Stage::Sealing);
-    lose(&mut ring, |it| it.to.0 >= 2 && it.carries(MessageKind::EraOrder));
-    (0..2).for_each(|_| _ = ring.add_machine());
+    let (mut ring, command) = first_scene(|seed| {
+        let mut ring = seeded_ring_of_five(seed);
+        let command = ring.begin_recovery(ENTRANCE, FORCED);
+        run_to(&mut ring, command, Stage::Sealing);
+        lose(&mut ring, |it| it.to.0 >= 2 && it.carries(MessageKind::EraOrder));
+        (0..2).for_each(|_| _ = ring.add_machine());
+        // The orders to seal may have been on their way already.
+        let has_signed = |ring: &Scenario| (2..5).any(|node| is_sealed(ring, MachineId(node)));
+        (!ring.step_until(SECOND / 5, has_signed)).then_some((ring, command))
+    });
     assert!(ring.step_until(PROMISE, |ring| ring.transcript(command).outcome.is_some()));
     assert!(ring.transcript(command).stages.contains(&Stage::Releasing));
     ring.run_for(PROMISE);

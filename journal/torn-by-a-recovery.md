@@ -26,3 +26,6 @@ version numbers from the previous versions, which thin members lack.
 **What is left.** A node keeps 4 MiB of notes, and drops the largest and then the oldest. Of a transaction that overwrites very many keys in many segments, only four parts or so get the metadata of all, since that would
 grow with the square of its size. If those and the managers are all lost, it is dropped where it is not yet applied. A member that gets the versions only by anti-entropy has no note. And if no signer knows the outcome, the disks look
 the same as after an abort.
+
+That last case is `a_holdout_keeps_a_commit_that_it_has_only_accepted`, which still fails. Three members have accepted the votes there, but two adopt the rival's view and are wiped. The one signer's disk is then what it would be
+had the others aborted the transaction and the client been told so, as in `a_recovery_does_not_commit_at_one_member_what_the_lost_managers_have_aborted`.

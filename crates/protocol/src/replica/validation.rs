@@ -5,92 +5,23 @@
 //! turn. To the rest of the protocol, the prepare is meanwhile one that the network has yet to deliver. What has been walked stays
 //! valid, since the walk is set back for any key that is stored behind it.
 
-use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::task::Poll;
 
+pub(super) use super::locks::validations::Validated;
 use super::locks::waiters::WaitingPrepare;
 use super::mvcc::layout::parse;
 use super::mvcc::versions::newest_in;
 use super::participant::Participant;
 use super::replicas::Replicas;
 use super::state::Replica;
-use crate::io::{Io, Prefetch};
+use crate::io::Io;
 use crate::types::keys::successor;
 use crate::types::{Bug, Direction, Heads, Key, KeyRange, Store, Timestamp, Tuning};
-use crate::wire::{Caller, Observation, Reply, Row, TxnId, Version};
+use crate::wire::{Observation, Row, Version};
 
-const MAX_UNFINISHED: usize = 64;
 /// One step passes the deleted rows of this many pages.
 const PAGES_PER_STEP: usize = 2;
-
-/// No unseen key is alive in the reads before this one, nor in this one below `from`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Validated {
-    read: usize,
-    from: Key,
-}
-
-impl Validated {
-    /// The ranges that are left, each with the index of its read.
-    fn rest(self, reads: &[Observation]) -> impl Iterator<Item = (usize, KeyRange)> {
-        let onward = KeyRange { start: self.from, ..KeyRange::ALL };
-        reads.iter().enumerate().skip(self.read).map(move |(index, Observation { range, .. })| {
-            (index, if index == self.read { range.intersect(&onward) } else { range.clone() })
-        })
-    }
-}
-
-#[derive(Debug)]
-struct Unfinished {
-    request: WaitingPrepare,
-    validated: Validated,
-    prefetch: Prefetch,
-    awaits_rows: bool,
-}
-
-/// The prepares whose reads have yet to be walked to their ends. They take turns.
-#[derive(Debug, Default)]
-pub(crate) struct Validations(VecDeque<Unfinished>);
-
-impl Validations {
-    pub(super) fn add(&mut self, io: &mut Io, request: WaitingPrepare, validated: Validated) {
-        if self.0.len() == MAX_UNFINISHED {
-            return io.reply(request.caller, Reply::NotServing);
-        }
-        self.0.push_back(Unfinished {
-            request,
-            validated,
-            prefetch: Prefetch::default(),
-            awaits_rows: false,
-        });
-    }
-
-    pub fn holds(&self, caller: Caller) -> bool {
-        self.0.iter().any(|unfinished| unfinished.request.caller == caller)
-    }
-
-    pub fn can_go_on(&self) -> bool {
-        self.0.front().is_some_and(|next| !next.awaits_rows)
-    }
-
-    /// For a transaction that has been decided without this replica.
-    pub(super) fn withdraw(&mut self, id: TxnId, scope: &KeyRange) {
-        self.0.retain(|unfinished| !unfinished.request.is_of(id, scope));
-    }
-
-    /// Must be told of every range in which a live version is about to be stored.
-    pub(super) fn set_back_for(&mut self, written: impl Iterator<Item = KeyRange> + Clone) {
-        for Unfinished { request, validated, .. } in &mut self.0 {
-            for range in written.clone() {
-                let walked = &request.prepare.part.reads[..=validated.read];
-                if let Some(read) = walked.iter().position(|read| read.range.overlaps(&range)) {
-                    *validated = Validated { read, from: range.start }.min(validated.clone());
-                }
-            }
-        }
-    }
-}
 
 impl Participant {
     /// Gives a read that no longer holds, if there is one. Pending if it has only moved `validated` on.

@@ -3,4 +3,5 @@
 pub(super) mod fences;
 pub(super) mod intents;
 pub(super) mod table;
+pub(super) mod validations;
 pub(super) mod waiters;

@@ -1,0 +1,78 @@
+//! Prepares whose reads take several turns to validate, and how far each has got.
+
+use std::collections::VecDeque;
+
+use super::waiters::WaitingPrepare;
+use crate::io::{Io, Prefetch};
+use crate::types::{Key, KeyRange};
+use crate::wire::{Caller, Observation, Reply, TxnId};
+
+const MAX_UNFINISHED: usize = 64;
+
+/// No unseen key is alive in the reads before this one, nor in this one below `from`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::replica) struct Validated {
+    pub read: usize,
+    pub from: Key,
+}
+
+impl Validated {
+    /// The ranges that are left, each with the index of its read.
+    pub fn rest(self, reads: &[Observation]) -> impl Iterator<Item = (usize, KeyRange)> {
+        let onward = KeyRange { start: self.from, ..KeyRange::ALL };
+        reads.iter().enumerate().skip(self.read).map(move |(index, Observation { range, .. })| {
+            (index, if index == self.read { range.intersect(&onward) } else { range.clone() })
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(in crate::replica) struct Unfinished {
+    pub request: WaitingPrepare,
+    pub validated: Validated,
+    pub prefetch: Prefetch,
+    pub awaits_rows: bool,
+}
+
+/// The prepares whose reads have yet to be walked to their ends. They take turns.
+#[derive(Debug, Default)]
+pub(crate) struct Validations(pub(in crate::replica) VecDeque<Unfinished>);
+
+impl Validations {
+    pub(in crate::replica) fn add(&mut self, io: &mut Io, request: WaitingPrepare, validated: Validated) {
+        if self.0.len() == MAX_UNFINISHED {
+            return io.reply(request.caller, Reply::NotServing);
+        }
+        self.0.push_back(Unfinished {
+            request,
+            validated,
+            prefetch: Prefetch::default(),
+            awaits_rows: false,
+        });
+    }
+
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.0.iter().any(|unfinished| unfinished.request.caller == caller)
+    }
+
+    pub fn can_go_on(&self) -> bool {
+        self.0.front().is_some_and(|next| !next.awaits_rows)
+    }
+
+    /// For a transaction that has been decided without this replica.
+    pub(in crate::replica) fn withdraw(&mut self, id: TxnId, scope: &KeyRange) {
+        self.0.retain(|unfinished| !unfinished.request.is_of(id, scope));
+    }
+
+    /// Must be told of every range in which a live version is about to be stored.
+    pub(in crate::replica) fn set_back_for(&mut self, written: impl Iterator<Item = KeyRange> + Clone) {
+        for Unfinished { request, validated, .. } in &mut self.0 {
+            for range in written.clone() {
+                let walked = &request.prepare.part.reads[..=validated.read];
+                if let Some(read) = walked.iter().position(|read| read.range.overlaps(&range)) {
+                    *validated = Validated { read, from: range.start }.min(validated.clone());
+                }
+            }
+        }
+    }
+}

@@ -12,8 +12,11 @@ covers drops, expired history and the wipes of seats that were given away. It do
 
 At first the group still stopped for 38 s. One step covered 256 sampled keys, and with a large `--segment-kib` that is the whole segment. A step now covers 4 MiB, or one sampled key.
 
+It then stopped for 27 s. The stacks showed a checkpoint whose flush waited for RocksDB's only compaction thread, which was busy all that time. Files of the small tables had probably piled up behind it. Those
+may now have 60 files in level 0, where it was 20, and a second compaction may run under pressure. No test covers this part.
+
 Tables that count their pointers were the other proposal. They would not help where small and large values are mixed, or with the files that exist already.
 
 **The tests.** `a_large_range_is_deleted_over_many_checkpoints_and_its_values_go` and `dropped_rows_are_deleted_only_as_fast_as_the_store_can_purge_them`.
 
-**The cost.** A purge takes a checkpoint for every 32 MiB of tables.
+**The cost.** A purge takes a checkpoint for every 32 MiB of tables, and a node has one more thread.

@@ -75,7 +75,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     // Trickles table files out, so that a sync of the WAL does not queue behind a whole one. It is strict, which is to
     // say that each piece waits for the one before, so the pace is that of the disk.
     options.set_bytes_per_sync(MIB as u64);
-    options.set_max_background_jobs(2);
+    // One flushes. RocksDB begins a second compaction only once files pile up, as those of the small tables do behind a long one.
+    options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(1);
     options.set_table_cache_num_shard_bits(2);
 
@@ -135,8 +136,6 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         // Each checkpoint spans all the keys, so merging more of them at once rewrites the rest less often.
         // Nodes that began together must not compact together: several at once stall a disk that they share.
         options.set_level_zero_file_num_compaction_trigger(fastrand::i32(26..=38));
-        options.set_level_zero_slowdown_writes_trigger(60);
-        options.set_level_zero_stop_writes_trigger(80);
         // A scan wades through deleted rows until their file is compacted, so a long run of them calls for that.
         options.add_compact_on_deletion_collector_factory(DELETED_RUN, DELETED_RUN * 9 / 10, 0.0);
     } else {
@@ -147,6 +146,9 @@ fn for_table(table: Table, cache: &Cache) -> Options {
         // new rows to the deletions of the oldest, in one file which overlaps the whole table.
         options.set_max_bytes_for_level_base(8 * MIB as u64);
     }
+    // Beyond these a checkpoint waits for a compaction, and soon every sync does.
+    options.set_level_zero_slowdown_writes_trigger(60);
+    options.set_level_zero_stop_writes_trigger(80);
     options.set_write_buffer_size(32 * MIB);
     options.set_arena_block_size(64 * KIB);
     options.set_block_based_table_factory(&blocks);

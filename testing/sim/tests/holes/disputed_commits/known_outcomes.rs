@@ -81,6 +81,9 @@ fn without_notes_it_would_be_torn() {
 #[test]
 fn a_commit_that_all_have_confirmed_leaves_no_note() {
     let Dispute { mut ring, coordinator, .. } = Dispute::any();
+    // A confirmation may share its packet with an invitation, and must not be lost with that.
+    await_repairs(&mut ring);
+    ring.settle();
     let has_notes = |ring: &Scenario| {
         ring.running().into_iter().any(|node| ring.node(node).expect("it runs").count_commit_notes() > 0)
     };

@@ -17,6 +17,8 @@ may now have 60 files in level 0, where it was 20, and a second compaction may r
 
 Tables that count their pointers were the other proposal. They would not help where small and large values are mixed, or with the files that exist already.
 
+In five runs afterwards, side by side on crowded cores, puts went unanswered for at most 0.6 to 6.7 s. In one of them a node did not answer `/metrics` for 11.5 s while the group served. That is not traced.
+
 **The tests.** `a_large_range_is_deleted_over_many_checkpoints_and_its_values_go` and `dropped_rows_are_deleted_only_as_fast_as_the_store_can_purge_them`.
 
 **The cost.** A purge takes a checkpoint for every 32 MiB of tables, and a node has one more thread.

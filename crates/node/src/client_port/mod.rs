@@ -180,6 +180,8 @@ impl<B: Backend> Client<B> {
             self.route(request.map(Body::new)).map(|response| io::Result::Ok(response.map(Body::from)))
         });
         let mut http = http1::Builder::new();
+        // An answer that is copied into a buffer would no longer be charged, or count as unsent.
+        http.writev(true);
         // The wait for headers begins when the last answer has been sent, so it also ends idle connections.
         http.timer(TokioTimer::new()).header_read_timeout(LONGEST_STALL).max_buf_size(HTTP1_BUFFER_BYTES);
         let mut connection =

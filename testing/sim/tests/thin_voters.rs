@@ -8,6 +8,7 @@ use torc_checker::{Request, Span, Step};
 use torc_protocol::Lane;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
+use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
 use torc_sim::script::*;
 use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Spread, Topology};
 
@@ -228,10 +229,9 @@ fn a_lost_site_gets_thin_members_and_no_bulk_copy() {
 }
 
 /// Clients keep the stewards busy, so that changes which can wait are spread out.
-#[test]
-fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
+fn lose_a_site_for_four_seconds(seed: u64) -> Result<(), String> {
     let mut ring =
-        Scenario::calm(1, Layout::even(15, 5), Tuning { history: 300 * SECOND, ..small_and_forgetful() });
+        Scenario::calm(seed, Layout::even(15, 5), Tuning { history: 300 * SECOND, ..small_and_forgetful() });
     ring.settle();
     for number in 0..120 {
         write(&mut ring, MachineId(0), |attempt| {
@@ -254,7 +254,20 @@ fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
     dark.iter().for_each(|&node| ring.crash(node));
     serve(&mut ring, 4);
     let topology = Topology::of(&ring);
-    assert_eq!(topology.groups.iter().filter(|group| topology.voters(group).len() <= 3).count(), 0);
+    let bare = topology.groups.iter().filter(|group| topology.voters(group).len() <= 3).count();
+    (bare == 0).then_some(()).ok_or(format!("{bare} groups have a bare majority"))
+}
+
+#[test]
+fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
+    assert_seldom_fails(8, 16, lose_a_site_for_four_seconds);
+}
+
+/// An open bug: now and then a group takes longer.
+#[test]
+#[should_panic(expected = "have a bare majority")]
+fn no_group_ever_has_a_bare_majority_four_seconds_after_a_site_is_lost() {
+    assert_never_fails(lose_a_site_for_four_seconds);
 }
 
 /// The thin member must fill its own copy, since a group with a bare majority cannot exchange a voter.

@@ -212,7 +212,9 @@ fn a_second_command_still_knows_that_a_disk_is_old() {
     assert_eq!(seated.len(), 2);
     seated.into_iter().for_each(|node| ring.destroy(node));
     ring.run_for(SECOND);
-    heal(&mut ring);
+    // Members that got the first plan now would finish the first recovery, whose loss has been accepted.
+    let members = [old, unaware[0], unaware[1]];
+    lose(&mut ring, move |it| members.contains(&it.to) && it.carries(MessageKind::EraShare));
     let outcome = ring.try_to_recover(unaware[0], LOSING_NOTHING);
     assert_eq!(
         outcome,

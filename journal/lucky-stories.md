@@ -1,0 +1,30 @@
+# Stories that passed by the luck of their seed
+
+**Who found it.** A small change to when a node joins broke thirteen stories that have nothing to do with joining. A model then mixed a salt into the simulator's dice, and ran the 700 stories that take under four seconds with a dozen salts.
+The first salts each broke about seven more. The slower stories were hardly tried, so more luck is likely among them.
+
+**Three causes.** The helpers are in `testing/sim/src/scenes.rs`.
+
+1. *The seed did not set the scene*, for instance with two groups that share no node. Such a story now builds its scene, or takes the first seeds that meet its premise.
+2. *An expected failure did not show.* It now searches seeds until it does.
+3. *The claim is false in some seeds.* The bound stands as an expected failure. Beside it, an ordinary test demands that failures stay few, or demands what does hold. That test asks less than the old one seemed to.
+
+| claim | fails in | what is known |
+|---|---|---|
+| A combiner with a full link serves some writes on time | 4 of 10 | It goes on committing, but late. |
+| A full node is under a tenth over its quota | about half | The most was 16%. |
+| Adds are on time while the seats of a full segment move | 2 of 5 | Writers try alone and defeat the batches. Why they do was not traced. |
+| A presplit is even after crashes | about 1 of 7 | Not traced. |
+| Two spares replace two dead members | 50 of 300 | The second takes the seat of a live member that has kept restarting. |
+| No bare majority four seconds after a site is lost | 8 of 48 | Not traced. |
+| A flood of bulk writes gets through whole | 7 of 180 | The last few are refused after eight seconds. |
+| A read waits under 1.5 s for a learner | 16 of 480 | It was far more before [a fix](carried-on-reads.md). |
+| A gateway's faults prolong no other lease | 22 of 300 | All five scans time out together, apparently behind one unfinished renewal. That counts as an outage. |
+
+Two stories are unchanged, although their time limits are missed now and then: `an_even_partition_just_after_a_copy_is_seated_stops_writes_only_while_it_lasts` in 1 seed of 100, where the write goes to a combiner that is about to stop,
+and `readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` in about 1 of 15.
+
+**An abort that overtakes its prepare.** The calm simulator reorders the packets of one connection, which TCP cannot do. A lock then stays for a second, and pages wait. Three sets of stories about latency now call `keep_packets_in_order`.
+
+**Wrong guesses.** The story of a repair's bandwidth was thought to fail because its newcomer joined late. In truth it had passed only when the thin copy carried all the data, since a full copy first waits for a reboot.
+A second recovery seemed to hide a loss. But the members had meanwhile installed the first plan, whose loss was accepted, and the outcome named it.

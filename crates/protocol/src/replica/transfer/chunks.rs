@@ -225,7 +225,9 @@ fn all_versions(
             let is_last_needed = version.at <= cursor.watermarks_of(replica).tombstone_gc_ts;
             if version.at <= up_to {
                 if cursor.is_full(tuning, visited, bytes) || visited > 0 && allowance.is_used_up() {
-                    next = Some(PullPosition::Keys(Key::copy_from_slice(key), version.at));
+                    // A key of which nothing has been sent may get a later version, for which this one is collected.
+                    let from = if version.at == parse(newest).0.at { up_to } else { version.at };
+                    next = Some(PullPosition::Keys(Key::copy_from_slice(key), from));
                     return ControlFlow::Break(());
                 }
                 visited += 1;

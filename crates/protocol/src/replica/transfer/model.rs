@@ -445,3 +445,28 @@ fn an_open_record_stays_in_memory_for_as_long_as_it_is_on_the_disk() {
     }
     assert!(!node.server.manager.is_open(id));
 }
+
+#[test]
+fn a_full_copy_gets_a_key_that_is_overwritten_between_two_chunks() {
+    let mut group = Group::new(Rng::with_seed(0));
+    let row = |key: &'static str, at| {
+        let version = Version { created: at, generation: 1, ..Version::tombstone(at) };
+        Row { key: key.into(), version, value: Value::new() }
+    };
+    group.undelivered.extend(["a", "b"].map(|key| row(key, group.now)));
+    group.now.0 += 4 * SECOND;
+    group.deliver_all();
+    group.nodes[0].io.tuning.chunk_rows = 1;
+    group.begin_pull(1, 0, 0);
+    while group.nodes[1].keys_in(Table::Current).is_empty() {
+        assert!(group.pull(1, 0));
+    }
+
+    group.nodes[0].give(&row("b", group.now));
+    group.now.0 += 4 * SECOND;
+    group.raise_floors(0, 0, 0);
+    while group.nodes[1].replica(0).contents != Contents::Whole {
+        assert!(group.pull(1, 0));
+    }
+    assert_eq!(group.nodes[1].keys_in(Table::Current), ["a", "b"]);
+}

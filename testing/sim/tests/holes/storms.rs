@@ -1,0 +1,59 @@
+//! A node with hundreds of seats must not drown in its own repairs.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use torc_checker::Request;
+use torc_protocol::RequestKind;
+use torc_sim::script::*;
+use torc_sim::{Layout, MachineId, Scenario, Topology};
+
+fn ring_of_small_segments(nodes: usize) -> Scenario {
+    let mut ring = Scenario::calm(0, Layout::even(3, 3), small_and_forgetful());
+    for batch in 0..100 {
+        write(&mut ring, MachineId(1), |attempt| {
+            Request::of((0..8).map(|n| put(&format!("m{batch:03}{n}"), format!("{attempt} {n:0300}"))))
+        });
+    }
+    assert!(ring.settle().groups.len() > 128);
+    for _ in 3..nodes {
+        ring.add_machine();
+    }
+    ring
+}
+
+#[test]
+#[should_panic(expected = "times in ten seconds")]
+fn a_node_tries_only_a_few_failed_catch_ups_again_at_a_time() {
+    let mut ring = ring_of_small_segments(3);
+    let questions = Rc::new(Cell::new(0));
+    let counted = questions.clone();
+    lose(&mut ring, move |it| {
+        let asked = it.kinds().filter(|&kind| kind == RequestKind::SourceStatus.into()).count();
+        counted.set(counted.get() + asked);
+        asked > 0
+    });
+    ring.crash(MachineId(0));
+    ring.start(MachineId(0));
+    ring.run_for(2 * PROMISE);
+    questions.set(0);
+    ring.run_for(PROMISE);
+    assert!((1..1500).contains(&questions.get()), "it asked {} times in ten seconds", questions.get());
+    heal(&mut ring);
+    let whole = ring.await_that(PROMISE / 2, |world| {
+        let topology = Topology::of(world);
+        topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, 3))
+    });
+    whole.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the nodes have")]
+fn small_segments_are_spread_over_the_nodes() {
+    let mut ring = ring_of_small_segments(6);
+    ring.run_for(12 * PROMISE);
+    let groups = Topology::of(&ring).groups;
+    let seats = |node| groups.iter().filter(|group| group.machines().contains(&node)).count();
+    let seats = Vec::from_iter(ring.running().into_iter().map(seats));
+    assert!(seats.iter().all(|&it| it > groups.len() / 4), "the nodes have {seats:?} seats");
+}

@@ -12,6 +12,8 @@
 - SIGHUP and SIGQUIT revoke the lease too, unless they are ignored, as under `nohup`.
 - The lease lasts 2 s, and is renewed over connections of its own. A command that loses it takes one four times as long, and repeats the write, which its guard allows.
 
+A restore that only adds keys keeps the lease of 420 s. With the short one, a model testing this fix cut the link for 4 s, and a batch ran again and brought back a key that a client had deleted.
+
 **What was rejected.** The exact guard alone cannot restore a key that is written more than once in a round trip. To have both, the ring would have to hold the key's writers back while it waits for a client, which nothing in the protocol does.
 
 **What remains.** No node can tell a command that was killed just now from a live one. So a write that is under way at `kill -9` may run until the lease has ended, as any client's may.

@@ -1,6 +1,6 @@
 //! Names for a command's writes, so that no copy of one runs a second time, or after the command has ended.
 //!
-//! The names belong to a lease, which the command revokes when it ends. The lease is short, since a command that is killed cannot.
+//! The names belong to a lease, which the command revokes when it ends.
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
@@ -15,7 +15,10 @@ use torc_etcd_api::pb;
 
 use super::store::{Name, Store, WhenFull, is_full, is_lease_gone};
 
-const FIRST_TTL: Duration = Duration::from_secs(2);
+/// For a command that replaces or deletes keys, since it cannot revoke its lease if it is killed.
+const SHORT_TTL: Duration = Duration::from_secs(2);
+/// For one that only adds keys. A key can become absent again, so only a receipt shows after an outage that it has been added.
+const LONG_TTL: Duration = Duration::from_secs(420);
 /// A command that loses its lease, as behind a full link, takes one that is four times as long, up to this.
 const LONGEST_TTL: Duration = Duration::from_secs(128);
 const RENEWALS_PER_TTL: u32 = 5;
@@ -36,9 +39,16 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    pub fn new(ring: &'a Store) -> Self {
+    pub fn new(ring: &'a Store, only_adds: bool) -> Self {
         let (lease, granting, free_labels, sequence) = Default::default();
-        Self { ring, lease, ttl: Cell::new(FIRST_TTL), granting, free_labels, sequence }
+        Self {
+            ring,
+            lease,
+            ttl: Cell::new(if only_adds { LONG_TTL } else { SHORT_TTL }),
+            granting,
+            free_labels,
+            sequence,
+        }
     }
 
     /// Runs `work` until it ends or is `stopped`, and then makes sure that no write whose outcome is unknown runs later.
@@ -86,7 +96,7 @@ impl<'a> Names<'a> {
                 Err(failure) if is_lease_gone(&failure) => {
                     if self.lease.get() == Some(lease) {
                         self.lease.set(None);
-                        self.ttl.set(LONGEST_TTL.min(4 * ttl));
+                        self.ttl.set(LONGEST_TTL.min(4 * ttl).max(ttl));
                     }
                 }
                 outcome => return outcome.inspect(|_| self.free_labels.borrow_mut().push(label)),

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
@@ -29,7 +29,7 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
         return Err(unfitness.to_string());
     }
     let usual = until_admitted(|timeout| try_read(node, ANY_KEY, timeout));
-    let (mut usual, mut others) = (pin!(usual), pin!(serves_any_segment(node)));
+    let (mut usual, mut others) = (pin!(usual), pin!(serves_most_segments(node)));
     let outcome = tokio::select! {
         outcome = &mut usual => if outcome.is_err() && others.await { Ok(()) } else { outcome },
         serves = &mut others => if serves { Ok(()) } else { usual.await },
@@ -38,11 +38,12 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
 }
 
 /// One range without a majority must not have a load balancer take every node away.
-async fn serves_any_segment(node: &Handle) -> bool {
+async fn serves_most_segments(node: &Handle) -> bool {
     sleep(TRY_OTHERS_AFTER).await;
     let borders = fastrand::choose_multiple(node.borders(KeyRange::ALL).await, OTHER_SEGMENTS);
-    let read = |key| Box::pin(read_stored(node, key, HEALTH_TIMEOUT - TRY_OTHERS_AFTER));
-    borders.len() > 1 && select_ok(borders.into_iter().map(read)).await.is_ok()
+    let read = |key| read_stored(node, key, HEALTH_TIMEOUT - TRY_OTHERS_AFTER);
+    let reads = join_all(borders.into_iter().map(read)).await;
+    reads.len() > 1 && 2 * reads.iter().flatten().count() >= reads.len()
 }
 
 /// A node that sheds a share of its reads still serves. If it failed that share of its checks, a load balancer would take

@@ -7,7 +7,7 @@ use serde_json::Value;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::watch_request::RequestUnion;
 
-use crate::support::client::{Client, Transport, put, txn};
+use crate::support::client::{Client, Request, Transport, everything, put, txn};
 use crate::support::fleet::{Fleet, eventually};
 use crate::watch::watcher::Watcher;
 
@@ -17,7 +17,7 @@ fn members(segment: &Value) -> Vec<SocketAddr> {
 
 /// Kills a majority of the first segment. Gives a node and a key of one that has kept its own.
 async fn lose_first_segment() -> (Fleet, SocketAddr, Vec<u8>) {
-    let mut fleet = Fleet::found_with(10, &["--segment-kib=16"]).await;
+    let mut fleet = Fleet::found_with(12, &["--segment-kib=16"]).await;
     let client = Client::new(fleet.endpoint());
     for batch in 0..40 {
         let puts = txn((0..50).map(|row| put(format!("m/{batch:02}/{row:02}"), vec![b'x'; 200])));
@@ -26,18 +26,25 @@ async fn lose_first_segment() -> (Fleet, SocketAddr, Vec<u8>) {
     let (victims, spared) = eventually(async || {
         let segments = fleet.await_rest().await;
         let first = members(&segments[0]);
-        let choose = |spared: &Value| {
-            let mut victims = first.clone();
-            victims.sort_by_key(|victim| members(spared).contains(victim));
-            (!members(spared).contains(&victims[0])).then(|| (victims[..3].to_vec(), spared.clone()))
+        let spared_by = |victims: &[SocketAddr]| {
+            let is_spared = |it: &&Value| members(it).iter().filter(|it| victims.contains(it)).count() < 3;
+            Vec::from_iter(segments.iter().filter(is_spared))
         };
-        segments.iter().find_map(choose).ok_or("all segments have the same members".into())
+        let round = first.repeat(2);
+        let victims = round.windows(3).max_by_key(|victims| spared_by(victims).len()).unwrap();
+        let spared = spared_by(victims);
+        let is_enough = 3 * spared.len() >= 2 * segments.len();
+        is_enough
+            .then(|| (victims.to_vec(), spared[0].clone()))
+            .ok_or("most segments have the same members".into())
     })
     .await;
+    let node = members(&spared).into_iter().find(|member| !victims.contains(member)).unwrap();
+    let (client, read) = (Client::new(node), Request::RequestRange(everything()));
+    eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message)).await;
     let numbers =
         Vec::from_iter(fleet.running().filter(|it| victims.contains(&it.client)).map(|it| it.number));
     fleet.kill(numbers).await;
-    let node = members(&spared).into_iter().find(|member| !victims.contains(member)).unwrap();
     (fleet, node, BASE64_STANDARD.decode(spared["start"].as_str().unwrap()).unwrap())
 }
 
@@ -62,4 +69,17 @@ async fn a_watch_is_told_its_progress_while_the_first_segment_has_no_majority() 
         answer.await.map_err(|late| late.to_string())
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waits for its lease")]
+async fn healthy_keys_are_deleted_in_bulk_while_the_leases_have_no_majority() {
+    let (_fleet, node, key) = lose_first_segment().await;
+    let mut command = tokio::process::Command::from(crate::support::torc());
+    let key = format!("{}!", String::from_utf8(key).unwrap());
+    let (client, write) = (Client::new(node), put(key.clone(), ""));
+    eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
+    command.args(["delete-range", "--yes", &format!("--endpoint={node}"), "--prefix", &key]);
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(15), command.kill_on_drop(true).output());
+    assert!(ended.await.is_ok_and(|output| output.unwrap().status.success()), "it waits for its lease");
 }

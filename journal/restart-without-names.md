@@ -10,6 +10,8 @@
 
 Keeping the values only in memory would have been simpler, but would not survive a power cut that also takes the name server.
 
+A model testing this fix found that a node with a name server slower than a second never took up a new address. The lookup that notices a move now records it. That has no test in CI.
+
 **The cost.** The data folder holds a copy of the node's secret key, readable by its owner alone and deleted when the node leaves. A start waits up to a second for each name that hangs.
 
 **The tests** are in `crates/torc/tests/faults/restarts.rs`: `a_recovery_keeps_a_node_whose_names_and_invitation_have_gone_bad`, and one each for a kill and for damage.

@@ -6,7 +6,9 @@
 
 **The cause.** An empty node took its ring from the first seed that answered.
 
-**The fix.** It now waits for all its seeds, or for 1.5 s after the first, and exits if they name two rings. A founder that still waits for others has no keys, so it yields to a ring that has begun. That also keeps newcomers from completing a second ring. While half of its seeds or more are unheard, a gateway keeps asking them. If one names another ring, it forgets its own and exits.
+**The fix.** It now waits for all its seeds, or for 1.5 s after the first, and exits if they name two rings. A founder that still waits for others has no keys, so it yields to a ring that has begun. That also keeps newcomers from completing a second ring.
+
+At first a gateway also forgot its ring and exited if a seed that had been silent named another later. A model testing that fix showed a gateway leaving the right ring in this way, and joining the wrong one at its next start. So a gateway that has joined now stays, as a member does.
 
 Going by a majority of the seeds would keep such a gateway serving, but addresses pass on, and the majority can be the wrong side. A ring's id in the settings would protect only those who give it.
 

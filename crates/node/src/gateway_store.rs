@@ -68,12 +68,6 @@ impl GatewayStore {
         Ok(store)
     }
 
-    /// Its next start goes by the seeds alone.
-    pub fn forget(&self) {
-        self.rows.lock().take();
-        self.sync();
-    }
-
     /// A disk that is full or broken must not stop the gateway.
     pub fn sync(&self) {
         let Some(file) = &self.file else { return };

@@ -137,6 +137,9 @@ async fn serve(
                 may_move = false;
                 if let Ok(Some(address)) = address {
                     tracing::info!("the advertised name points to {address} now; starting again at that address");
+                    // The next start does not wait as long for the name server.
+                    let name = settings.addresses.advertise.as_ref();
+                    surroundings.known.lock().names.extend(name.map(|name| (name.to_string(), address)));
                     _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
                     break Ok(Outcome::Moved);
                 }
@@ -152,10 +155,7 @@ async fn serve(
                     Stop::HandedOver | Stop::NobodyToTakeOver => Ok(Outcome::Ended(Ending::NobodyToTakeOver)),
                     Stop::Restart => Ok(Outcome::Restarted),
                     Stop::Out(peer) => Err(Error::Out { peer, data: settings.data().expect("only a member is left out").into() }),
-                    Stop::TwoRings(seeds) => {
-                        gateway.forget();
-                        Err(Error::TwoRings(seeds))
-                    }
+                    Stop::TwoRings(seeds) => Err(Error::TwoRings(seeds)),
                     Stop::AnotherRun(address) => Err(Error::AnotherRun(address)),
                 };
             }

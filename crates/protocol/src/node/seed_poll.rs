@@ -70,12 +70,6 @@ impl SeedPoll {
         if is_heard_out && chosen.agrees_with(theirs) { Verdict::Join } else { Verdict::Wait }
     }
 
-    /// Who has named the ring that this run has joined, as long as half of the seeds or more have not been heard.
-    pub fn unconfirmed_source(&self) -> Option<SocketAddr> {
-        let is_unconfirmed = 2 * self.silent().count() >= self.answers.len();
-        self.choice.filter(|_| is_unconfirmed).map(|(_, named_by, _)| named_by)
-    }
-
     pub fn silent(&self) -> impl Iterator<Item = SocketAddr> {
         self.answers.iter().filter(|(_, answer)| answer.is_none()).map(|(&seed, _)| seed)
     }
@@ -132,13 +126,10 @@ mod tests {
     }
 
     #[test]
-    fn dead_seeds_delay_a_join_and_leave_it_unconfirmed() {
-        let (mut poll, [a, b, _], now) = poll();
+    fn dead_seeds_only_delay_a_join() {
+        let (mut poll, [a, ..], now) = poll();
         assert_eq!(poll.consider(now, a, ring(1, true)), Verdict::Wait);
         assert_eq!(poll.consider(now + PATIENCE, a, ring(1, true)), Verdict::Join);
-        assert_eq!(poll.unconfirmed_source(), Some(a));
-        poll.note_answer(b, ring(1, true));
-        assert_eq!(poll.unconfirmed_source(), None);
     }
 
     #[test]

@@ -31,19 +31,18 @@ async fn an_empty_node_or_gateway_whose_seeds_disagree_joins_no_ring() {
 }
 
 #[tokio::test]
-async fn a_gateway_stops_and_forgets_its_ring_when_a_late_seed_names_another() {
+async fn a_serving_gateway_stays_in_its_ring_when_a_late_seed_names_another() {
     let (meant, mut other) = (Fleet::found(5).await, Fleet::found(5).await);
     Client::new(meant.endpoint()).call(Transport::Grpc, &put("key", "value")).await.unwrap();
-    let (both, number) = (joining(&[&meant[0], &other[0]]), other.prepare());
-    let gateway = &mut other[number];
-    gateway.is_gateway = true;
-    meant[0].signal(Signal::SIGSTOP);
-    gateway.start(&both);
-    assert_eq!(count_keys_at(gateway).await, 0);
-    meant[0].signal(Signal::SIGCONT);
-    assert_eq!(gateway.ended().await.code(), Some(1));
-    gateway.start(&joining(&[&meant[0]]));
-    assert_eq!(count_keys_at(gateway).await, 1);
+    let (both, gateway) = (joining(&[&meant[0], &other[0]]), other.prepare());
+    other[gateway].is_gateway = true;
+    other[0].signal(Signal::SIGSTOP);
+    other[gateway].start(&both);
+    assert_eq!(count_keys_at(&other[gateway]).await, 1);
+    other[0].signal(Signal::SIGCONT);
+    // It probes a silent seed twice a second at first.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(count_keys_at(&other[gateway]).await, 1);
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use torc_etcd_api::Backend;
 use torc_protocol::api::MAX_KEY_BYTES;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{End, Key, KeyRange};
 use torc_protocol::reserved::escape_range;
 
 use super::hold::check_ring;
@@ -44,7 +44,7 @@ async fn given_up(State(node): State<Handle>, uri: Uri, Json(range): Json<KeyRan
 
 /// A caller's range as the ring stores it, if the caller may read it.
 pub(super) fn readable(node: &Handle, range: &KeyRange) -> Result<KeyRange, (StatusCode, &'static str)> {
-    let range = escape_range(range);
+    let range = stored(range);
     if range.is_empty() {
         return Err((StatusCode::BAD_REQUEST, "that range is empty"));
     }
@@ -52,4 +52,26 @@ pub(super) fn readable(node: &Handle, range: &KeyRange) -> Result<KeyRange, (Sta
         return Err((StatusCode::FORBIDDEN, "this certificate may not read those keys"));
     }
     Ok(range)
+}
+
+/// A caller's range as the ring stores it. Any bound can become the border of a segment, so it loses the bytes that no key has.
+pub(super) fn stored(range: &KeyRange) -> KeyRange {
+    let cut = |bound: &Key| Key::copy_from_slice(&bound[..bound.len().min(MAX_KEY_BYTES + 1)]);
+    let end = range.end.key().map_or(End::Open, |end| End::Before(cut(end)));
+    escape_range(&KeyRange { start: cut(&range.start), end })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_bound_is_cut_and_admits_the_same_keys() {
+        let asked = KeyRange::new(vec![b'b'; 700_000], vec![b'd'; 700_000]);
+        let cut = stored(&asked);
+        assert_eq!([cut.start.len(), cut.end.key().unwrap().len()], [MAX_KEY_BYTES + 1; 2]);
+        for key in b"abcde".map(|letter| vec![letter; MAX_KEY_BYTES]) {
+            assert_eq!(cut.contains(&key), asked.contains(&key));
+        }
+    }
 }

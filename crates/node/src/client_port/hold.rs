@@ -49,6 +49,9 @@ async fn hold(
     key: Bytes,
 ) -> impl IntoResponse {
     check_ring(&node, &uri)?;
+    if key.len() > MAX_KEY_BYTES + 1 {
+        return Err((StatusCode::PAYLOAD_TOO_LARGE, "no key is that long"));
+    }
     if !key.is_empty() && !node.rights().may_read(&KeyRange::single(&escape(&key))) {
         return Err((StatusCode::FORBIDDEN, "this certificate may not read that key"));
     }

@@ -7,8 +7,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use torc_etcd_api::Backend;
 use torc_protocol::presplit::{MAX_BORDER_BYTES, Presplit};
-use torc_protocol::reserved::escape_range;
 
+use super::given_up::stored;
 use super::operator::STOPPING;
 use crate::driver::Handle;
 
@@ -20,7 +20,7 @@ pub fn routes(node: Handle) -> Router {
 }
 
 async fn presplit(State(node): State<Handle>, Json(mut plan): Json<Presplit>) -> impl IntoResponse {
-    plan.segments.iter_mut().for_each(|segment| segment.range = escape_range(&segment.range));
+    plan.segments.iter_mut().for_each(|segment| segment.range = stored(&segment.range));
     plan.check().map_err(|complaint| (StatusCode::BAD_REQUEST, complaint))?;
     if !plan.segments.iter().all(|segment| node.rights().may_write(&segment.range)) {
         return Err((StatusCode::FORBIDDEN, "this certificate may not write those keys"));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use torc_protocol::Stop;
@@ -104,9 +105,11 @@ async fn serve(
 ) -> Result<(Outcome, Option<Syncer>), Error> {
     let Started { driver, node, syncer, open_port } = tokio::select! {
         biased;
-        started = start_patiently(settings, surroundings, gateway, threads) => started?,
+        started = start_patiently(settings, surroundings, gateway, threads, &mut signals.terminate) => match started? {
+            Some(started) => started,
+            None => return Ok((Outcome::Ended(Ending::NobodyToTakeOver), None)),
+        },
         _ = signals.interrupt.recv() => return Ok((Outcome::Ended(Ending::Interrupted), None)),
-        _ = signals.terminate.recv(), if settings.is_gateway() => return Ok((Outcome::Ended(Ending::Interrupted), None)),
     };
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
@@ -179,13 +182,14 @@ async fn drain(node: &Handle, open_port: oneshot::Sender<()>) -> Outcome {
 }
 
 /// An error ends the process only if a person has started it and may be there to act. The ring may need a node that restarts
-/// by itself, or whose name server is not back yet after a power cut.
+/// by itself, or whose name server is not back yet after a power cut. Gives nothing if SIGTERM comes while it cannot start.
 async fn start_patiently(
     settings: &Settings,
     surroundings: &Arc<Surroundings>,
     gateway: &GatewayStore,
     threads: &PortThreads,
-) -> Result<Started, Error> {
+    terminate: &mut Signal,
+) -> Result<Option<Started>, Error> {
     let waits_out = |error: &Error| {
         surroundings.is_restart() && error.may_pass()
             || settings.has_run_before() && matches!(error, Error::Lookup(..))
@@ -197,9 +201,11 @@ async fn start_patiently(
                 if std::mem::replace(&mut last_warning, error.to_string()) != last_warning {
                     warn_of(error);
                 }
-                sleep(START_AGAIN_AFTER).await;
+                if timeout(START_AGAIN_AFTER, terminate.recv()).await.is_ok() {
+                    return Ok(None);
+                }
             }
-            started => return started,
+            started => return started.map(Some),
         }
     }
 }

@@ -103,6 +103,10 @@ async fn a_node_with_data_waits_for_a_name_that_it_has_never_resolved() {
     fs::write(&hosts, "").unwrap();
     start_victim(&mut fleet);
     fleet[VICTIM].await_log("cannot look up own.test").await;
+    assert!(fleet[VICTIM].stop(Signal::SIGTERM).await.success());
+    start_victim(&mut fleet);
+    let failures = || fleet[VICTIM].log().matches("cannot look up own.test").count();
+    eventually(async || (failures() == 2).then_some(()).ok_or("it has not tried again".into())).await;
     fs::write(&hosts, names).unwrap();
     fleet.await_whole().await;
 }

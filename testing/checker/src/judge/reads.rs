@@ -84,15 +84,16 @@ fn saw_absence(timeline: &mut Timeline, view: &View) -> RangeInclusive<usize> {
     let mut candidates = view.candidates(timeline);
     let absent = candidates.clone().find(|index| timeline.versions[*index].value.is_none());
     let seen = absent.unwrap_or(*candidates.start());
+    let last = candidates.rfind(|index| timeline.versions[*index].value.is_none()).unwrap_or(seen);
     let version = &mut timeline.versions[seen];
     if absent.is_none() {
         version.note_vanished(view.revision, view.op);
-    } else if !timeline.may_vanish {
-        // An unseen put would still be there.
+    } else if !timeline.may_vanish && last == seen {
+        // An unseen put would still be there, since no drop that shares the view's revision can have removed it.
         version.intact_through = version.intact_through.max(view.lower_bound());
     }
     // A drop that shares the view's revision may have found the key absent, and then either side of it fits.
     let may_be_before = timeline.may_vanish && timeline.versions[seen].dropped_since.is_some();
     let first = if may_be_before { *candidates.start() } else { seen };
-    first..=candidates.rfind(|index| timeline.versions[*index].value.is_none()).unwrap_or(seen)
+    first..=last
 }

@@ -201,3 +201,18 @@ Cycle: each of these must come before the next
   #3 client 0, 6..7: [read a] => [[] of 0] at revision 4";
     assert_eq!(check(&history).unwrap_err().to_string(), expected);
 }
+
+#[test]
+fn a_writer_that_ties_with_a_drop_does_not_rule_out_an_unseen_put_before_it() {
+    let history = |dropped_at| {
+        [
+            unknown(1, [put("a1")]),
+            done(3, 4, 2, [put("b1")]),
+            done(5, 6, 3, [count("a-b", 2)]),
+            done(7, 8, dropped_at, [drop_keys("a")]),
+            done(7, 8, 5, [read("a", []), put("c1")]),
+        ]
+    };
+    expect(None, history(5));
+    expect(Some(WrongPage), history(6));
+}

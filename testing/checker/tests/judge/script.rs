@@ -69,6 +69,15 @@ pub fn delete(keys: &str, removed: impl IntoIterator<Item = Entry>) -> Exchange 
     (Step::Delete(span(keys)), Answer::Delete { count: previous.len(), previous })
 }
 
+pub fn drop_keys(keys: &str) -> Exchange {
+    (Step::Drop { span: span(keys), since: Revision::MAX }, Answer::Drop)
+}
+
+pub fn count(keys: &str, count: usize) -> Exchange {
+    let read = Read { count_only: true, ..Read::of(span(keys)) };
+    (Step::Read(read), Answer::Read(Page { count, entries: Vec::new(), more: false }))
+}
+
 pub fn read(keys: &str, entries: impl IntoIterator<Item = Entry>) -> Exchange {
     page(Read::of(span(keys)), entries, false)
 }

@@ -6,6 +6,7 @@ use futures_channel::oneshot;
 use torc_checker::Span;
 use torc_checker::leases::{Allowance, Call, Reply, Request, Workload, check};
 use torc_leases::Settings;
+use torc_protocol::reserved::RENEWALS;
 
 use crate::dice::Dice;
 use crate::healing::time_limit;
@@ -104,10 +105,17 @@ impl LeaseClients {
         let own_rows = Request::Scan(Span::new(start, end));
         world.await_that(time_limit(world), |world| {
             let via = self.dice.pick(&world.running()).expect("a whole ring has nodes");
-            match world.lease_call(via, own_rows.clone(), Duration::from_secs(10)) {
-                Reply::Entries { entries, .. } if entries.is_empty() => Ok(()),
-                other => Err(format!("a lease does not end: {other:?}")),
+            let reply = world.lease_call(via, own_rows.clone(), Duration::from_secs(10));
+            if let Reply::Entries { entries, .. } = &reply {
+                if entries.is_empty() {
+                    return Ok(());
+                }
+                let is_lossy = world.has_lossy_era();
+                for lease in entries.iter().filter(|_| is_lossy).filter_map(|row| self.revived(&row.key)) {
+                    world.lease_call(via, Request::Revoke { lease }, Duration::from_secs(10));
+                }
             }
+            Err(format!("a lease does not end: {reply:?}"))
         })?;
         if world.has_lossy_era() {
             return Ok(());
@@ -126,6 +134,16 @@ impl LeaseClients {
             }
             self.submit(world, self.workload.scan());
             Err("the last scan of the leased keys gets no answer".into())
+        })
+    }
+
+    /// The lease whose renewal this is, if a recovery has lost it and granted it again for a day. No run lasts that long.
+    fn revived(&self, row: &str) -> Option<i64> {
+        const DAY: u64 = 24 * 3600;
+        self.history.iter().find_map(|call| {
+            let Request::Grant { lease, .. } = call.request else { return None };
+            let key = [RENEWALS, &DAY.to_be_bytes(), &lease.to_be_bytes()].concat();
+            (String::from_utf8_lossy(&key) == row).then_some(lease)
         })
     }
 

@@ -57,6 +57,28 @@ fn a_short_restart_copies_only_what_it_missed() {
 }
 
 #[test]
+fn a_restarted_member_catches_up_although_few_large_writes_outrun_its_bandwidth() {
+    let mut ring = filled_ring();
+    let mut next_key = KEYS;
+    // About three times the bandwidth, in too few commits for the segment to count as busy.
+    let mut write_for = |ring: &mut Scenario, span| {
+        let end = ring.now() + span;
+        while ring.now() < end {
+            write(ring, next_key..next_key + 10);
+            next_key += 10;
+            ring.run_for(SECOND / 10);
+        }
+    };
+    ring.crash(VICTIM);
+    write_for(&mut ring, 4 * SECOND);
+    ring.start(VICTIM);
+    write_for(&mut ring, 30 * SECOND);
+    let seats = ring.report(VICTIM).unwrap().seats;
+    assert!(!seats.is_empty() && seats.iter().all(|seat| seat.voting), "it is still behind");
+    ring.judge().unwrap();
+}
+
+#[test]
 fn a_full_copy_waits_while_the_store_purges_and_then_goes_on() {
     let mut ring = filled_ring();
     let newcomer = ring.add_machine_at(1);

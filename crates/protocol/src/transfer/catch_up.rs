@@ -176,7 +176,14 @@ impl CatchUp {
                             return self.advance(cx, destination, is_outdated);
                         }
                         result?;
-                        steps.pop();
+                        // Writes that have outrun one pull would outrun the next.
+                        if let Some(Step::HeadStart(done) | Step::Versions(done)) = steps.pop() {
+                            for step in steps.iter_mut() {
+                                if let Step::Versions(pull) = step {
+                                    pull.is_urgent |= done.is_urgent;
+                                }
+                            }
+                        }
                     }
                     ready!(cx.io.sleep_until(*not_before));
                     return Poll::Ready(finish(&mut cx.io, destination, sources, inheritance));

@@ -21,10 +21,19 @@ const CHUNKS_A_SECOND: u64 = 8;
 const AWAIT_PURGE: Duration = Duration::from_millis(100);
 /// In units of light work, which makes a few hundred commits a second.
 const OUTRUNNING_WORK: u64 = 25;
+/// A shorter lag says little, since the change index is ordered by time only to about a second.
+const TELLING_LAG: Duration = Duration::from_secs(3);
 
 /// Whether a segment may get new rows as fast as a copy that gives way to clients brings them.
 pub(super) fn may_outrun_a_copy(io: &Io, load: Load) -> bool {
     load.work > io.tuning.light_work.saturating_mul(OUTRUNNING_WORK)
+}
+
+/// A stretch of the source's change index. The next one is what has been written while this was fetched.
+#[derive(Clone, Copy, Debug)]
+struct Lap {
+    end: Timestamp,
+    length: Duration,
 }
 
 #[derive(Debug)]
@@ -32,8 +41,9 @@ pub(crate) struct Pull {
     pub source: Sender,
     ingest: Ingest,
     prefetch: Prefetch,
-    /// Set for a catch-up in a thin seat or a very busy segment, which is short and must not queue behind bulk copies.
-    is_urgent: bool,
+    /// Set for a catch-up in a thin seat, or one that writes may outrun. It must not queue behind bulk copies.
+    pub is_urgent: bool,
+    lap: Option<Lap>,
     /// That of the last request.
     precedence: Precedence,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
@@ -89,6 +99,7 @@ impl Pull {
             ingest,
             prefetch: Prefetch::default(),
             is_urgent: false,
+            lap: None,
             precedence: Precedence::Bulk,
             busy_until: Instant(0),
             not_before: Instant(0),
@@ -125,6 +136,7 @@ impl Pull {
                 if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
                     return Poll::Ready(Ok(()));
                 }
+                self.hurry_if_outrun(cx.io.timestamp());
                 continue;
             }
             let Some(download) = &mut self.download else {
@@ -193,6 +205,18 @@ impl Pull {
                 _ => return Poll::Ready(Err(Failed)),
             }
         }
+    }
+
+    /// A catch-up ends only at the source's last write, which it never reaches if clients write as fast as it may copy.
+    fn hurry_if_outrun(&mut self, now: Timestamp) {
+        let is_open_ended = self.ingest.until == Timestamp::MAX;
+        let Some(reached) = self.ingest.reached_ts().filter(|_| is_open_ended) else { return };
+        if self.lap.is_some_and(|lap| reached < lap.end) {
+            return;
+        }
+        let length = Duration::from_micros(now.0.saturating_sub(reached.0));
+        let last = self.lap.replace(Lap { end: now, length });
+        self.is_urgent |= last.is_some_and(|last| length > TELLING_LAG.max(last.length * 3 / 4));
     }
 
     /// Gives up the source. Returns whether there is anything to resume.

@@ -49,7 +49,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     let hidden_write_json = serde_json::to_string(&hidden_write).unwrap();
     let key = r#"{"key": "aw=="}"#;
     // The order that asks a node what it holds.
-    let survey = String::from_iter([char::from(torc_protocol::formats::WIRE.newest), '\0']);
+    let survey = String::from_iter([char::from(torc_protocol::formats::WIRE.newest), '\0', '\0']);
     let http = [
         (SeeTheRing, "GET /", ""),
         (SeeTheRing, "GET /page/main.js", ""),

@@ -5,6 +5,7 @@ mod wrecks;
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{RecoveryOutcome, Stage};
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::scenes::scenes;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -127,8 +128,13 @@ fn a_second_round_without_the_last_full_copy_needs_consent_to_the_loss_of_older_
 }
 
 /// Every node restarts, so that no cache tells of the later group. With `returns_first`, the former member is back before that.
-fn recover_from_a_former_member(returns_first: bool, take_away: impl Fn(&mut Scenario, MachineId)) {
-    let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
+fn recover_from_a_former_member(
+    seed: u64,
+    returns_first: bool,
+    take_away: impl Fn(&mut Scenario, MachineId),
+) {
+    let mut ring =
+        Scenario::calm(seed, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
     let former = ring.settle().group_of("k").machines()[0];
     write(&mut ring, former, |attempt| Request::of([put("old", format!("old {attempt}"))]));
     ring.run_for(PROMISE);
@@ -191,12 +197,12 @@ fn half_filled_thin_copies_are_merged_into_equal_ones_that_have_all_their_keys()
 
 #[test]
 fn a_member_that_was_replaced_long_ago_does_not_pass_for_a_recent_one() {
-    recover_from_a_former_member(true, |ring, former| ring.kill(former));
+    recover_from_a_former_member(1, true, |ring, former| ring.kill(former));
 }
 
 #[test]
 fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
-    recover_from_a_former_member(false, |ring, former| {
+    recover_from_a_former_member(1, false, |ring, former| {
         lose(ring, move |it| (it.from == former) != (it.to == former))
     });
 }
@@ -204,16 +210,18 @@ fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
 #[test]
 #[should_panic(expected = "the recovery has ended with Some(Recovered")]
 fn nor_does_one_that_was_cut_off_together_with_a_spare() {
-    recover_from_a_former_member(false, |ring, former| {
+    let cut_off_both = |ring: &mut Scenario, former| {
         let has_no_seat = |&it: &MachineId| ring.report(it).is_some_and(|report| report.seats.is_empty());
         let side = [former, ring.running().into_iter().find(has_no_seat).expect("there are spares")];
         lose(ring, move |it| side.contains(&it.from) != side.contains(&it.to));
-    });
+    };
+    UNTIL_IT_SHOWS.for_each(|seed| recover_from_a_former_member(seed, false, cut_off_both));
 }
 
 /// Spares log no time, so the ring's falls back to the former member's.
 #[test]
 #[should_panic(expected = "the recovery has ended with Some(Recovered")]
 fn nor_does_one_that_meets_only_spares_which_have_all_restarted_at_once() {
-    recover_from_a_former_member(false, |ring, former| ring.kill(former));
+    UNTIL_IT_SHOWS
+        .for_each(|seed| recover_from_a_former_member(seed, false, |ring, former| ring.kill(former)));
 }

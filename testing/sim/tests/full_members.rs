@@ -77,11 +77,14 @@ fn tombstones_are_collected_although_a_full_member_has_missed_a_write() {
 }
 
 #[test]
-#[should_panic(expected = "it has fetched all that it had missed")]
 fn a_restart_does_not_take_a_full_member_beyond_its_room() {
     let mut ring = after_puts();
     ring.kill(FULL);
     ring.start(FULL);
     ring.run_for(3 * PROMISE);
     assert!(values_taken(&ring) < KEYS, "it has fetched all that it had missed");
+    assert!(values_taken(&ring) > 0, "a learner may take a few writes");
+    ring.set_room(FULL, Room::UNLIMITED);
+    assert!(ring.step_until(6 * PROMISE, |ring| values_taken(ring) == KEYS));
+    ring.judge().unwrap();
 }

@@ -133,6 +133,7 @@ impl Pull {
                     self.arrived = Some(chunk);
                     return Poll::Pending;
                 }
+                self.ingest.is_needed = *is_needed;
                 if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
                     return Poll::Ready(Ok(()));
                 }

@@ -2,6 +2,9 @@
 //!
 //! Only the node that has the request knows of it, and that node may be unable to commit anything. So it *reports* the lease
 //! to the replicas of the lease's row, in a message that needs no lock, no disk and no place in a window.
+//!
+//! A report may count although only a minority has heard it. So a node that reaches no majority stops reporting, or its clients
+//! would keep their locks for as long as they tried to renew them.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -28,6 +31,10 @@ const TICK: Duration = Duration::from_millis(50);
 const LEASES_PER_REPORT: usize = 4096;
 /// While so many leases are to be reported, further renewals that fail are forgotten.
 const MOST_LEASES: usize = 1 << 18;
+/// When no majority has answered for so long, the node asks with more patience than a report has, since it may only be slow.
+const IN_DOUBT_AFTER: Duration = Duration::from_secs(3);
+/// After so long it only asks, until a majority answers.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(10);
 
 /// The renewals that wait at one node, or have failed there.
 #[derive(Clone, Default)]
@@ -49,6 +56,8 @@ struct Requests {
     last_arrived: Instant,
     reported_at: Instant,
     interval: Duration,
+    /// The time of the first report since a majority of the lease's replicas last answered.
+    unanswered_since: Option<Instant>,
 }
 
 /// A client that renews leases.
@@ -100,13 +109,29 @@ impl Backlog {
 
     /// It speaks for the failures up to this number.
     async fn report(&self, host: &impl Host, rights: Value, leases: Vec<LeaseId>, failures: u64) {
-        let report = Upkeep::ReportBacklog { leases: leases.clone(), rights: rights.clone() };
-        if host.upkeep(report, OUTAGE).await.is_ok() {
-            let mut state = self.state();
-            for lease in leases {
-                if let Some(requests) = state.requests.get_mut(&(rights.clone(), lease)) {
-                    requests.failure.take_if(|failure| *failure <= failures);
-                }
+        let (now, mut reported, mut in_doubt) = (host.now(), Vec::new(), Vec::new());
+        self.update(&rights, &leases, |lease, requests| {
+            let silence = now - *requests.unanswered_since.get_or_insert(now);
+            reported.extend((silence < CUT_OFF_AFTER).then_some(lease));
+            in_doubt.extend((silence >= IN_DOUBT_AFTER).then_some(lease));
+        });
+        let report = Upkeep::ReportBacklog { leases: reported.clone(), rights: rights.clone() };
+        let mut is_answered = !reported.is_empty() && host.upkeep(report, OUTAGE).await.is_ok();
+        if is_answered {
+            self.update(&rights, &reported, |_, it| _ = it.failure.take_if(|failure| *failure <= failures));
+        } else if let Some(&any) = in_doubt.first() {
+            is_answered = host.upkeep(Upkeep::AskBacklog(vec![any]), CUT_OFF_AFTER).await.is_ok();
+        }
+        if is_answered {
+            self.update(&rights, &leases, |_, requests| requests.unanswered_since = None);
+        }
+    }
+
+    fn update(&self, rights: &Value, leases: &[LeaseId], mut change: impl FnMut(LeaseId, &mut Requests)) {
+        let mut state = self.state();
+        for &lease in leases {
+            if let Some(requests) = state.requests.get_mut(&(rights.clone(), lease)) {
+                change(lease, requests);
             }
         }
     }

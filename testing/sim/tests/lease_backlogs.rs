@@ -63,6 +63,38 @@ fn only_the_lease_whose_renewals_are_behind_is_kept_and_it_has_its_time_afterwar
     assert_eq!(living(&mut ring, VIA), [0; 0], "the lease is late");
 }
 
+/// It loses only what concerns leases, so the gateway does not take itself for cut off from the ring.
+fn leave_a_minority_to(ring: &mut Scenario, gateway: MachineId) {
+    lose(ring, move |it| {
+        let is_of_backlog = it.carries(RequestKind::ReportBacklog) || it.carries(RequestKind::AskBacklog);
+        if it.from == gateway {
+            it.carries(RequestKind::Prepare) || is_of_backlog && it.to.0 >= 2
+        } else {
+            // Every majority that a scan asks includes one of the two, as when those are the nearest.
+            is_of_backlog && it.from.0 >= 2 && it.to.0 >= 2 && it.from != it.to
+        }
+    });
+}
+
+#[test]
+fn a_holder_that_reaches_only_a_minority_loses_its_lease() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
+    leave_a_minority_to(&mut ring, gateway);
+    (0..18).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    assert_eq!(living(&mut ring, VIA), [0; 0]);
+}
+
+#[test]
+fn a_node_reports_again_once_it_reaches_a_majority() {
+    let (mut ring, gateway) = ring_with_leases(1, 20, Tuning::default());
+    leave_a_minority_to(&mut ring, gateway);
+    (0..15).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    heal(&mut ring);
+    stop_commits_of(&mut ring, gateway);
+    (0..30).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    assert_eq!(living(&mut ring, VIA), [RENEWED]);
+}
+
 #[test]
 fn a_jump_of_the_rings_time_hides_no_backlog() {
     for jump in [30 * SECOND, LEAP] {

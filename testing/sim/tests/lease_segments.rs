@@ -135,3 +135,33 @@ fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
     ring.run_for(90 * SECOND);
     assert!(!stuck.into_iter().any(|(_, key)| exists(&mut ring, via, &key)));
 }
+
+/// An open bug: a try to end a large lease keeps one of its lane's four places for a minute.
+#[test]
+#[should_panic(expected = "an unrelated large lease has not ended")]
+fn large_leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_other_large_ones() {
+    let grant_large = |ring: &mut Scenario, via, lease, seconds, first: &str| {
+        grant_with_key(ring, via, lease, seconds, first);
+        for key in (0..3).map(|key| format!("{}/{lease}/{key}", &first[..1])) {
+            lease_call(ring, via, Request::Put { key, value: String::new(), lease });
+        }
+    };
+    let prepare = |ring: &mut Scenario| {
+        ring.lease_settings.keys_per_commit = 2;
+        ring.machines().into_iter().for_each(|id| ring.kill(id));
+        ring.machines().into_iter().for_each(|id| ring.start(id));
+        ring.settle();
+        (1..=60).for_each(|lease| grant_large(ring, MachineId(0), lease, 60, &format!("m31/{lease}")));
+        ring.run_for(30 * SECOND);
+    };
+    let spared = ["\0\0attached/\0\0\0\0\0\0\0\x65", &row_of(101), "\0\0receipt/", "\0\0renewal/", "a"];
+    let (mut ring, _, via) = ring_in_outage(prepare, "m31/30", &spared);
+    let ends_in_time = |ring: &mut Scenario| {
+        grant_large(ring, via, 101, 3, "a");
+        ring.run_for(15 * SECOND);
+        !exists(ring, via, "a")
+    };
+    assert!(ends_in_time(&mut ring), "it is late even before the others are due");
+    ring.run_for(25 * SECOND);
+    assert!((0..8).all(|_| ends_in_time(&mut ring)), "an unrelated large lease has not ended");
+}

@@ -88,3 +88,25 @@ fn a_restart_does_not_take_a_full_member_beyond_its_room() {
     assert!(ring.step_until(6 * PROMISE, |ring| values_taken(ring) == KEYS));
     ring.judge().unwrap();
 }
+
+/// An open bug: it could vote before its restart, and has lost nothing since.
+#[test]
+#[should_panic(expected = "the read should succeed in time")]
+fn a_full_member_keeps_its_vote_across_a_restart() {
+    let mut ring = after_puts();
+    ring.kill(FULL);
+    ring.start(FULL);
+    ring.run_for(3 * PROMISE);
+    read_without_two_others(&mut ring);
+}
+
+#[test]
+fn a_full_member_votes_on_reads() {
+    read_without_two_others(&mut after_puts());
+}
+
+fn read_without_two_others(ring: &mut Scenario) {
+    ring.kill(MachineId(1));
+    ring.kill(MachineId(2));
+    assert_eq!(read(ring, VIA, Span::key("old")), ["old"]);
+}

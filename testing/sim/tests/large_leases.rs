@@ -93,3 +93,22 @@ fn the_keys_that_a_drop_has_left_go_at_one_revision() {
     });
     assert_eq!(BTreeSet::from_iter(counts), [0, 4].into(), "the keys have gone in parts");
 }
+
+/// An open bug: the one deletion depends on every key, and begins again after each put.
+#[test]
+#[should_panic(expected = "the lease does not end")]
+fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
+    let mut ring = ring_with_lease(1000, 10_000);
+    let Reply::Entries { entries, .. } = ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE)
+    else {
+        panic!("the keys cannot be listed");
+    };
+    ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
+    ring.run_for(TTL - SECOND);
+    for entry in &entries[..200] {
+        let put = Request::Put { key: entry.key.clone(), value: String::new(), lease: 0 };
+        drop(ring.submit_lease_call(VIA, put, 2 * SECOND));
+        ring.run_for(SECOND / 10);
+    }
+    assert_ne!(short_keys(&mut ring), Some(2), "the lease does not end");
+}

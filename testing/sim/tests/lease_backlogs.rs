@@ -198,3 +198,13 @@ fn leases_end_as_on_a_calm_ring_while_random_faults_strike_gateways_and_spares()
 fn no_fault_of_a_gateway_or_spare_prolongs_another_lease() {
     assert_never_fails(strike_bystanders);
 }
+
+/// An open bug: its reports count for ten seconds.
+#[test]
+#[should_panic(expected = "the lease is late")]
+fn a_holder_that_reaches_only_a_minority_loses_its_lease_on_time() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
+    leave_a_minority_to(&mut ring, gateway);
+    (0..8).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    assert_eq!(living(&mut ring, VIA), [0; 0], "the lease is late");
+}

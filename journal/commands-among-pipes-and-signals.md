@@ -11,3 +11,5 @@
 | `--check --part` called a piped backup empty. | It read the pipe twice without a copy. | It keeps a copy. | `a_part_of_a_piped_backup_can_be_checked` |
 
 **The cost.** The last needs room in `TMPDIR`. `kill -9` still leaves the sorted changes behind.
+
+The test of the closed pipe then failed now and then: `torc dump` exited while its reading thread was still inside RocksDB, which aborted. A command now lets such threads close their stores first.

@@ -5,8 +5,13 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
 
 use super::signals;
+
+const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// Dropping it removes it.
 pub struct Scratch(pub PathBuf);
@@ -31,6 +36,11 @@ impl Drop for Scratch {
 /// Runs a command whose threads may still be reading their folders when it ends.
 pub async fn removed_after<T>(command: impl Future<Output = T>) -> T {
     let outcome = command.await;
+    // RocksDB aborts a process that exits while another thread is using it.
+    let deadline = Instant::now() + CLOSING_TIME;
+    while !folders().is_empty() && Instant::now() < deadline {
+        sleep(CLOSING_TIME / 1000).await;
+    }
     remove_all();
     outcome
 }

@@ -20,7 +20,8 @@ pub trait Backend: Clone + Send + Sync + 'static {
 
     /// The same for the node's own work on leases.
     fn upkeep(&self, upkeep: Upkeep, _: Duration) -> impl Future<Output = Result<Answer, Refusal>> + Send {
-        let answer = matches!(upkeep, Upkeep::AskGivenUp(_)).then(|| Answer::empty_at(Timestamp::ZERO));
+        let answer = matches!(upkeep, Upkeep::AskGivenUp(_) | Upkeep::AskLost(_))
+            .then(|| Answer::empty_at(Timestamp::ZERO));
         async { answer.ok_or(Refusal::Unavailable) }
     }
 

@@ -110,6 +110,11 @@ impl<H: Host> Call<'_, H> {
         Ok(self.host.upkeep(Upkeep::AskGivenUp(range), self.time_left()).await?.timestamp)
     }
 
+    /// A grant cannot be a dropped orphan once a key has been attached, since that has read the lease's row.
+    async fn row_lost_at(&self, id: LeaseId) -> Result<Timestamp, Refusal> {
+        Ok(self.host.upkeep(Upkeep::AskLost(KeyRange::single(&id.key())), self.time_left()).await?.timestamp)
+    }
+
     /// Returns once every key of the lease is in its list.
     pub(crate) async fn await_whole_list(&self, id: LeaseId) -> Result<(), Refusal> {
         let given_up_at = self.given_up_at(id.attachments()).await?;
@@ -128,7 +133,7 @@ impl<H: Host> Call<'_, H> {
 
     /// For a lease that has been found without a row. It fails if the search has granted that again.
     pub(crate) async fn rule_out_revival(&self, id: LeaseId) -> Result<(), Refusal> {
-        let given_up_at = self.given_up_at(KeyRange::single(&id.key())).await?;
+        let given_up_at = self.row_lost_at(id).await?;
         self.await_search(given_up_at).await?;
         let is_revived = |entry: Entry| Lease::from_entry(&entry).is_revived;
         if given_up_at > Timestamp::ZERO && self.get(&id.key()).await?.0.is_some_and(is_revived) {
@@ -169,7 +174,7 @@ impl<H: Host> Call<'_, H> {
                     otherwise: Vec::new(),
                 }));
             }
-            let if_gone = if self.given_up_at(KeyRange::single(&id.key())).await? > modified {
+            let if_gone = if self.row_lost_at(id).await? > modified {
                 if lease.is_none_or(|lease| lease.is_revived) {
                     self.host.note_revived(id, key);
                 }

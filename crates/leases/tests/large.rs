@@ -96,7 +96,7 @@ impl Host for SlowRing {
     }
 
     async fn upkeep(&self, upkeep: Upkeep, _: Duration) -> Result<Answer, Refusal> {
-        assert!(matches!(upkeep, Upkeep::AskGivenUp(_)), "only clients call");
+        assert!(matches!(upkeep, Upkeep::AskGivenUp(_) | Upkeep::AskLost(_)), "only clients call");
         Ok(Answer::empty_at(Timestamp::ZERO))
     }
 

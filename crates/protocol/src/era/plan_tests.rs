@@ -573,6 +573,7 @@ fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
         let healthy = disks.plan().assignments.remove(1);
         assert_eq!(healthy.view.ancestry.gap().contains(&at), healthy.commits.is_empty());
         assert!(!healthy.view.ancestry.gap().contains(&NOW.previous()));
+        assert_eq!(healthy.view.ancestry.lost_at(), Timestamp::ZERO);
         !healthy.commits.is_empty()
     };
     assert!(

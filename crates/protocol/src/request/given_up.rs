@@ -5,6 +5,7 @@ use std::task::{Poll, ready};
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended};
 use crate::types::{Answer, Direction, Instant, KeyRange, Refusal, Timestamp};
+use crate::wire::View;
 
 const VIEWS_AT_ONCE: usize = 64;
 
@@ -12,13 +13,19 @@ const VIEWS_AT_ONCE: usize = 64;
 pub(crate) struct GivenUpQuery {
     request: RequestId,
     unseen: KeyRange,
+    time_in: fn(&View) -> Timestamp,
     latest: Timestamp,
     deadline: Instant,
 }
 
 impl GivenUpQuery {
-    pub fn new(request: RequestId, range: KeyRange, deadline: Instant) -> Self {
-        Self { request, unseen: range, latest: Timestamp::ZERO, deadline }
+    pub fn new(
+        request: RequestId,
+        range: KeyRange,
+        time_in: fn(&View) -> Timestamp,
+        deadline: Instant,
+    ) -> Self {
+        Self { request, unseen: range, time_in, latest: Timestamp::ZERO, deadline }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Ended> {
@@ -26,7 +33,7 @@ impl GivenUpQuery {
             let tiles =
                 cx.peers.views.tile_ahead(&mut cx.io, &self.unseen, Direction::Ascending, VIEWS_AT_ONCE);
             for tile in ready!(tiles) {
-                self.latest = self.latest.max(tile.view.ancestry.given_up_at);
+                self.latest = self.latest.max((self.time_in)(&tile.view));
                 self.unseen = self.unseen.around(&tile.range, Direction::Ascending).1;
             }
         }

@@ -154,6 +154,8 @@ pub enum Upkeep {
     AskBacklog(Vec<LeaseId>),
     /// The answer's timestamp says when a recovery last gave up writes in this range, and is zero if none has.
     AskGivenUp(KeyRange),
+    /// The same, but only where the majority was lost, and not merely some orphans were dropped.
+    AskLost(KeyRange),
 }
 
 /// Holds if `field relation operand` is true of every key in the range. If the range has no key,

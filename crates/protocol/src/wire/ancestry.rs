@@ -118,6 +118,11 @@ impl Ancestry {
         self.gap_start..self.given_up_at
     }
 
+    /// The gap's end if these keys have ever lost their majority, and zero if only orphans were dropped.
+    pub fn lost_at(&self) -> Timestamp {
+        if self.gap_start == Timestamp::ZERO { self.given_up_at } else { Timestamp::ZERO }
+    }
+
     pub fn widen_gap(&mut self, other: Range<Timestamp>) {
         if !other.is_empty() {
             self.gap_start =

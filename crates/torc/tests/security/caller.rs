@@ -50,6 +50,8 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     let key = r#"{"key": "aw=="}"#;
     // The order that asks a node what it holds.
     let survey = String::from_iter([char::from(torc_protocol::formats::WIRE.newest), '\0', '\0']);
+    // Only a recent revision can be held, and a new ring's count the wall clock's microseconds.
+    let hold = format!("POST /hold/{}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() - 30_000_000);
     let http = [
         (SeeTheRing, "GET /", ""),
         (SeeTheRing, "GET /page/main.js", ""),
@@ -61,7 +63,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Enter, "GET /version", ""),
         (Enter, "GET /revocations", ""),
         (Enter, "POST /revocations", &list),
-        (Read, "POST /hold/1", ""),
+        (Read, &*hold.leak(), ""),
         (Read, "GET /eras", ""),
         (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
         (Administer, "POST /recover", &survey),

@@ -14,15 +14,16 @@ The first salts each broke about seven more. The slower stories were hardly trie
 | A combiner with a full link serves some writes on time | 4 of 10 | It goes on committing, but late. |
 | A full node is under a tenth over its quota | about half | The most was 16%. |
 | Adds are on time while the seats of a full segment move | 2 of 5 | Writers try alone and defeat the batches. Why they do was not traced. |
-| A presplit is even after crashes | about 1 of 7 | Not traced. |
+| A presplit is even after crashes | about 1 of 7 | The worst node had twice the mean. Not traced. |
 | Two spares replace two dead members | 50 of 300 | The second takes the seat of a live member that has kept restarting. |
-| No bare majority four seconds after a site is lost | 8 of 48 | Not traced. |
+| No bare majority four seconds after a site is lost | 8 of 48 | In one of them it lasted over ten seconds. |
+| A listing is calm when the central site returns | about 1 of 4 | A reader fences. Seen only while packets overtake each other. |
 | A flood of bulk writes gets through whole | 7 of 180 | The last few are refused after eight seconds. |
 | A read waits under 1.5 s for a learner | 16 of 480 | It was far more before [a fix](carried-on-reads.md). |
 | A gateway's faults prolong no other lease | 22 of 300 | All five scans time out together, apparently behind one unfinished renewal. That counts as an outage. |
 
-Two stories are unchanged, although their time limits are missed now and then: `an_even_partition_just_after_a_copy_is_seated_stops_writes_only_while_it_lasts` in 1 seed of 100, where the write goes to a combiner that is about to stop,
-and `readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` in about 1 of 15.
+Three stories are unchanged, although their time limits are missed now and then: `an_even_partition_just_after_a_copy_is_seated_stops_writes_only_while_it_lasts` in 1 seed of 100, where the write goes to a combiner that is about to stop,
+`readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` in about 1 of 15, and `it_does_not_queue_behind_the_repairs` in 6 of 30.
 
 **An abort that overtakes its prepare.** The calm simulator reorders the packets of one connection, which TCP cannot do. A lock then stays for a second, and pages wait. Three sets of stories about latency now call `keep_packets_in_order`.
 

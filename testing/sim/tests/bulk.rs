@@ -67,7 +67,7 @@ fn flood_while_permits_go_astray(seed: u64) -> Result<(), String> {
     ring.run_for(PROMISE);
     ring.judge().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     let committed = ring.events().get(Event::Committed) - before;
-    assert!(committed <= WRITES as u64, "seed {seed}: {committed} commits");
+    assert!((WRITES * 3 / 4..=WRITES).contains(&(committed as usize)), "seed {seed}: {committed} commits");
     (committed == WRITES as u64).then_some(()).ok_or(format!("only {committed} writes have got through"))
 }
 

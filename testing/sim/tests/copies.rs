@@ -101,6 +101,13 @@ fn a_full_copy_waits_while_the_store_purges_and_then_goes_on() {
     ring.judge().unwrap();
 }
 
+fn keep_to_the_bandwidth(ring: &mut Scenario) {
+    let earlier = copied(ring);
+    ring.run_for(5 * SECOND);
+    // A chunk may fall just inside either end.
+    assert!(copied(ring) - earlier <= 5 * BANDWIDTH + 5 * VALUE_BYTES);
+}
+
 #[test]
 fn repair_starts_within_seconds_and_keeps_to_the_bandwidth() {
     let mut ring = filled_ring();
@@ -115,13 +122,24 @@ fn repair_starts_within_seconds_and_keeps_to_the_bandwidth() {
     assert!(copied(&ring) > before, "the repair should have begun");
 
     for _ in 0..KEYS * VALUE_BYTES / BANDWIDTH / 5 {
-        let earlier = copied(&ring);
-        ring.run_for(5 * SECOND);
-        // A chunk may fall just inside either end.
-        assert!(copied(&ring) - earlier <= 5 * BANDWIDTH + 5 * VALUE_BYTES);
+        keep_to_the_bandwidth(&mut ring);
     }
     assert!(copied(&ring) - before >= KEYS * VALUE_BYTES, "the repair should have used its bandwidth");
     ring.settle();
+}
+
+#[test]
+fn by_default_a_seat_votes_within_seconds_and_is_filled_at_that_pace_after_the_wait_for_a_reboot() {
+    let mut ring = filled_ring();
+    let newcomer = ring.add_machine_at(1);
+    ring.destroy(VICTIM);
+    let seat = |ring: &Scenario| ring.report(newcomer).unwrap().seats.into_iter().find(|seat| seat.voting);
+    assert!(ring.step_until(10 * SECOND, |ring| seat(ring).is_some()), "the seat has no voter");
+    let deadline = ring.now() + Tuning::default().reboot_grace + 30 * SECOND;
+    while seat(&ring).is_none_or(|seat| seat.thin) {
+        assert!(ring.now() < deadline, "the seat has no full copy");
+        keep_to_the_bandwidth(&mut ring);
+    }
 }
 
 #[test]

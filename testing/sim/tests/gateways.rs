@@ -68,8 +68,10 @@ fn the_locks_of_a_gateway_that_is_gone_for_good_are_free_in_time() {
     let (mut ring, gateway) = ring_with_gateway(6, always_relaying());
     lose(&mut ring, move |envelope| envelope.from == gateway && envelope.carries(RequestKind::AcceptVotes));
     ring.submit(gateway, 1, Request::of([put("k", "orphan")]), PROMISE);
-    ring.run_for(SECOND / 10);
-    assert!(ring.machines().into_iter().filter(|&id| ring.report(id).unwrap().intents > 0).count() >= 3);
+    let locks = |ring: &Scenario| {
+        ring.machines().into_iter().filter(|&id| ring.report(id).unwrap().intents > 0).count()
+    };
+    assert!(ring.step_until(SECOND, |ring| locks(ring) >= 3));
     ring.destroy(gateway);
     write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("second {attempt}"))]));
     ring.judge().unwrap();

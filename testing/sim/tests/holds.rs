@@ -4,6 +4,7 @@ use torc_checker::{Outcome, Read, Request, Revision, Span, Step, leases};
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -122,9 +123,9 @@ fn nodes_that_come_back_with_a_hold_that_has_run_out_do_not_undo_a_compaction() 
     assert!(!is_readable(&mut ring), "a compacted revision can be read again");
 }
 
-fn patient_ring(nodes: usize) -> Scenario {
+fn patient_ring(seed: u64, nodes: usize) -> Scenario {
     let tuning = Tuning { history: 10 * HOLD_LASTS, repair_after: 10 * HOLD_LASTS, ..Tuning::default() };
-    Scenario::calm(1, Layout::even(nodes, 5), tuning)
+    Scenario::calm(seed, Layout::even(nodes, 5), tuning)
 }
 
 fn is_readable(ring: &mut Scenario, via: MachineId, revision: Revision) -> bool {
@@ -148,7 +149,7 @@ fn hold_and_compact(ring: &mut Scenario, via: MachineId) -> Revision {
 /// Some nodes jump to the time of another, at which the hold had not run out yet. Only then do they meet the ring.
 #[test]
 fn a_jump_among_nodes_that_were_away_does_not_undo_a_compaction() {
-    let mut ring = patient_ring(8);
+    let mut ring = patient_ring(1, 8);
     let members = Topology::of(&ring).group_of("a").machines();
     let early = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
     // A replica comes back with a later time than nodes that have never logged one.
@@ -172,8 +173,8 @@ fn a_jump_among_nodes_that_were_away_does_not_undo_a_compaction() {
 }
 
 /// One node has run alone through a long outage, and is heard only when a backup is under way.
-fn hold_through_a_long_jump(via: MachineId) -> (Scenario, Revision) {
-    let mut ring = patient_ring(5);
+fn hold_through_a_long_jump(seed: u64, via: MachineId) -> (Scenario, Revision) {
+    let mut ring = patient_ring(seed, 5);
     let lone = MachineId(4);
     (0..4).for_each(|node| ring.kill(MachineId(node)));
     ring.run_for(2 * HOLD_LASTS);
@@ -191,14 +192,16 @@ fn hold_through_a_long_jump(via: MachineId) -> (Scenario, Revision) {
 #[should_panic(expected = "the jump has ended the hold")]
 fn a_hold_that_is_not_renewed_outranks_a_compaction_after_a_long_jump() {
     let via = MachineId(0);
-    let (mut ring, held) = hold_through_a_long_jump(via);
-    assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
+    for seed in UNTIL_IT_SHOWS {
+        let (mut ring, held) = hold_through_a_long_jump(seed, via);
+        assert!(is_readable(&mut ring, via, held), "the jump has ended the hold");
+    }
 }
 
 #[test]
 fn a_hold_outranks_a_compaction_after_a_long_jump() {
     let via = MachineId(0);
-    let (mut ring, held) = hold_through_a_long_jump(via);
+    let (mut ring, held) = hold_through_a_long_jump(1, via);
     // A backup would have asked three times by now.
     ring.hold(via, held);
     ring.run_for(SECOND);
@@ -210,7 +213,7 @@ fn a_hold_outranks_a_compaction_after_a_long_jump() {
 /// The ring's time jumps for a node that wakes, too.
 #[test]
 fn a_hold_that_has_run_out_is_not_taken_anew_by_the_node_that_granted_it() {
-    let mut ring = patient_ring(5);
+    let mut ring = patient_ring(1, 5);
     let granter = MachineId(0);
     let held = hold_and_compact(&mut ring, granter);
     ring.pause(granter);
@@ -224,7 +227,7 @@ fn a_hold_that_has_run_out_is_not_taken_anew_by_the_node_that_granted_it() {
 /// A following backup keeps as many holds as there is room for. Those that a jump adds must not make them merge.
 #[test]
 fn a_jump_in_a_crowd_of_holds_does_not_undo_a_compaction() {
-    let mut ring = patient_ring(8);
+    let mut ring = patient_ring(1, 8);
     let members = Topology::of(&ring).group_of("a").machines();
     let early = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
     let (via, late) = (members[0], members[4]);

@@ -56,8 +56,8 @@ struct Batch {
 }
 
 impl Load {
-    /// Returns the longest that a batch has taken, with all its repeats.
-    fn run(self, ring: &mut Scenario) -> Duration {
+    /// Returns the longest that a batch has taken, with all its repeats, and how many have got through.
+    fn run(self, ring: &mut Scenario) -> (Duration, usize) {
         let nodes = ring.running().len();
         let (mut longest, mut calls) = (Duration::ZERO, 0);
         let mut begun = vec![self.in_flight; self.clients];
@@ -93,7 +93,7 @@ impl Load {
                 );
             }
         }
-        longest
+        (longest, begun.iter().sum::<usize>() - batches.len())
     }
 
     fn request(self, client: usize, number: usize, call: usize) -> Request {
@@ -109,19 +109,28 @@ fn peak_bytes(ring: &Scenario) -> f64 {
     *bytes.iter().max().unwrap() as f64 * bytes.len() as f64 / bytes.iter().sum::<u64>() as f64
 }
 
-fn load_nine_new_prefixes(seed: u64) {
+fn load_nine_new_prefixes(seed: u64) -> (Duration, usize) {
     let mut ring = ring(seed, 36, 100_000_000);
     Load { prefix: "a", clients: 1, in_flight: 32, seconds: 5 }.run(&mut ring);
     ring.run_for(40 * SECOND);
-    let longest = Load { prefix: "new", clients: 9, in_flight: 128, seconds: 25 }.run(&mut ring);
-    assert!(longest < 24 * SECOND, "a batch has starved for {longest:?} with seed {seed}");
+    Load { prefix: "new", clients: 9, in_flight: 128, seconds: 25 }.run(&mut ring)
+}
+
+#[test]
+fn batches_keep_getting_through_when_nine_clients_each_load_a_new_prefix() {
+    let (_, done) = load_nine_new_prefixes(1);
+    // Most rings get through 10,000, and the worst of six under 5,000.
+    assert!(done >= 3000, "only {done} batches have got through");
 }
 
 /// An open bug, which most seeds show.
 #[test]
 #[should_panic(expected = "a batch has starved")]
 fn no_batch_starves_on_any_ring() {
-    UNTIL_IT_SHOWS.for_each(load_nine_new_prefixes);
+    for seed in UNTIL_IT_SHOWS {
+        let (longest, _) = load_nine_new_prefixes(seed);
+        assert!(longest < 24 * SECOND, "a batch has starved for {longest:?} with seed {seed}");
+    }
 }
 
 #[test]

@@ -212,7 +212,7 @@ fn the_spreading_goes_on_when_its_steward_and_other_nodes_crash() {
     assert_seldom_fails(10, 30, spread_through_crashes);
 }
 
-/// An open bug: one node can be left with a fifth more than the mean.
+/// An open bug: one node can be left with up to twice the mean.
 #[test]
 #[should_panic(expected = "the spread is uneven")]
 fn the_spread_is_always_even_after_crashes() {

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::script::{SECOND, heal, lose, put};
 use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
 
@@ -50,11 +51,13 @@ struct Aftermath {
     site_of_sequencer: u8,
 }
 
-fn aftermath(seed: u64, trouble: fn(&mut Scenario)) -> Aftermath {
+fn aftermath(seed: u64, is_in_order: bool, trouble: fn(&mut Scenario)) -> Aftermath {
     let mut ring = Scenario::calm(seed, Layout::even(21, 5), Tuning::default());
     ring.settle();
     ring.ignore_invariants();
-    ring.keep_packets_in_order();
+    if is_in_order {
+        ring.keep_packets_in_order();
+    }
     traffic(&mut ring, 4 * SECOND);
     ring.processor = Some(PROCESSOR);
     traffic(&mut ring, 6 * SECOND);
@@ -78,10 +81,12 @@ fn aftermath(seed: u64, trouble: fn(&mut Scenario)) -> Aftermath {
     }
 }
 
+fn is_calm(it: &Aftermath) -> bool {
+    it.unstamped_commits == 0 && it.deferred_prepares == 0 && it.percent_on_time >= 90
+}
+
 fn calm_after(trouble: fn(&mut Scenario)) -> Vec<Aftermath> {
-    let tellings: Vec<_> = (0..4).into_par_iter().map(|seed| aftermath(seed, trouble)).collect();
-    let is_calm =
-        |it: &Aftermath| it.unstamped_commits == 0 && it.deferred_prepares == 0 && it.percent_on_time >= 90;
+    let tellings: Vec<_> = (0..4).into_par_iter().map(|seed| aftermath(seed, true, trouble)).collect();
     assert!(tellings.iter().all(is_calm), "{tellings:?}");
     tellings
 }
@@ -129,6 +134,16 @@ fn lose_the_central_site_for_a_while(ring: &mut Scenario) {
 #[test]
 fn a_listing_is_soon_calm_when_the_central_site_returns() {
     calm_after(lose_the_central_site_for_a_while);
+}
+
+/// An open bug, which has only been seen while packets overtake each other.
+#[test]
+#[should_panic(expected = "the listing is not calm")]
+fn a_listing_is_always_calm_when_the_central_site_returns() {
+    for seed in UNTIL_IT_SHOWS {
+        let telling = aftermath(seed, false, lose_the_central_site_for_a_while);
+        assert!(is_calm(&telling), "the listing is not calm with seed {seed}: {telling:?}");
+    }
 }
 
 /// That is two seconds later, while the listing's seats are moving back too.

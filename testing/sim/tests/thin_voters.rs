@@ -263,7 +263,7 @@ fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
     assert_seldom_fails(8, 16, lose_a_site_for_four_seconds);
 }
 
-/// An open bug: now and then a group takes longer.
+/// An open bug: now and then a group takes longer, and rarely over ten seconds.
 #[test]
 #[should_panic(expected = "have a bare majority")]
 fn no_group_ever_has_a_bare_majority_four_seconds_after_a_site_is_lost() {

@@ -175,9 +175,8 @@ fn a_recovery_from_a_disk_that_was_copied_while_sealed_leaps_again() {
 
 /// A write was on three disks, of which two are lost and one is old. Only spares install the first plan, and so clear their rows
 /// as witnesses.
-#[test]
-fn a_second_command_still_knows_that_a_disk_is_old() {
-    let mut ring = Scenario::calm(1, Layout::even(12, 5), Tuning::default());
+fn recover_again_beside_an_old_disk(seed: u64, heals: bool) -> Option<era::RecoveryOutcome> {
+    let mut ring = Scenario::calm(seed, Layout::even(12, 5), Tuning::default());
     ring.ignore_invariants();
     write(&mut ring, ENTRANCE, |_| Request::of([put("a", "kept")]));
     let members = ring.settle().group_of("a").machines();
@@ -212,10 +211,27 @@ fn a_second_command_still_knows_that_a_disk_is_old() {
     assert_eq!(seated.len(), 2);
     seated.into_iter().for_each(|node| ring.destroy(node));
     ring.run_for(SECOND);
-    // Members that got the first plan now would finish the first recovery, whose loss has been accepted.
     let members = [old, unaware[0], unaware[1]];
-    lose(&mut ring, move |it| members.contains(&it.to) && it.carries(MessageKind::EraShare));
-    let outcome = ring.try_to_recover(unaware[0], LOSING_NOTHING);
+    lose(&mut ring, move |it| !heals && members.contains(&it.to) && it.carries(MessageKind::EraShare));
+    ring.try_to_recover(unaware[0], LOSING_NOTHING)
+}
+
+/// Members that get the first plan during the survey finish the first recovery, whose loss has been accepted.
+#[test]
+fn a_second_command_declines_or_names_the_loss_while_the_first_plan_spreads() {
+    for seed in 1..=10 {
+        match recover_again_beside_an_old_disk(seed, true) {
+            Some(era::RecoveryOutcome::Declined) => {}
+            Some(era::RecoveryOutcome::Recovered { losses, .. })
+                if losses.iter().any(|loss| loss.range.contains(b"b")) => {}
+            other => panic!("a write is lost, but seed {seed} ends with {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_second_command_still_knows_that_a_disk_is_old() {
+    let outcome = recover_again_beside_an_old_disk(1, false);
     assert_eq!(
         outcome,
         Some(era::RecoveryOutcome::Declined),

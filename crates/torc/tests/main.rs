@@ -12,6 +12,7 @@ mod install;
 mod leases;
 mod metrics;
 mod network;
+mod open_bugs;
 mod page;
 mod parity;
 mod security;

@@ -1,0 +1,117 @@
+//! Watches and reads that are told too soon that their revision is compacted.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tonic::Code;
+use torc_cluster::Process;
+use torc_etcd_api::pb;
+use torc_protocol::report::Report;
+
+use crate::support::client::{Client, Request, everything, put};
+use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
+use crate::support::{free_ports, torc};
+use crate::watch::watcher::{Watcher, under};
+
+use super::{settle, write};
+
+async fn found(history: Duration) -> Fleet {
+    Fleet::found_with(5, &["--history-secs", &history.as_secs().to_string()]).await
+}
+
+async fn is_compacted(client: &Client, revision: i64) -> bool {
+    let read = Request::RequestRange(pb::RangeRequest { revision, ..everything() });
+    settle(client, &read, Code::OutOfRange).await.is_err_and(|failure| failure.message.contains("compacted"))
+}
+
+async fn await_compaction(client: &Client, revision: i64, fleet: &Fleet) {
+    eventually(async || {
+        write(client, put("tick/", "")).await;
+        let request = pb::WatchCreateRequest { start_revision: revision, ..under("tick") };
+        let response = Watcher::open(fleet[2].client, request).await.next().await;
+        response.canceled.then_some(()).ok_or("the revision is still in history".to_owned())
+    })
+    .await
+}
+
+async fn await_contact(node: SocketAddr) {
+    let report = async || reqwest::get(format!("http://{node}/node")).await?.json::<Report>().await;
+    eventually(async || {
+        let contacts = report().await.map_err(|error| error.to_string())?.contacts;
+        (!contacts.is_empty()).then_some(()).ok_or(format!("{node} has heard nobody"))
+    })
+    .await
+}
+
+/// An open bug: no lull is noted for a single key, and only one that exists can show that it is unchanged.
+#[tokio::test]
+#[should_panic(expected = "the watch of an absent key cannot resume")]
+async fn a_watch_of_an_absent_key_resumes_after_the_history_has_passed() {
+    let fleet = found(Duration::from_secs(10)).await;
+    let client = Client::new(fleet[0].client);
+    let start_revision = write(&client, put("tick/", "")).await;
+    let watch = pb::WatchCreateRequest { key: "absent".into(), start_revision, ..Default::default() };
+    let _connected = Watcher::open(fleet[1].client, watch.clone()).await;
+    // Replicas give up their history at slightly different times.
+    sleep(Duration::from_secs(5)).await;
+    await_compaction(&client, write(&client, put("tick/", "")).await, &fleet).await;
+
+    write(&client, put("absent", "")).await;
+    let response = Watcher::open(fleet[3].client, watch).await.next().await;
+    assert!(!response.cancel_reason.contains("compacted"), "the watch of an absent key cannot resume");
+}
+
+/// An open bug: a range's note holds one lull, so the other watcher's next lull replaces the one that is needed.
+#[tokio::test]
+#[should_panic(expected = "the quiet watch cannot resume")]
+async fn a_quiet_watch_resumes_although_another_has_seen_a_later_change() {
+    let history = Duration::from_secs(20);
+    let fleet = found(history).await;
+    let client = Client::new(fleet[0].client);
+    let _other = Watcher::open(fleet[1].client, under("config")).await;
+    let start_revision = write(&client, put("config/a", "")).await + 1;
+    await_compaction(&client, start_revision, &fleet).await;
+
+    // Here the watch breaks off. It misses one change, and resumes while that is still in the history.
+    write(&client, put("config/b", "")).await;
+    sleep(history * 3 / 4).await;
+    let watch = pb::WatchCreateRequest { start_revision, ..under("config") };
+    let response = Watcher::open(fleet[3].client, watch).await.next().await;
+    assert!(!response.cancel_reason.contains("compacted"), "the quiet watch cannot resume");
+}
+
+/// An open bug: the gateway's clock counts the outage, and the first node to return takes that for time that has passed.
+#[tokio::test]
+#[should_panic(expected = "the outage has ended the history")]
+async fn the_history_outlasts_an_outage_through_which_a_gateway_runs() {
+    let history = Duration::from_secs(20);
+    let mut fleet = found(history).await;
+    let (ip, port) = (fresh_loopback_ip(), free_ports(2));
+    let mut gateway = torc();
+    gateway.arg("gateway").args([
+        format!("--client={ip}:{port}"),
+        format!("--listen={ip}:{}", port + 1),
+        format!("--join={}", fleet[0].peer),
+        format!("--data={}/gateway", fleet.folder().display()),
+        format!("--history-secs={}", history.as_secs()),
+    ]);
+    let _gateway = Process::spawn(&mut gateway, &fleet.folder().join("gateway.log")).unwrap();
+    let client = Client::new((ip, port).into());
+    let revision = write(&client, put("key", "old")).await;
+    write(&client, put("key", "new")).await;
+
+    fleet.kill(0..5).await;
+    sleep(history * 3 / 2).await;
+    fleet.start(0);
+    eventually(async || fleet.status()["gateways"].get(0).map(drop).ok_or("no gateway is heard".to_owned()))
+        .await;
+    // Two that hear each other first would notice the jump, and keep the history.
+    for number in 1..5 {
+        fleet.start(number);
+        await_contact(fleet[number].client).await;
+    }
+    let client = Client::new(fleet[0].client);
+    write(&client, put("other", "")).await;
+    assert!(!is_compacted(&client, revision).await, "the outage has ended the history");
+}

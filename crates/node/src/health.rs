@@ -41,9 +41,12 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
 async fn serves_most_segments(node: &Handle) -> bool {
     sleep(TRY_OTHERS_AFTER).await;
     let borders = fastrand::choose_multiple(node.borders(KeyRange::ALL).await, OTHER_SEGMENTS);
+    if borders.len() <= 1 {
+        return false;
+    }
     let read = |key| read_stored(node, key, HEALTH_TIMEOUT - TRY_OTHERS_AFTER);
     let reads = join_all(borders.into_iter().map(read)).await;
-    reads.len() > 1 && 2 * reads.iter().flatten().count() >= reads.len()
+    2 * reads.iter().flatten().count() >= reads.len()
 }
 
 /// A node that sheds a share of its reads still serves. If it failed that share of its checks, a load balancer would take

@@ -79,11 +79,19 @@ impl RingTime {
 
     /// A plan that gives writes up takes the ring's time a leap beyond itself, or beyond some wall clock. The ring has one time,
     /// so every clock may follow. But none may go before the plan, or further.
-    pub fn note_plan(&mut self, now: Duration, plan: &IssuedPlan, latest_wall: Timestamp) {
+    ///
+    /// Where nothing is left of any key, the ring's time is lost too. Only then may a plan take each of the `recoveries` that it
+    /// builds on to have put that time a leap ahead of the wall clocks.
+    pub fn note_plan(&mut self, now: Duration, plan: &IssuedPlan, latest_wall: Timestamp, recoveries: u32) {
         if let Some(at) = plan.leap {
             let reached = self.origin + now + self.explained_lead();
             assert!(!plan.lossy.is_empty(), "a plan leaps although it gives nothing up");
-            assert!(at <= reached.max(latest_wall) + LEAP, "a plan leaps further than the clocks explain");
+            let keeps_nothing = plan.lossy == [(KeyRange::ALL, Timestamp::ZERO)];
+            let lead = if keeps_nothing { LEAP * recoveries } else { Duration::ZERO };
+            assert!(
+                at <= reached.max(latest_wall + lead) + LEAP,
+                "a plan leaps further than the clocks explain"
+            );
             if self.origin < at - now {
                 self.leaps.push((self.origin, reached));
                 self.origin = at - now;
@@ -176,7 +184,7 @@ mod tests {
     fn after_a_loss() -> (RingTime, Timestamp) {
         let at = Timestamp::ZERO + 2 * HOUR;
         let mut ring_time = RingTime { origin: Timestamp::ZERO + HOUR, ..RingTime::default() };
-        ring_time.note_plan(NOW, &plan(&[KeyRange::new("a", "m")], Some(at), at), at + HOUR);
+        ring_time.note_plan(NOW, &plan(&[KeyRange::new("a", "m")], Some(at), at), at + HOUR, 0);
         (ring_time, at)
     }
 
@@ -222,20 +230,50 @@ mod tests {
     #[test]
     #[should_panic(expected = "is explained")]
     fn no_history_may_end_in_the_future_without_a_leap() {
-        RingTime::default().note_plan(NOW, &plan(&[], None, Timestamp::ZERO + HOUR), Timestamp::ZERO);
+        RingTime::default().note_plan(NOW, &plan(&[], None, Timestamp::ZERO + HOUR), Timestamp::ZERO, 0);
     }
 
     #[test]
     #[should_panic(expected = "although it gives nothing up")]
     fn a_plan_that_loses_nothing_may_not_leap() {
         let at = Timestamp::ZERO + HOUR;
-        RingTime::default().note_plan(NOW, &plan(&[], Some(at), at), at);
+        RingTime::default().note_plan(NOW, &plan(&[], Some(at), at), at, 0);
     }
 
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn no_plan_may_leap_further_than_the_clocks_explain() {
         let at = Timestamp::ZERO + 2 * HOUR + LEAP;
-        RingTime::default().note_plan(NOW, &plan(&[KeyRange::ALL], Some(at), at), Timestamp::ZERO + HOUR);
+        RingTime::default().note_plan(NOW, &plan(&[KeyRange::ALL], Some(at), at), Timestamp::ZERO + HOUR, 0);
+    }
+
+    fn leap_after_two_recoveries(lossy: KeyRange, kept_to: Timestamp, length: Duration) {
+        let at = Timestamp::ZERO + HOUR + length;
+        let (given_up, lossy) = (vec![(lossy.clone(), Timestamp::ZERO..at)], vec![(lossy, kept_to)]);
+        let plan = IssuedPlan { lossy, given_up, ..plan(&[], Some(at), at) };
+        RingTime::default().note_plan(NOW, &plan, Timestamp::ZERO + HOUR, 2);
+    }
+
+    #[test]
+    fn a_plan_that_keeps_nothing_may_add_a_leap_for_each_earlier_recovery() {
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LEAP);
+    }
+
+    #[test]
+    #[should_panic(expected = "further than the clocks explain")]
+    fn it_may_add_no_more() {
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LEAP + SLACK);
+    }
+
+    #[test]
+    #[should_panic(expected = "further than the clocks explain")]
+    fn a_plan_that_keeps_other_keys_may_add_none() {
+        leap_after_two_recoveries(KeyRange::new("a", "m"), Timestamp::ZERO, LEAP + SLACK);
+    }
+
+    #[test]
+    #[should_panic(expected = "further than the clocks explain")]
+    fn a_plan_that_keeps_older_writes_may_add_none() {
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO + NOW, LEAP + SLACK);
     }
 }

@@ -3,11 +3,12 @@
 //! A key and its lease's rows lie in different segments, so either can outlast the other. But a key's version names its lease. Until the
 //! search is done, no lease ends whose list of keys may be short, and none is said to be gone whose row may have been lost.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction, Upkeep};
 use torc_protocol::keys::{Key, KeyRange, Value, prefix_range, successor};
-use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED};
+use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED, RENEWALS};
 use torc_protocol::time::Timestamp;
 
 use crate::call::Call;
@@ -40,17 +41,48 @@ impl Progress {
     }
 }
 
+/// The lease and the time to live of each renewal. They are listed once, and only if some lease is to be granted again.
+#[derive(Default)]
+struct OldRenewals(Option<BTreeSet<(LeaseId, Duration)>>);
+
+impl OldRenewals {
+    /// A renewal may outlast its lease's row. Nothing would renew it after a revival, so it would end the lease early.
+    async fn deletions(&mut self, host: &impl Host, id: LeaseId) -> Result<Vec<Operation>, Refusal> {
+        let all = match &mut self.0 {
+            Some(all) => all,
+            unlisted => unlisted.insert(list_renewals(host).await?),
+        };
+        let own = all.range((id, Duration::ZERO)..=(id, Duration::MAX)).map(|&(_, ttl)| ttl);
+        let stale = own.filter(|&ttl| !ttl.is_zero() && ttl != REVIVED_TTL);
+        Ok(stale.map(|ttl| delete(&Renewal::key(ttl, id))).collect())
+    }
+}
+
+async fn list_renewals(host: &impl Host) -> Result<BTreeSet<(LeaseId, Duration)>, Refusal> {
+    let (mut range, limit) = (prefix_range(RENEWALS), Some(host.settings().rows_per_page));
+    let mut all = BTreeSet::new();
+    loop {
+        let (page, _) = Call::new(host, STEP_TIMEOUT).read(Read { limit, ..Read::of(range.clone()) }).await?;
+        all.extend(page.entries.iter().map(Renewal::from_entry).map(|it| (it.id, it.ttl)));
+        match page.entries.last() {
+            Some(last) if page.more => range.start = successor(&last.key),
+            _ => return Ok(all),
+        }
+    }
+}
+
 /// The replicas of the first renewals do this. Once in a run is enough, since every recovery restarts them.
 pub(crate) async fn reattach_keys(host: &impl Host, renewals: &KeyRange) {
     if !renewals.contains(&Renewal::key_after_end(LeaseId::NONE)) {
         return;
     }
-    while search(host).await.is_err() {
+    let mut old = OldRenewals::default();
+    while search(host, &mut old).await.is_err() {
         host.sleep(BETWEEN_LOOKS).await;
     }
 }
 
-async fn search(host: &impl Host) -> Result<(), Refusal> {
+async fn search(host: &impl Host, old: &mut OldRenewals) -> Result<(), Refusal> {
     let call = || Call::new(host, STEP_TIMEOUT);
     let given_up_at = call().given_up_at(KeyRange::ALL).await?;
     if given_up_at == Timestamp::ZERO {
@@ -67,7 +99,7 @@ async fn search(host: &impl Host) -> Result<(), Refusal> {
             continue;
         }
         let start = progress.next_key.filter(|_| progress.given_up_at >= given_up_at);
-        let next_key = search_from(host, start.unwrap_or(CLIENT_KEYS.start), given_up_at).await?;
+        let next_key = search_from(host, start.unwrap_or(CLIENT_KEYS.start), given_up_at, old).await?;
         let key = Key::from_static(REATTACHED);
         let conditions = vec![is_unchanged(&key, progress.written)];
         let then = vec![Operation::Put { key, value: encode(&(given_up_at, next_key)) }];
@@ -83,6 +115,7 @@ async fn search_from(
     host: &impl Host,
     mut start: Key,
     given_up_at: Timestamp,
+    old: &mut OldRenewals,
 ) -> Result<Option<Key>, Refusal> {
     let call = || Call::new(host, STEP_TIMEOUT);
     for _ in 0..PAGES_PER_STEP {
@@ -91,7 +124,7 @@ async fn search_from(
         // A put that keeps a key's lease does not write its attachment again.
         let leased = page.entries.iter().filter(|it| it.lease != LeaseId::NONE && it.created < given_up_at);
         for entries in Vec::from_iter(leased).chunks(KEYS_PER_COMMIT) {
-            call().reattach(entries).await?;
+            call().reattach(entries, old).await?;
         }
         match page.entries.last() {
             Some(last) if page.more => start = successor(&last.key),
@@ -157,7 +190,7 @@ impl<H: Host> Call<'_, H> {
         Ok(Progress { given_up_at, next_key, written: entry.modified })
     }
 
-    async fn reattach(&self, entries: &[&Entry]) -> Result<(), Refusal> {
+    async fn reattach(&self, entries: &[&Entry], old: &mut OldRenewals) -> Result<(), Refusal> {
         let leases = self.find_recent(&Vec::from_iter(entries.iter().map(|it| it.lease))).await?;
         let mut mendings = Vec::new();
         for (&&Entry { ref key, lease: id, modified, .. }, lease) in entries.iter().zip(leases) {
@@ -175,11 +208,18 @@ impl<H: Host> Call<'_, H> {
                 }));
             }
             let if_gone = if self.row_lost_at(id).await? > modified {
+                let mut revival =
+                    if lease.is_none() { old.deletions(self.host, id).await? } else { Vec::new() };
                 if lease.is_none_or(|lease| lease.is_revived) {
                     self.host.note_revived(id, key);
                 }
                 let renew = Renewal::put(Renewal::key(REVIVED_TTL, id), REVIVED_TTL);
-                vec![Lease::put_revived(id, REVIVED_TTL, &[KeyRange::single(key)]), renew, attach]
+                revival.extend([
+                    Lease::put_revived(id, REVIVED_TTL, &[KeyRange::single(key)]),
+                    renew,
+                    attach,
+                ]);
+                revival
             } else {
                 // The lease has ended, and it is the key's deletion that was lost.
                 vec![delete(key)]

@@ -18,7 +18,7 @@ pub struct Group {
     pub members: Vec<Peer>,
     /// The arcs of the thin members, each with the seat's last full member.
     thin_seats: Vec<(u8, Peer)>,
-    relieved: Vec<(u8, Peer)>,
+    pub(crate) relieved: Vec<(u8, Peer)>,
 }
 
 impl fmt::Display for Group {

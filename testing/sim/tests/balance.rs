@@ -115,16 +115,7 @@ fn fill_and_empty(seed: u64) -> u64 {
 fn a_full_ring_refuses_writes_until_something_is_deleted() {
     let percents = [1, 2, 3, 4].map(fill_and_empty);
     println!("{percents:?}");
-    assert!(percents.iter().all(|&percent| percent < 125));
-}
-
-/// An open bug, which about half of all seeds show.
-#[test]
-#[should_panic(expected = "of its quota")]
-fn no_node_of_a_full_ring_is_a_tenth_over_its_quota() {
-    for percent in UNTIL_IT_SHOWS.map(fill_and_empty) {
-        assert!(percent < 110, "a node has {percent}% of its quota");
-    }
+    assert!(percents.iter().all(|&percent| percent < 110));
 }
 
 #[test]

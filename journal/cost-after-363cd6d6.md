@@ -1,0 +1,12 @@
+# What the fixes after 363cd6d6 cost
+
+363cd6d6 and a450ea86 ran in turn, as release builds on an otherwise idle virtual machine with 32 cores. Each run had a new ring of nine nodes (`torc up --suspect-rate 0.005 -- --history-secs 60`). `torc bench` loaded 200,000 articles, and after 20 s offered 15,000 operations a second for 30 s.
+
+| build | load, s | nodes' CPU in the load, s | server CPU for an operation, µs |
+|---|--:|--:|--:|
+| 363cd6d6 | 24.1, 24.9, 22.1 | 61.0, 59.8, 51.2 | 376, 397, 353 |
+| a450ea86 | 31.9, 28.1, 28.1 | 74.1, 71.6, 70.8 | 374, 400, 357 |
+
+All operations were on time, and no answer was wrong. By the medians a bulk load takes 16% longer. The cause was not isolated, but anti-entropy now compares the rows of bulk files. Ordinary traffic shows no cost beyond the spread of the runs.
+
+In three other pairs of runs, on shared cores and with the new code in the default profile, blind overwrites of over 64 KiB of keys that contended with each other committed 30 to 45% less often. They now lock twice.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
-use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Topology, Trial, Workload};
 
 const NODES: usize = 25;

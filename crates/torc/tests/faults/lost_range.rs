@@ -15,30 +15,39 @@ fn members(segment: &Value) -> Vec<SocketAddr> {
     serde_json::from_value(segment["members"].clone()).unwrap()
 }
 
+/// A majority of the first segment whose loss spares two thirds of all, and one of the segments that it spares.
+fn choose_victims(segments: &[Value]) -> Option<(Vec<SocketAddr>, Value)> {
+    let spared_by = |victims: &[SocketAddr]| {
+        let is_spared = |it: &&Value| members(it).iter().filter(|it| victims.contains(it)).count() < 3;
+        Vec::from_iter(segments.iter().filter(is_spared))
+    };
+    let round = members(&segments[0]).repeat(2);
+    let victims = round.windows(3).max_by_key(|victims| spared_by(victims).len())?;
+    let spared = spared_by(victims);
+    (3 * spared.len() >= 2 * segments.len()).then(|| (victims.to_vec(), spared[0].clone()))
+}
+
+/// Chance places the seats, so some rings have no such majority.
+async fn ring_with_victims() -> (Fleet, Vec<SocketAddr>, Value) {
+    for _ in 0..20 {
+        let fleet = Fleet::found_with(12, &["--segment-kib=16"]).await;
+        let client = Client::new(fleet.endpoint());
+        for batch in 0..40 {
+            let puts = txn((0..50).map(|row| put(format!("m/{batch:02}/{row:02}"), vec![b'x'; 200])));
+            eventually(async || client.call(Transport::Grpc, &puts).await.map_err(|it| it.message)).await;
+        }
+        for _ in 0..8 {
+            if let Some((victims, spared)) = choose_victims(&fleet.await_rest().await) {
+                return (fleet, victims, spared);
+            }
+        }
+    }
+    panic!("in every ring, most segments have the same members");
+}
+
 /// Kills a majority of the first segment. Gives a node and a key of one that has kept its own.
 async fn lose_first_segment() -> (Fleet, SocketAddr, Vec<u8>) {
-    let mut fleet = Fleet::found_with(12, &["--segment-kib=16"]).await;
-    let client = Client::new(fleet.endpoint());
-    for batch in 0..40 {
-        let puts = txn((0..50).map(|row| put(format!("m/{batch:02}/{row:02}"), vec![b'x'; 200])));
-        eventually(async || client.call(Transport::Grpc, &puts).await.map_err(|it| it.message)).await;
-    }
-    let (victims, spared) = eventually(async || {
-        let segments = fleet.await_rest().await;
-        let first = members(&segments[0]);
-        let spared_by = |victims: &[SocketAddr]| {
-            let is_spared = |it: &&Value| members(it).iter().filter(|it| victims.contains(it)).count() < 3;
-            Vec::from_iter(segments.iter().filter(is_spared))
-        };
-        let round = first.repeat(2);
-        let victims = round.windows(3).max_by_key(|victims| spared_by(victims).len()).unwrap();
-        let spared = spared_by(victims);
-        let is_enough = 3 * spared.len() >= 2 * segments.len();
-        is_enough
-            .then(|| (victims.to_vec(), spared[0].clone()))
-            .ok_or("most segments have the same members".into())
-    })
-    .await;
+    let (mut fleet, victims, spared) = ring_with_victims().await;
     let node = members(&spared).into_iter().find(|member| !victims.contains(member)).unwrap();
     let (client, read) = (Client::new(node), Request::RequestRange(everything()));
     eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message)).await;

@@ -22,3 +22,20 @@ It can then add an absent key, delete an unchanged one, or replace a write withi
 **The tests** are `a_restore_that_is_killed_over_a_busy_key_replaces_no_later_write`, `a_deletion_that_arrives_after_its_command_has_ended_does_nothing` and `a_restore_that_loses_its_lease_goes_on`.
 
 **The cost.** Overwrites and `torc delete-range` now write receipts, and need the segments of their lease to be in service. A busy key takes some twenty attempts more.
+
+## Writes that ran twice, and commands that waited for a lease
+
+A model testing that fix found three gaps. After an outage of over two seconds, `--overwrite` took its own committed batch for a client's write, and repeated it over a later one. A restore that only adds
+was safe from that by its long lease, so its writes could run for seven minutes after `kill -9`. And `delete-range` of healthy keys hung while the leases' range had no majority.
+
+One lease cannot be both a short fence and a long memory. So every command now has the short one, and the ring's history is the memory. If an attempt got no answer and its receipt is gone, the command
+watches one of the write's keys from a revision before the attempt, and reads all of them at each change. If they were once just as wanted, the write is done, and whoever wrote later wins. If the history no longer reaches back, the command fails.
+
+A write whose guard can never hold again goes without a name if the ring refuses the lease or the named write for lack of a majority, as it already did for lack of room. A command that is stopped repeats such a write until it is answered, after which no copy can do anything.
+
+A compare that sees tombstones would make every guard final. That is a new field of the API and a new rule of commits, and would still need the lease to stop a first copy.
+
+No fix can close the last two seconds, since a node cannot tell a command that has just been killed from one that is about to read its answer.
+
+The tests are `a_write_whose_answer_is_lost_with_its_lease_undoes_no_later_write`, `an_addition_that_arrives_after_its_command_was_killed_does_nothing` and
+`healthy_keys_are_deleted_in_bulk_while_the_leases_have_no_majority`. The cost is one more read of one key for each page of a megabyte.

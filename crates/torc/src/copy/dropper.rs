@@ -12,10 +12,11 @@ use torc_etcd_api::pb::{self, request_op::Request};
 use torc_protocol::keys::{Key, KeyRange};
 
 use super::changes::is_unchanged;
-use super::names::Names;
+use super::names::{Guard, Names};
 use super::pager::{is_too_large, request_for};
 use super::selection::quote;
 use super::store::Store;
+use super::{Page, effects};
 
 const FEW_KEYS: usize = 256;
 
@@ -57,11 +58,10 @@ impl<'a> Dropper<'a> {
         let Some(first) = page.kvs.first() else { return Ok(Vec::new()) };
         // A daily purge would otherwise pile its tombstones on those of the last.
         let range = KeyRange { start: first.key.clone().into(), end: range.end.clone() };
-        match self
-            .names
-            .run_even_if_full(&drop_of(&range, first, page.header.unwrap_or_default().revision))
-            .await
-        {
+        let since = page.header.unwrap_or_default().revision;
+        let emptied = [Page { range: range.clone(), pairs: Vec::new() }];
+        let has_run = async || effects::has_had(self.ring, &emptied, &first.key, since).await;
+        match self.names.run(&drop_of(&range, first, since), Guard::StaysFalse, has_run).await {
             Ok(answer) if answer.succeeded => return Ok(Vec::new()),
             Ok(_) => {}
             Err(failure) if failure.code() == Code::FailedPrecondition || is_too_large(&failure) => {}

@@ -9,6 +9,7 @@ mod changes;
 pub mod delete_range;
 mod dropper;
 pub mod dump;
+mod effects;
 mod fetch;
 mod full;
 pub mod import;

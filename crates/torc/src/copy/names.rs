@@ -1,54 +1,60 @@
 //! Names for a command's writes, so that no copy of one runs a second time, or after the command has ended.
 //!
-//! The names belong to a lease, which the command revokes when it ends.
+//! The names belong to a lease, which the command revokes when it ends. If the lease is lost, its receipts go with it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use torc_etcd_api::pb;
 
-use super::store::{Name, Store, WhenFull, is_full, is_lease_gone};
+use super::store::{Name, Store, WhenRefused, is_lease_gone, is_refused};
 
-/// For a command that replaces or deletes keys, since it cannot revoke its lease if it is killed.
-const SHORT_TTL: Duration = Duration::from_secs(2);
-/// For one that only adds keys. A key can become absent again, so only a receipt shows after an outage that it has been added.
-const LONG_TTL: Duration = Duration::from_secs(420);
+/// It is short, since a command that is killed cannot revoke its lease.
+const FIRST_TTL: Duration = Duration::from_secs(2);
 /// A command that loses its lease, as behind a full link, takes one that is four times as long, up to this.
 const LONGEST_TTL: Duration = Duration::from_secs(128);
 const RENEWALS_PER_TTL: u32 = 5;
 /// One that has gone to a silent node must not hold up the next.
 const RENEWALS_AT_ONCE: usize = 32;
+/// A refusal can take seconds, so not each write waits for one of its own.
+const REFUSAL_HOLDS_FOR: Duration = Duration::from_secs(10);
 /// The ring may be the reason why the command is ending.
-const REVOKE_TIMEOUT: Duration = Duration::from_secs(30);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What becomes of a write's compares once it has run.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Guard {
+    StaysFalse,
+    /// As that of a key's absence may.
+    MayReturn,
+}
 
 pub struct Names<'a> {
     ring: &'a Store,
     /// It is granted for the first name, so a command that writes nothing needs none.
     lease: Cell<Option<i64>>,
     ttl: Cell<Duration>,
-    granting: Mutex<()>,
+    /// It has the last failure to get a lease.
+    granting: Mutex<Option<(Instant, Status)>>,
     /// The ring keeps one outcome for each label, so a label is used again once its request has been answered.
     free_labels: RefCell<Vec<u64>>,
     sequence: Cell<u64>,
+    /// The writes that are under way without a name.
+    unnamed: RefCell<BTreeMap<u64, pb::TxnRequest>>,
 }
 
 impl<'a> Names<'a> {
-    pub fn new(ring: &'a Store, only_adds: bool) -> Self {
-        let (lease, granting, free_labels, sequence) = Default::default();
-        Self {
-            ring,
-            lease,
-            ttl: Cell::new(if only_adds { LONG_TTL } else { SHORT_TTL }),
-            granting,
-            free_labels,
-            sequence,
-        }
+    pub fn new(ring: &'a Store) -> Self {
+        let (lease, granting, free_labels, sequence, unnamed) = Default::default();
+        Self { ring, lease, ttl: Cell::new(FIRST_TTL), granting, free_labels, sequence, unnamed }
     }
 
     /// Runs `work` until it ends or is `stopped`, and then makes sure that no write whose outcome is unknown runs later.
@@ -62,54 +68,118 @@ impl<'a> Names<'a> {
             never = self.keep_alive() => never,
             how = stopped => Err(anyhow!("it was {how}")),
         };
-        let Some(lease) = self.lease.get() else { return outcome };
-        let revoked = timeout(REVOKE_TIMEOUT, self.ring.revoke(lease)).await;
+        tokio::join!(self.revoke(), self.settle_unnamed());
+        outcome
+    }
+
+    async fn revoke(&self) {
+        let Some(lease) = self.lease.get() else { return };
+        let revoked = timeout(CLEANUP_TIMEOUT, self.ring.revoke(lease)).await;
         if let Err(failure) = revoked.unwrap_or_else(|_| Err(Status::unavailable("no answer in time"))) {
             eprintln!(
                 "warning: cannot revoke the command's lease {lease:x}, which will expire: {}",
                 failure.message()
             );
         }
+    }
+
+    /// Once one copy of such a write has been answered, its guard stops all others.
+    async fn settle_unnamed(&self) {
+        let (writes, in_doubt) = (self.unnamed.take(), Cell::default());
+        let repeats = writes.values().map(|txn| self.ring.txn(txn, None, WhenRefused::Wait, &in_doubt));
+        if timeout(CLEANUP_TIMEOUT, join_all(repeats)).await.is_err() {
+            eprintln!(
+                "warning: some writes got no answer, and may still change keys that nobody else writes"
+            );
+        }
+    }
+
+    /// Runs `txn` at most once. `has_run` is asked if an attempt without an answer has left no receipt.
+    ///
+    /// A name needs room and the leases' segments, and keys must be deleted from a ring that lacks either. So there a write goes
+    /// without, if its guard allows.
+    pub async fn run(
+        &self,
+        txn: &pb::TxnRequest,
+        guard: Guard,
+        has_run: impl AsyncFn() -> Result<bool, Status>,
+    ) -> Result<pb::TxnResponse, Status> {
+        let when_refused = if guard == Guard::StaysFalse { WhenRefused::Fail } else { WhenRefused::Wait };
+        let success = pb::TxnResponse { succeeded: true, ..Default::default() };
+        let (in_doubt, mut lacks_receipt) = (Cell::new(false), false);
+        let outcome = loop {
+            match self.run_named(txn, when_refused, &in_doubt).await {
+                Err(failure) if is_lease_gone(&failure) => match guard {
+                    Guard::StaysFalse => lacks_receipt |= in_doubt.get(),
+                    Guard::MayReturn if in_doubt.take() && has_run().await? => return Ok(success),
+                    Guard::MayReturn => {}
+                },
+                Err(failure) if guard == Guard::StaysFalse && is_refused(&failure) => {
+                    let outcome = self.run_unnamed(txn, &in_doubt).await;
+                    lacks_receipt |= in_doubt.get();
+                    break outcome;
+                }
+                outcome => break outcome,
+            }
+        };
+        let has_failed = outcome.as_ref().is_ok_and(|answer| !answer.succeeded);
+        if has_failed && lacks_receipt && has_run().await? { Ok(success) } else { outcome }
+    }
+
+    async fn run_unnamed(
+        &self,
+        txn: &pb::TxnRequest,
+        in_doubt: &Cell<bool>,
+    ) -> Result<pb::TxnResponse, Status> {
+        let number = self.next_number();
+        self.unnamed.borrow_mut().insert(number, txn.clone());
+        let outcome = self.ring.txn(txn, None, WhenRefused::Wait, in_doubt).await;
+        if outcome.is_ok() || !in_doubt.get() {
+            self.unnamed.borrow_mut().remove(&number);
+        }
         outcome
     }
 
-    /// `txn` must be guarded so that it can be repeated, since it gets a new name if the lease is lost.
-    pub async fn run(&self, txn: &pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
-        self.run_named(txn, WhenFull::Wait).await
-    }
-
-    /// A name needs room, and keys must be deleted from a ring that has none. So there `txn` goes without, and its guard has to
-    /// be one that never becomes true again.
-    pub async fn run_even_if_full(&self, txn: &pb::TxnRequest) -> Result<pb::TxnResponse, Status> {
-        match self.run_named(txn, WhenFull::Fail).await {
-            Err(failure) if is_full(&failure) => self.ring.txn(txn, None, WhenFull::Wait).await,
-            outcome => outcome,
-        }
-    }
-
-    async fn run_named(&self, txn: &pb::TxnRequest, when_full: WhenFull) -> Result<pb::TxnResponse, Status> {
-        loop {
-            let lease = self.lease(when_full).await?;
-            let (ttl, sequence) = (self.ttl.get(), self.sequence.replace(self.sequence.get() + 1));
-            let label = self.free_labels.borrow_mut().pop().unwrap_or(sequence);
-            match self.ring.txn(txn, Some(Name { lease, label, sequence }), when_full).await {
-                Err(failure) if is_lease_gone(&failure) => {
-                    if self.lease.get() == Some(lease) {
-                        self.lease.set(None);
-                        self.ttl.set(LONGEST_TTL.min(4 * ttl).max(ttl));
-                    }
-                }
-                outcome => return outcome.inspect(|_| self.free_labels.borrow_mut().push(label)),
+    async fn run_named(
+        &self,
+        txn: &pb::TxnRequest,
+        when_refused: WhenRefused,
+        in_doubt: &Cell<bool>,
+    ) -> Result<pb::TxnResponse, Status> {
+        let lease = self.lease(when_refused).await?;
+        let sequence = self.next_number();
+        let label = self.free_labels.borrow_mut().pop().unwrap_or(sequence);
+        let outcome = self.ring.txn(txn, Some(Name { lease, label, sequence }), when_refused, in_doubt).await;
+        match &outcome {
+            Ok(_) => self.free_labels.borrow_mut().push(label),
+            Err(failure) if is_lease_gone(failure) && self.lease.get() == Some(lease) => {
+                self.lease.set(None);
+                self.ttl.set(LONGEST_TTL.min(4 * self.ttl.get()));
             }
+            Err(_) => {}
         }
+        outcome
     }
 
-    async fn lease(&self, when_full: WhenFull) -> Result<i64, Status> {
-        let _turn = self.granting.lock().await;
-        match self.lease.get() {
-            Some(lease) => Ok(lease),
-            None => {
-                self.ring.grant(self.ttl.get(), when_full).await.inspect(|&lease| self.lease.set(Some(lease)))
+    fn next_number(&self) -> u64 {
+        self.sequence.replace(self.sequence.get() + 1)
+    }
+
+    async fn lease(&self, when_refused: WhenRefused) -> Result<i64, Status> {
+        let asked = Instant::now();
+        let mut last_refusal = self.granting.lock().await;
+        match (self.lease.get(), &*last_refusal) {
+            (Some(lease), _) => Ok(lease),
+            (None, Some((at, failure)))
+                if when_refused == WhenRefused::Fail && *at + REFUSAL_HOLDS_FOR > asked =>
+            {
+                Err(failure.clone())
+            }
+            (None, _) => {
+                let outcome = self.ring.grant(self.ttl.get(), when_refused).await;
+                self.lease.set(outcome.clone().ok());
+                *last_refusal = outcome.clone().err().map(|failure| (Instant::now(), failure));
+                outcome
             }
         }
     }

@@ -37,17 +37,17 @@ pub struct Name {
     pub sequence: u64,
 }
 
-/// What becomes of a call for which the ring has no room.
+/// What becomes of a call for which the ring has no room or no majority.
 #[derive(Clone, Copy, PartialEq)]
-pub enum WhenFull {
+pub enum WhenRefused {
     Wait,
     Fail,
 }
 
-impl WhenFull {
+impl WhenRefused {
     /// The call is repeated after the outer error, and not after the inner one.
     fn sort<T>(self, failure: Status) -> Result<Result<T, Status>, Status> {
-        if self == Self::Fail && is_full(&failure) { Ok(Err(failure)) } else { Err(failure) }
+        if self == Self::Fail && is_refused(&failure) { Ok(Err(failure)) } else { Err(failure) }
     }
 }
 
@@ -105,11 +105,13 @@ impl Store {
         .await
     }
 
+    /// Sets `in_doubt` if an attempt that was not answered may have run.
     pub async fn txn(
         &self,
         txn: &pb::TxnRequest,
         name: Option<Name>,
-        when_full: WhenFull,
+        when_refused: WhenRefused,
+        in_doubt: &Cell<bool>,
     ) -> Result<pb::TxnResponse, Status> {
         let is_load =
             |op: &pb::RequestOp| matches!(op.request, Some(pb::request_op::Request::RequestLoad(_)));
@@ -122,17 +124,20 @@ impl Store {
                     .metadata_mut()
                     .insert(REQUEST_ID.as_str(), name.parse().expect("a name is plain text"));
             }
-            let mut kv = node.kv();
+            let (mut kv, was_in_doubt) = (node.kv(), in_doubt.replace(true));
             let answer = tokio::select! {
                 answer = kv.txn(request) => answer,
                 () = self.falls_silent(node), if has_piece => return Err(Status::unavailable("the node is silent")),
             };
+            if answer.as_ref().err().is_none_or(has_not_run) {
+                in_doubt.set(was_in_doubt);
+            }
             match (answer.map(Response::into_inner), name) {
                 (Ok(answer), _) => self.check_ring(node, answer.header).await.map(|()| Ok(answer)),
                 (Err(failure), Some(name)) if is_lease_gone(&failure) => {
                     self.check_ring_without_lease(node, name.lease, patience).await.map(|()| Err(failure))
                 }
-                (Err(failure), _) => when_full.sort(failure),
+                (Err(failure), _) => when_refused.sort(failure),
             }
         };
         let patience = if has_piece { torc_bulk::DEADLINE } else { CALL_TIMEOUT };
@@ -149,12 +154,12 @@ impl Store {
     }
 
     /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
-    pub async fn grant(&self, ttl: Duration, when_full: WhenFull) -> Result<i64, Status> {
+    pub async fn grant(&self, ttl: Duration, when_refused: WhenRefused) -> Result<i64, Status> {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
         self.persist(async |node, patience| {
             match node.lease().lease_grant(with_deadline(&grant, patience)).await.map(Response::into_inner) {
                 Ok(answer) => self.check_ring(node, answer.header).await.map(|()| Ok(answer.id)),
-                Err(failure) => when_full.sort(failure),
+                Err(failure) => when_refused.sort(failure),
             }
         })
         .await?
@@ -263,7 +268,7 @@ impl Store {
     }
 
     /// `call` is told how long its attempt may take.
-    async fn persist<T>(
+    pub async fn persist<T>(
         &self,
         call: impl AsyncFn(&Rc<Node>, Duration) -> Result<T, Status>,
     ) -> Result<T, Status> {
@@ -347,8 +352,16 @@ pub fn is_compacted(failure: &Status) -> bool {
     failure.code() == Code::OutOfRange && failure.message().contains("has been compacted")
 }
 
-pub fn is_full(failure: &Status) -> bool {
-    failure.code() == Code::ResourceExhausted && failure.message().contains("database space exceeded")
+pub fn is_refused(failure: &Status) -> bool {
+    match failure.code() {
+        Code::ResourceExhausted => failure.message().contains("database space exceeded"),
+        Code::Unavailable => failure.message().contains("nothing was changed"),
+        _ => false,
+    }
+}
+
+fn has_not_run(failure: &Status) -> bool {
+    is_refused(failure) || matches!(failure.code(), Code::ResourceExhausted | Code::FailedPrecondition)
 }
 
 pub fn is_lease_gone(failure: &Status) -> bool {

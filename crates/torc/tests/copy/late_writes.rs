@@ -16,6 +16,64 @@ use crate::copy::{command, contents, run};
 use crate::support::fleet::eventually;
 
 const TIME_TO_RUN: Duration = Duration::from_secs(2);
+const THREE_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/copy/archive/format-2.torc");
+
+async fn await_end_of_leases(client: &mut Client) {
+    let mut has_lease = async || !client.leases().await.is_ok_and(|all| all.leases().is_empty());
+    eventually(async || if has_lease().await { Err("its lease lives on".into()) } else { Ok(()) }).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_addition_that_arrives_after_its_command_was_killed_does_nothing() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let mut client = Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
+    taps.lock().unwrap().swallows = Some("bluestem");
+    let mut restore = command(proxy, &["restore", THREE_KEYS]).spawn().unwrap();
+    let copy = || taps.lock().unwrap().connections_with("bluestem").into_iter().next();
+    let copy = eventually(async || copy().ok_or("nothing has been sent".into())).await;
+    restore.kill().await.unwrap();
+    await_end_of_leases(&mut client).await;
+
+    let mut late = TcpStream::connect(fleet.endpoint()).await.unwrap();
+    late.write_all(&copy).await.unwrap();
+    sleep(TIME_TO_RUN).await;
+    assert_eq!(contents(fleet.endpoint(), 0).await.get(&b"a"[..]), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_whose_answer_is_lost_with_its_lease_undoes_no_later_write() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    let file = &fleet.folder().join("backup").display().to_string();
+    client.put("k", "restored", None).await.unwrap();
+    run(node, &["backup", file]).await.unwrap();
+
+    let value = async || contents(node, 0).await.remove(&b"k"[..]);
+    let set = async |client: &mut Client, value: Option<&str>| match value {
+        Some(value) => drop(client.put("k", value, None).await.unwrap()),
+        None => drop(client.delete("k", None).await.unwrap()),
+    };
+    for (line, before, later) in [
+        (&["restore", file][..], None, None),
+        (&["restore", file, "--overwrite", "--yes"], Some("spoilt"), Some("later")),
+        (&["restore", file, "--overwrite", "--yes"], Some("spoilt"), None),
+    ] {
+        set(&mut client, before).await;
+        taps.lock().unwrap().mutes = Some("restored");
+        let (said, ()) = tokio::join!(run(proxy, line), async {
+            let is_restored = async || value().await.filter(|value| value == "restored");
+            eventually(async || is_restored().await.ok_or("it has not run".into())).await;
+            taps.lock().unwrap().is_down = true;
+            set(&mut client, later).await;
+            await_end_of_leases(&mut client).await;
+            let mut taps = taps.lock().unwrap();
+            (taps.mutes, taps.is_down) = (None, false);
+        });
+        said.unwrap();
+        assert_eq!(value().await.as_deref(), later.map(str::as_bytes), "{line:?}");
+    }
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
@@ -42,9 +100,7 @@ async fn a_deletion_that_arrives_after_its_command_has_ended_does_nothing() {
         signal(&child, ending);
         assert!(!child.wait().await.unwrap().success());
         if ending == Signal::SIGKILL {
-            let mut has_lease = async || !client.leases().await.is_ok_and(|all| all.leases().is_empty());
-            eventually(async || if has_lease().await { Err("its lease lives on".into()) } else { Ok(()) })
-                .await;
+            await_end_of_leases(&mut client).await;
         }
 
         let mut late = TcpStream::connect(node).await.unwrap();
@@ -86,7 +142,7 @@ async fn a_restore_that_is_killed_over_a_busy_key_replaces_no_later_write() {
 async fn a_restore_that_loses_its_lease_goes_on() {
     let (fleet, proxy, taps) = tapped_ring(&[]).await;
     let mut client = Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
-    let line = ["restore", concat!(env!("CARGO_MANIFEST_DIR"), "/src/copy/archive/format-2.torc")];
+    let line = ["restore", THREE_KEYS];
     taps.lock().unwrap().parks = Some("bluestem");
     let (said, ()) = tokio::join!(run(proxy, &line), async {
         await_parked(&taps, 1).await;

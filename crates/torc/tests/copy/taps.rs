@@ -19,6 +19,10 @@ pub struct Taps {
     pub stops_at: Option<&'static str>,
     /// A connection passes on no more requests from this text on.
     pub swallows: Option<&'static str>,
+    /// A connection passes on no more answers once it has carried this text.
+    pub mutes: Option<&'static str>,
+    /// All connections are broken off, new ones too.
+    pub is_down: bool,
     /// Requests for a hold are answered, and never reach the ring.
     pub swallows_holds: bool,
     /// How fast each connection carries answers.
@@ -140,6 +144,9 @@ async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>
             if count == 0 {
                 return io::Result::Ok(false);
             }
+            if has_carried(|taps| taps.mutes) {
+                continue;
+            }
             to_client.write_all(&buffer[..count]).await?;
             let rate = taps().bytes_per_second;
             if let Some(rate) = rate {
@@ -147,7 +154,14 @@ async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>
             }
         }
     };
+    let outage = async {
+        while !taps().is_down {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
     let has_swallowed_hold = tokio::select! {
+        biased;
+        () = outage => Ok(false),
         ending = requests => ending,
         ending = answers => ending,
     };

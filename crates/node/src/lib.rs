@@ -8,6 +8,7 @@ pub mod backup_calls;
 mod checksummed;
 mod client_history;
 mod client_port;
+mod compression;
 mod drill_file;
 mod driver;
 mod error;

@@ -36,3 +36,6 @@ pub use refusal::explain_refusal;
 pub use revocations::Revocations;
 pub use stream::Stream;
 pub use visit::{Forbidden, Pieces, Visit};
+
+/// A header of torc's own calls. No web page can send one whose name begins so.
+pub const FROM_COMMAND: &str = "sec-torc-command";

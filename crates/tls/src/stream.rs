@@ -46,6 +46,10 @@ impl Stream {
         Self(Kind::Tls(Box::new(tls)), None)
     }
 
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.0, Kind::Tls(_))
+    }
+
     /// The socket underneath, for setting its options.
     pub fn socket(&self) -> &TcpStream {
         match &self.0 {

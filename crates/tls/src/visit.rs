@@ -54,7 +54,8 @@ impl Visit {
     }
 
     async fn ask(&mut self, request: Builder, body: Bytes) -> Result<Pieces> {
-        let request = request.header(HOST, &self.node).body(Full::new(body))?;
+        let request =
+            request.header(HOST, &self.node).header(crate::FROM_COMMAND, "1").body(Full::new(body))?;
         let answer = async { self.sender.ready().await.map(|()| self.sender.send_request(request))?.await };
         let (head, body) = match answer.await {
             Ok(answer) => answer.into_parts(),

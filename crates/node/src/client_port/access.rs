@@ -3,18 +3,20 @@
 //! A route that is not named here is closed to a client with prefixes, and to all but admins if it changes anything.
 //! So a new route is closed until somebody opens it.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::uri::Authority;
+use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use torc_etcd_api::{Rights, prefix_range};
 use torc_protocol::keys::KeyRange;
-use torc_tls::{Certificate, Role};
+use torc_tls::{Certificate, FROM_COMMAND, Role};
 
 use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
@@ -47,6 +49,7 @@ pub struct Routes {
     /// The page and the reports show the borders of segments, which are made of keys.
     may_see_the_ring: bool,
     pub may_administer: bool,
+    pub is_encrypted: bool,
 }
 
 impl Access {
@@ -68,6 +71,7 @@ impl Access {
             may_hold: role != Role::Node,
             may_see_the_ring: prefixes.is_none(),
             may_administer: role == Role::Admin,
+            is_encrypted: certificate.is_some(),
         };
         Self { rights, routes }
     }
@@ -102,6 +106,26 @@ fn may_be_from_elsewhere(request: &Request) -> bool {
         Some(site) => site != "same-origin",
         None => request.headers().contains_key("origin"),
     }
+}
+
+/// For a plain connection within this machine. A browser names no origin with a `GET`, so only the host shows that a
+/// page from elsewhere has made its own name lead here.
+pub fn check_host(request: &Request) -> Result<(), (StatusCode, &'static str)> {
+    // Nobody else can own an address, a name without a dot, or one under `localhost`.
+    let is_local = |host: &str| {
+        !host.contains('.')
+            || host.starts_with('[')
+            || host.parse::<Ipv4Addr>().is_ok()
+            || host.to_ascii_lowercase().ends_with(".localhost")
+    };
+    let host = request.headers().get(header::HOST).map(|host| Authority::try_from(host.as_bytes()));
+    let is_allowed = host.is_none_or(|host| host.is_ok_and(|host| is_local(host.host())))
+        || !request.method().is_safe()
+        || request.headers().contains_key(FROM_COMMAND)
+        || OPEN_TO_ALL.iter().any(|open| request.uri().path().starts_with(open));
+    is_allowed
+        .then_some(())
+        .ok_or((StatusCode::FORBIDDEN, "ask a plain node on this machine by its address, or as localhost"))
 }
 
 pub fn guard(router: Router, routes: Routes) -> Router {

@@ -106,7 +106,10 @@ pub async fn serve(
             node.becoming_unfit().right_future()
         };
         let usage = node.meters.usage.client(name_of(&stream, certificate.as_ref()));
-        usage.clone().own(Client { node, routes, slot, account }.attend(
+        let is_local =
+            stream.socket().local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
+        let checks_host = is_local && !stream.is_encrypted();
+        usage.clone().own(Client { node, routes, slot, account, checks_host }.attend(
             stream,
             usage,
             parting,
@@ -130,6 +133,7 @@ struct Client<B> {
     routes: Router,
     slot: Arc<Slot>,
     account: Account,
+    checks_host: bool,
 }
 
 impl<B: Backend> Client<B> {
@@ -197,7 +201,10 @@ impl<B: Backend> Client<B> {
     async fn route(&self, request: Request<Body>) -> Response<json::AnswerBody> {
         self.slot.mark_used();
         let routes = TowerToHyperService::new(self.routes.clone());
-        json::serve(&self.account, request, |request| routes.call(request).map(IntoResponse::into_response))
-            .await
+        let answer = async |request| match access::check_host(&request) {
+            Err(refusal) if self.checks_host => refusal.into_response(),
+            _ => routes.call(request).await.into_response(),
+        };
+        json::serve(&self.account, request, answer).await
     }
 }

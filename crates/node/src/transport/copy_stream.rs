@@ -1,7 +1,7 @@
-//! The byte stream of a connection for copies. It is compressed, and takes only what other traffic leaves of the link.
+//! The byte stream of a connection for copies. It is compressed if it is plain text, and takes only what other traffic leaves of the link.
 //!
 //! ```text
-//! block   length: u32  a zstd frame with a checksum
+//! block   length: u32  a zstd frame
 //! signal  0: u32 if the sender's node has clients from now on, and 1 if it has none. No frame is so short.
 //! ```
 
@@ -15,10 +15,11 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use torc_tls::Stream;
 use torc_tls::pacing::{clamp_window, keep_pacing, widen_receive_buffer};
-use zstd::bulk::{Compressor, decompress};
+use zstd::bulk::decompress;
 use zstd::zstd_safe::compress_bound;
 
 use super::Traffic;
+use crate::compression;
 
 /// Before compression.
 pub const BLOCK_BYTES: usize = 512 << 10;
@@ -39,12 +40,13 @@ pub async fn carry(
     SockRef::from(stream.socket()).set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
     let socket = stream.socket().as_fd().try_clone_to_owned()?;
     widen_receive_buffer(&socket)?;
+    let is_encrypted = stream.is_encrypted();
     let ((outgoing, incoming), (reader, writer)) = (split(plain), split(stream));
     let written = Notify::new();
     let is_peer_alone = AtomicBool::new(false);
     let both_ways = async {
         tokio::try_join!(
-            send(outgoing, writer, &written, traffic, is_alone.subscribe()),
+            send(outgoing, writer, &written, traffic, is_alone.subscribe(), is_encrypted),
             receive(reader, incoming, traffic, &is_peer_alone, || clamp_window(&socket))
         )
     };
@@ -61,6 +63,7 @@ async fn send(
     written: &Notify,
     traffic: &Traffic,
     mut is_alone: watch::Receiver<bool>,
+    is_encrypted: bool,
 ) -> io::Result<()> {
     is_alone.mark_changed();
     loop {
@@ -72,7 +75,7 @@ async fn send(
             }
             count = plain.read_buf(&mut bytes) => match count? {
                 0 => return writer.shutdown().await,
-                _ => spawn_blocking(move || pack(&bytes)).await??,
+                _ => spawn_blocking(move || pack(&bytes, is_encrypted)).await??,
             },
         };
         written.notify_one();
@@ -84,10 +87,8 @@ async fn send(
     }
 }
 
-fn pack(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    let mut compressor = Compressor::new(LEVEL)?;
-    compressor.include_checksum(true)?;
-    let frame = compressor.compress(bytes)?;
+fn pack(bytes: &[u8], is_encrypted: bool) -> io::Result<Vec<u8>> {
+    let frame = compression::frame(bytes, LEVEL, is_encrypted)?;
     Ok([&(frame.len() as u32).to_be_bytes()[..], &frame].concat())
 }
 
@@ -133,7 +134,7 @@ mod tests {
         for is_alone in [false, true] {
             let (own, heard) = (watch::Sender::new(is_alone), AtomicBool::new(!is_alone));
             let (traffic, mut sent, mut received) = (Traffic::default(), Vec::new(), Vec::new());
-            send(&b"rows"[..], &mut sent, &Notify::new(), &traffic, own.subscribe()).await.unwrap();
+            send(&b"rows"[..], &mut sent, &Notify::new(), &traffic, own.subscribe(), false).await.unwrap();
             receive(&sent[..], &mut received, &traffic, &heard, || Ok(())).await.unwrap();
             assert_eq!((heard.into_inner(), &received[..]), (is_alone, &b"rows"[..]));
         }
@@ -142,7 +143,7 @@ mod tests {
     #[tokio::test]
     async fn no_flipped_bit_changes_what_is_received() {
         let text = b"The prairie is a grassland. ".repeat(100);
-        let block = pack(&text).unwrap();
+        let block = pack(&text, false).unwrap();
         assert!(block.len() < text.len() / 10);
         for bit in 0..=8 * block.len() {
             let (mut damaged, mut received) = (block.clone(), Vec::new());

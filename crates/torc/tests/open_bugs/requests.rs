@@ -148,18 +148,3 @@ async fn a_load_that_is_padded_beyond_the_limit_is_refused() {
     };
     assert!(is_too_large(load).await, "a load of over 8 MiB is taken");
 }
-
-/// An open bug: a web page whose name has been made to lead to a plain node sends no `Origin` with a GET.
-#[tokio::test]
-#[should_panic(expected = "the report is given under a foreign name")]
-async fn a_plain_node_gives_no_report_under_a_foreign_host_name() {
-    let fleet = Fleet::found(5).await;
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let status = eventually(async || {
-        let request = http.get(format!("http://{}/node", fleet.endpoint())).header("host", "elsewhere.test");
-        let status = request.send().await.map_err(|error| error.to_string())?.status();
-        if status.is_server_error() { Err(status.to_string()) } else { Ok(status) }
-    })
-    .await;
-    assert!(!status.is_success(), "the report is given under a foreign name");
-}

@@ -13,7 +13,7 @@ use crate::copy::lines;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{TIMEOUT, etcdctl, torc};
 
-async fn ring_with_clients(options: &[&str]) -> Fleet {
+pub async fn ring_with_clients(options: &[&str]) -> Fleet {
     let mut fleet = Fleet::without_nodes(options);
     fleet.authority("create");
     for client in ["admin --role admin", "reader --role read-only", "bot --role read-write --prefix k/"] {
@@ -31,12 +31,12 @@ fn as_client(fleet: &Fleet, name: &str, program: std::process::Command, line: &s
     command
 }
 
-fn torc_as(fleet: &Fleet, name: &str, line: &str) -> Command {
+pub fn torc_as(fleet: &Fleet, name: &str, line: &str) -> Command {
     as_client(fleet, name, torc(), &format!("{line} --endpoint={}", fleet.endpoint()))
 }
 
 /// Gives all that it has printed.
-async fn succeed(mut command: Command) -> String {
+pub async fn succeed(mut command: Command) -> String {
     let output = timeout(TIMEOUT, command.output()).await.expect("it does not end").unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()

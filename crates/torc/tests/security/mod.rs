@@ -4,6 +4,7 @@ mod backups;
 mod caller;
 mod floods;
 mod followers;
+mod leaks;
 mod leases;
 mod lifecycle;
 mod prefixes;

@@ -15,6 +15,7 @@ use torc_protocol::reserved::unescape;
 
 use super::{FOLLOWERS, Refused, admit, compress, respond, timestamp};
 use crate::backup_calls::{Changes, Edit, Effect, LONGEST_WAIT, Present, Query};
+use crate::client_port::access::Routes;
 use crate::driver::Handle;
 
 const WAIT_FOR_WRITER: Duration = Duration::from_millis(100);
@@ -42,6 +43,7 @@ pub async fn present(
 
 pub async fn changes(
     State(node): State<Handle>,
+    Extension(Routes { is_encrypted, .. }): Extension<Routes>,
     Extension(connection): Extension<Account>,
     Json(query): Json<Query>,
 ) -> Result<Response, Refused> {
@@ -50,7 +52,7 @@ pub async fn changes(
         after: timestamp(query.after),
         until: timestamp(query.until),
     };
-    let span = Span { node: node.clone(), query, unread };
+    let span = Span { node: node.clone(), query, is_encrypted, unread };
     respond(
         &node,
         &FOLLOWERS,
@@ -62,6 +64,7 @@ pub async fn changes(
 struct Span {
     node: Handle,
     query: Query,
+    is_encrypted: bool,
     unread: SweepRequest,
 }
 
@@ -88,7 +91,11 @@ impl Span {
             Vec::from_iter(batch.changes.iter().map(|change| edit_of(change, self.query.keeps_leased)));
         // A dropped range keeps what is written at the same revision.
         edits.sort_by_key(|edit| (edit.revision, !matches!(edit.effect, Effect::DeleteUpTo(_))));
-        let edits = if edits.is_empty() { None } else { Some(compress(edits, self.query.level).await?) };
+        let edits = if edits.is_empty() {
+            None
+        } else {
+            Some(compress(edits, self.query.level, self.is_encrypted).await?)
+        };
         Ok(Some(Changes::Batch { until: batch.until.0.cast_signed(), edits }))
     }
 }

@@ -24,10 +24,10 @@ use torc_etcd_api::json::IsStreamed;
 use torc_etcd_api::{Account, Backend};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
-use zstd::bulk::Compressor;
 
 use super::given_up::{MAX_BODY_BYTES, readable};
 use crate::backup_calls::{BORDERS, CHANGES, Compressed, HIGHEST_LEVEL, MOST_RANGES, PAGES, PRESENT, Query};
+use crate::compression;
 use crate::driver::Handle;
 use crate::usage::Client;
 use places::Places;
@@ -86,13 +86,16 @@ fn respond<T: Serialize>(
         .into_response())
 }
 
-async fn compress(items: Vec<impl Serialize + Send + 'static>, level: u8) -> Result<Compressed, String> {
+async fn compress(
+    items: Vec<impl Serialize + Send + 'static>,
+    level: u8,
+    is_encrypted: bool,
+) -> Result<Compressed, String> {
     let _turn = COMPRESSIONS.acquire().await;
     let compress = move || {
         let plain = postcard::to_extend(&items, Vec::new()).map_err(io::Error::other)?;
-        let mut compressor = Compressor::new(level.clamp(1, HIGHEST_LEVEL).into())?;
-        compressor.include_checksum(true)?;
-        io::Result::Ok(Compressed { length: plain.len() as u32, bytes: compressor.compress(&plain)?.into() })
+        let frame = compression::frame(&plain, level.clamp(1, HIGHEST_LEVEL).into(), is_encrypted)?;
+        io::Result::Ok(Compressed { length: plain.len() as u32, bytes: frame.into() })
     };
     spawn_blocking(compress).await.map_err(io::Error::from).flatten().map_err(|error| error.to_string())
 }

@@ -19,6 +19,7 @@ use super::{Refused, SCANS, admit, compress, readable, respond, timestamp};
 use crate::backup_calls::{
     BordersQuery, CompressedPage, FIRST_KEYS, LONGEST_WAIT, PAGE_BYTES, Query, next_limit,
 };
+use crate::client_port::access::Routes;
 use crate::driver::Handle;
 
 /// Beside clients a page is this much smaller, so that one round reads it and the rests are short.
@@ -39,10 +40,12 @@ pub async fn borders(
 pub async fn pages(
     State(node): State<Handle>,
     Extension(connection): Extension<Account>,
+    Extension(Routes { is_encrypted, .. }): Extension<Routes>,
     Json(query): Json<Query>,
 ) -> Result<Response, Refused> {
     let unread = admit(&node, &query)?.swap_remove(0);
-    let scan = Scan { node: node.clone(), query, unread, limit: FIRST_KEYS, rest: Duration::ZERO };
+    let scan =
+        Scan { node: node.clone(), query, is_encrypted, unread, limit: FIRST_KEYS, rest: Duration::ZERO };
     respond(
         &node,
         &SCANS,
@@ -54,6 +57,7 @@ pub async fn pages(
 struct Scan {
     node: Handle,
     query: Query,
+    is_encrypted: bool,
     unread: KeyRange,
     limit: usize,
     /// Before the next page.
@@ -92,7 +96,7 @@ impl Scan {
             keys: pairs.len() as u64,
             bytes: pairs.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum(),
             leased: (keys - pairs.len()) as u64,
-            pairs: compress(pairs, self.query.level).await?,
+            pairs: compress(pairs, self.query.level, self.is_encrypted).await?,
         }))
     }
 

@@ -81,8 +81,13 @@ impl Backend for OneValue {
 async fn connect(budget: &Budget, window: u32) -> SendRequest<Bytes> {
     let (near, far) = tokio::io::duplex(64 << 10);
     let slot = Slots::new(1).take(Ipv4Addr::LOCALHOST.into()).into();
-    let client =
-        Client { node: OneValue, routes: json::routes(OneValue), slot, account: budget.open_account() };
+    let client = Client {
+        node: OneValue,
+        routes: json::routes(OneValue),
+        slot,
+        account: budget.open_account(),
+        checks_host: false,
+    };
     tokio::spawn(async move { serve(far, &client, std::future::pending()).await });
     let mut settings = h2::client::Builder::new();
     settings.initial_window_size(window).initial_connection_window_size(1 << 30);

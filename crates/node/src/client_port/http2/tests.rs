@@ -86,7 +86,13 @@ impl Caller {
         let (near, far) = tokio::io::duplex(700);
         let (slot, account) =
             (Slots::new(1).take(Ipv4Addr::LOCALHOST.into()).into(), Budget::default().open_account());
-        let client = Client { node: gate.clone(), routes: json::routes(gate.clone()), slot, account };
+        let client = Client {
+            node: gate.clone(),
+            routes: json::routes(gate.clone()),
+            slot,
+            account,
+            checks_host: false,
+        };
         let (stays, parting) = oneshot::channel();
         tokio::spawn(async move { serve(far, &client, parting.map(drop)).await });
         let mut settings = h2::client::Builder::new();

@@ -128,14 +128,15 @@ pub async fn fetch(
     Ok(tally.get())
 }
 
-/// Packs the items anew only if nodes do not offer that level.
+/// Packs the items anew only if nodes do not offer that level, or have left them as they were, as they do under TLS.
 pub fn at_level<T: Serialize + DeserializeOwned>(
     Compressed { length, bytes }: Compressed,
     level: u8,
 ) -> Result<Packed<T>> {
     check_length(length as usize)?;
+    let is_at_level = (1..=HIGHEST_LEVEL).contains(&level) && bytes.len() < length as usize;
     let packed = Packed::Zstd { length, bytes };
-    if (1..=HIGHEST_LEVEL).contains(&level) { Ok(packed) } else { Packed::new(packed.unpack()?, level) }
+    if is_at_level { Ok(packed) } else { Packed::new(packed.unpack()?, level) }
 }
 
 struct Fetcher<'a, Sink> {

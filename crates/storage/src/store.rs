@@ -543,8 +543,10 @@ impl DiskStore {
 
 fn memory_until_checkpoint(change: &Change) -> usize {
     match change {
+        // The change index has each key once more, and there a zero byte takes two.
         Change::Ingest { ingestion, .. } => {
-            ingestion.file.plain_bytes() + ingestion.file.keys() * 2 * SLOT_BYTES
+            let file = &ingestion.file;
+            file.plain_bytes().max(file.bytes().len()) + 2 * (file.index_bytes() + file.keys() * SLOT_BYTES)
         }
         _ => change.weight() + SLOT_BYTES,
     }

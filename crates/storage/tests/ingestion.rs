@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
 use fastrand::Rng;
+use nix::sys::resource::{UsageWho, getrusage};
 use torc_protocol::bulk_file::BulkWriter;
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::memory_store::Memory;
@@ -232,4 +233,37 @@ fn an_idle_store_gives_back_the_room_of_a_deleted_range() {
     idle_until((0..16_000).map(put).collect(), 8_000_000..u64::MAX);
     idle_until(vec![Change::DeleteRange { table, start: key(1), end: None }], 0..1 << 20);
     assert_eq!(everything(&store)[0].len(), 1);
+}
+
+/// Earlier versions let a file of the WAL take that many, and it must still be replayed.
+#[test]
+fn a_long_change_index_is_checkpointed_in_parts_and_comes_out_the_same() {
+    let dir = tempfile::tempdir().unwrap();
+    let long_key = |file: u16, row: u16| [key(file), vec![0; 4000], key(row)].concat();
+    let peak_mib = || getrusage(UsageWho::RUSAGE_SELF).unwrap().max_rss() >> 10;
+    let (mut store, before) = (open(dir.path(), 1 << 20, 1 << 30), peak_mib());
+    for file in 0..30 {
+        let mut writer = BulkWriter::new(Packing::Never);
+        (0..1000).for_each(|row| _ = writer.push(&long_key(file, row), b"").unwrap());
+        let file = writer.cut().unwrap();
+        let commit = BulkCommit { range: file.range(), at: Timestamp(1), heads: [vec![1; 24], Vec::new()] };
+        let ingestion = Ingestion { file, commit };
+        let mut last = Vec::new();
+        ingestion.visit_changes(|key, _| key.clone_into(&mut last));
+        let deletion = Change::Delete { table: Table::ChangeIndex, key: last };
+        store.write(vec![Change::Ingest { ingestion: ingestion.into(), source: None }, deletion]);
+    }
+    for _ in 0..2 {
+        store.syncer().sync();
+        drop(store);
+        store = open(dir.path(), 1 << 20, 1 << 30);
+    }
+    println!("it took {} MiB", peak_mib() - before);
+    assert!(peak_mib() - before < 650);
+    let mut rows = 0;
+    store.scan(Table::ChangeIndex, &[], None, Direction::Ascending, &mut |_, _| {
+        rows += 1;
+        ControlFlow::Continue(())
+    });
+    assert_eq!(rows, 30 * 999);
 }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use super::load_queue::Incoming;
 use crate::io::{Io, SyncTicket};
 use crate::replica::Intents;
-use crate::wire::{Caller, Request, TxnId};
+use crate::wire::{Caller, Request, TxnId, TxnPart};
 
 /// A turn takes no further large step once it has locked or stored so many rows.
 const ROWS_PER_TURN: usize = 8192;
@@ -18,6 +18,8 @@ const ROWS_PER_TURN: usize = 8192;
 const ROWS_PER_SYNC: usize = 16_384;
 /// A step of no more rows than this is taken however busy the turn is.
 const FEW_ROWS: usize = 128;
+/// A bulk file counts as a row for each key, or for this much of its weight if that is more.
+const FILE_WEIGHT_PER_ROW: usize = 512;
 /// Beyond either of these, steps are taken at once. The node then falls behind, which slows their senders down.
 const MAX_QUEUED: usize = 4096;
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -109,7 +111,13 @@ fn count_rows(intents: &Intents, request: &Request) -> usize {
             prepare.part.writes.len() + prepare.part.reads.iter().map(|read| read.rows.len()).sum::<usize>()
         }
         Request::Decide { id, scope, writes, .. } => {
-            let locked: usize = intents.of(*id).map(|intent| intent.part.writes_within(scope).len()).sum();
+            let rows_of = |part: &TxnPart| {
+                let loaded =
+                    part.file().map_or(0, |file| file.keys().max(file.weight() / FILE_WEIGHT_PER_ROW));
+                part.writes_within(scope).len() + loaded
+            };
+            let parts = intents.of(*id).map(|intent| &intent.part);
+            let locked: usize = parts.filter(|part| part.scope.overlaps(scope)).map(rows_of).sum();
             locked + writes.as_ref().map_or(0, Vec::len)
         }
         Request::ApplyVersions(rows, _) => rows.len(),

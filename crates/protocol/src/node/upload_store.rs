@@ -78,7 +78,7 @@ impl UploadStore {
         // No turn is promised ahead, so a file whose client has given up delays no other.
         while let Some(oldest) =
             self.stored.values_mut().filter(|it| it.queued_at.is_some()).min_by_key(|it| it.queued_at)
-            && cx.flow.take_file(&mut cx.io, oldest.payload.file_bytes())
+            && oldest.payload.file.as_ref().is_none_or(|file| cx.flow.take_file(&mut cx.io, file))
         {
             oldest.queued_at = None;
         }

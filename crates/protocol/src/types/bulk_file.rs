@@ -35,6 +35,8 @@ pub const MAX_FILE_BYTES: usize = MAX_STORED_BYTES + MAX_STORED_BYTES / 64;
 pub enum BadFile {
     #[error("the bulk file is damaged, or is of another format")]
     Damaged,
+    #[error("the bulk file is longer than {MAX_FILE_BYTES} bytes")]
+    TooLong,
     #[error("the keys are not in strictly ascending order")]
     Unsorted,
     #[error("a key is empty, or longer than {MAX_KEY_BYTES} bytes")]
@@ -150,6 +152,9 @@ impl fmt::Debug for BulkFile {
 impl BulkFile {
     /// For bytes from a client. It reads every row, so that no replica and no reader can meet a malformed one.
     pub fn check(bytes: Bytes) -> Result<Self, BadFile> {
+        if bytes.len() > MAX_FILE_BYTES {
+            return Err(BadFile::TooLong);
+        }
         let file = Self::try_from(bytes)?;
         let (index, values) = file.index().zip(file.values()).ok_or(BadFile::Damaged)?;
         let (mut index, mut values, mut found) = (&index[..], &values[..], Summary::default());
@@ -189,6 +194,17 @@ impl BulkFile {
     /// The length of its keys and values, uncompressed.
     pub fn plain_bytes(&self) -> usize {
         self.0.summary.plain_bytes
+    }
+
+    /// The length of its keys, uncompressed, and a few bytes more for each.
+    pub fn index_bytes(&self) -> usize {
+        self.0.summary.index_bytes
+    }
+
+    /// The length of a usual file that gives a store as much to write. Its values unpack to twice their length,
+    /// and each key is stored twice.
+    pub(crate) fn weight(&self) -> usize {
+        self.bytes().len().max(self.index_bytes() + self.0.summary.value_bytes / 2)
     }
 
     /// The keys and the values, as the client has given them.
@@ -358,6 +374,19 @@ mod tests {
         (writer.last, writer.summary.last) = Default::default();
         assert_eq!(writer.push(&[1], b"out of order, but never reached"), Ok(None));
         assert_eq!(BulkFile::check(writer.cut().unwrap().into()), Err(BadFile::Damaged));
+    }
+
+    #[test]
+    fn a_file_is_refused_if_frames_that_zstd_passes_over_make_it_too_long() {
+        let padded = |length: usize| {
+            let mut bytes = writer_with(&[(b"a", b"")]).cut().unwrap().bytes().to_vec();
+            bytes.truncate(bytes.len() - size_of::<u64>());
+            bytes.extend([0x184d_2a50, length as u32].map(u32::to_le_bytes).concat());
+            bytes.resize(bytes.len() + length, 0);
+            bytes.extend(xxh3_64(&bytes).to_le_bytes());
+            BulkFile::check(bytes.into()).map(drop)
+        };
+        assert_eq!([100, MAX_FILE_BYTES].map(padded), [Ok(()), Err(BadFile::TooLong)]);
     }
 
     #[test]

@@ -73,13 +73,24 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Leaves out the rows that were both created and deleted.
     pub fn write_rows(&mut self, table: Table) -> Result<(), OpenError> {
-        let family = self.engine.family(table);
         if may_point(table) {
             self.release_replaced(table)?;
         }
-        for (first, last) in self.changes[table as usize].by_row() {
+        self.write_some_rows(table, &mut self.changes[table as usize].by_row(), usize::MAX)
+    }
+
+    /// Stops once the batch has so many bytes. Leaves out the rows that were both created and deleted.
+    pub fn write_some_rows(
+        &mut self,
+        table: Table,
+        rows: &mut impl Iterator<Item = (&'a RowChange<'a>, &'a RowChange<'a>)>,
+        bytes: usize,
+    ) -> Result<(), OpenError> {
+        let family = self.engine.family(table);
+        while self.batch.size_in_bytes() < bytes
+            && let Some((first, last)) = rows.next()
+        {
             if last.action == Action::Retire {
                 // The batch has not been written, so the engine still has the newest version as it was.
                 let pointer = self.engine.pointer(Table::Current, last.value)?;

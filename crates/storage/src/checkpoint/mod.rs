@@ -27,16 +27,22 @@ const OTHERS: [Table; <Table as strum::VariantArray>::VARIANTS.len() - SOURCES.l
 
 /// What a row takes in the engine besides its key and value, or a pointer.
 const ROW_OVERHEAD: usize = 32;
+/// RocksDB holds a batch in memory several times over, and the rows that bulk files have in the change index can be hundreds
+/// of times as long as the files. Beyond this they go ahead, in batches of this size.
+const CHANGES_AT_ONCE: usize = 32 << 20;
 
 pub struct Checkpoint<'a> {
     changes: Vec<TableChanges<'a>>,
+    has_long_change_index: bool,
     end: Lsn,
 }
 
 impl<'a> Checkpoint<'a> {
     /// The file must be synced, and begin where the last checkpoint ended.
     pub fn of(logged: &'a Logged) -> Self {
-        Self { changes: TableChanges::of(logged), end: logged.contents.end() }
+        let loaded = logged.layers.iter().flat_map(|[_, changes]| changes.rows_in(&changes.span));
+        let has_long_change_index = loaded.map(|(key, _)| key.len()).sum::<usize>() > CHANGES_AT_ONCE;
+        Self { changes: TableChanges::of(logged), has_long_change_index, end: logged.contents.end() }
     }
 
     /// The room that the newest versions in its deleted ranges take.
@@ -67,11 +73,23 @@ impl<'a> Checkpoint<'a> {
             expiry.commit(start)?;
         }
 
+        // Nothing refers to these rows, and until the checkpoint is complete the caches and the overlay answer for them.
+        let ahead = self.has_long_change_index.then_some(Table::ChangeIndex);
+        if let Some(table) = ahead {
+            let mut rest = self.changes[table as usize].by_row().peekable();
+            while rest.peek().is_some() {
+                let mut part = Draft::new(engine, &self.changes, files_in(&[])?, start, rests)?;
+                part.write_some_rows(table, &mut rest, CHANGES_AT_ONCE)?;
+                part.commit(start)?;
+            }
+        }
+
         let files = files_in(&self.changes[Table::Current as usize].bulk_spans)?;
         let mut rows = Draft::new(engine, &self.changes, files, start, rests)?;
         SOURCES.into_iter().try_for_each(|table| rows.delete_spans(table))?;
         // History comes after the newest versions, so that it can inherit their pointers.
-        SOURCES.into_iter().chain(OTHERS).try_for_each(|table| rows.write_rows(table))?;
+        let mut tables = SOURCES.into_iter().chain(OTHERS).filter(|&table| Some(table) != ahead);
+        tables.try_for_each(|table| rows.write_rows(table))?;
         rows.empty_sparse_files(emptying)?;
         rows.commit(self.end)?;
         engine.overlay.remove_up_to(self.end);

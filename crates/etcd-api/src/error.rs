@@ -77,7 +77,8 @@ impl From<Invalid> for Status {
             ),
             Invalid::TooManyRanges => format!(
                 "the operations on ranges, multiplied by all the operations of their branch, may come to \
-                 {MAX_RANGES_TIMES_OPERATIONS}"
+                 {MAX_RANGES_TIMES_OPERATIONS}, and {} compares may be of ranges",
+                MAX_RANGES_TIMES_OPERATIONS.isqrt()
             ),
             _ => return in_vain(Status::invalid_argument(invalid.to_string())),
         };

@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::Serialize;
@@ -39,7 +39,7 @@ use crate::watch::watch;
 
 /// Room for the largest request in base64, with its field names.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
-/// All the requests of a stream are parsed at once, and kept until their turn.
+/// All the requests of a stream are checked at once.
 const MAX_STREAMED_BODY_BYTES: usize = 64 << 10;
 /// A stream's status is that of its first response, if that comes so soon. A renewal's always does.
 const FIRST_RESPONSE_WITHIN: Duration = Duration::from_secs(10);
@@ -285,10 +285,10 @@ where
             let Ok(body) = to_bytes(body, MAX_STREAMED_BODY_BYTES).await else {
                 return failure(&Invalid::RequestTooLarge.into());
             };
-            let requests = match parse_each(&body) {
-                Ok(requests) => stream::iter(requests).map(Ok).boxed(),
-                Err(error) => return failure(&Status::invalid_argument(error.to_string())),
-            };
+            if let Some(status) = parse_each::<In>(body.clone()).find_map(Result::err) {
+                return failure(&status);
+            }
+            let requests = stream::iter(parse_each(body)).boxed();
             let responses = method(Streaming::new(backend, account.clone(), &headers, requests));
             let charged = move |response: Reply<Out>| -> Reply<Bytes> {
                 Ok(account.charge_nothing().until_sent(line("result", &response?))?)
@@ -331,14 +331,14 @@ fn error_line(status: &Status) -> Bytes {
     line("error", &error).into()
 }
 
-fn parse_each<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<Vec<In>> {
-    let mut requests = Vec::new();
-    for tree in serde_json::Deserializer::from_slice(body).into_iter() {
-        let mut tree = tree?;
+/// Each is parsed only when it is asked for, since two bytes can make a request of hundreds.
+fn parse_each<In: DeserializeOwned>(body: Bytes) -> impl Iterator<Item = Reply<In>> {
+    let parse = |mut tree| {
         normalize(&mut tree);
-        requests.push(serde_json::from_value(tree)?);
-    }
-    Ok(requests)
+        serde_json::from_value(tree)
+    };
+    let trees = serde_json::Deserializer::from_reader(body.reader()).into_iter();
+    trees.map(move |tree| tree.and_then(parse).map_err(|error| Status::invalid_argument(error.to_string())))
 }
 
 pub(crate) fn parse<In: DeserializeOwned + Default>(body: &[u8]) -> serde_json::Result<In> {
@@ -407,7 +407,8 @@ mod tests {
             parse(format!(r#"{{"success": [{{"request_put": {put}}}]}}"#).as_bytes()).unwrap();
         let put = pb::PutRequest { key: "a".into(), value: "cccccc".into(), ..Default::default() };
         assert_eq!(txn.success[0].request, Some(pb::request_op::Request::RequestPut(put)));
-        let observed: Vec<pb::LeaderRequest> = parse_each(br#"{"name": "YQ==\n"}"#).unwrap();
+        let observed: Vec<pb::LeaderRequest> =
+            parse_each(r#"{"name": "YQ==\n"}"#.into()).map(Result::unwrap).collect();
         assert_eq!(observed[0].name, "a");
         assert!(parse::<pb::RangeRequest>(br#"{"key": "YQ==", "limit": "1\n0"}"#).is_err());
     }

@@ -1,6 +1,7 @@
 //! A bulk load is a `Txn` whose only operation is a file of sorted keys.
 
 use bytes::Bytes;
+use tokio::sync::Semaphore;
 use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::bulk_file::BulkFile;
 
@@ -9,6 +10,9 @@ use crate::pb;
 use crate::pb::request_op::Request;
 use crate::service::Reply;
 
+/// Each check holds up to twice the largest value, and a thread that reads of the disk might need.
+static CHECKS: Semaphore = Semaphore::const_new(4);
+
 pub fn file_in(txn: &pb::TxnRequest) -> Option<&Bytes> {
     match (&txn.success[..], &txn.failure[..]) {
         ([pb::RequestOp { request: Some(Request::RequestLoad(file)) }], []) => Some(file),
@@ -16,15 +20,20 @@ pub fn file_in(txn: &pb::TxnRequest) -> Option<&Bytes> {
     }
 }
 
-/// The file's rows have yet to be [checked](check_rows).
+/// The file's rows have yet to be [checked](check_rows). It is copied, since a store keeps it long after the request has ended.
 pub fn operation(file: &Bytes) -> Result<Operation, Invalid> {
-    BulkFile::try_from(file.clone()).map(Operation::Load).map_err(Invalid::BulkFile)
+    BulkFile::try_from(Bytes::copy_from_slice(file)).map(Operation::Load).map_err(Invalid::BulkFile)
 }
 
 /// That takes tens of milliseconds, so another thread does it.
 pub async fn check_rows(transaction: &Transaction) -> Reply<()> {
     let Some(bytes) = transaction.bulk_file().map(|file| file.bytes().clone()) else { return Ok(()) };
-    let checked = tokio::task::spawn_blocking(|| BulkFile::check(bytes)).await;
+    let turn = CHECKS.acquire().await;
+    let check = || {
+        let _turn = turn;
+        BulkFile::check(bytes)
+    };
+    let checked = tokio::task::spawn_blocking(check).await;
     checked
         .map_err(|_| tonic::Status::unavailable("torc: the node is stopping"))?
         .map_err(Invalid::BulkFile)?;

@@ -10,6 +10,7 @@ mod faults;
 mod gateway;
 mod install;
 mod leases;
+mod memory;
 mod metrics;
 mod network;
 mod open_bugs;

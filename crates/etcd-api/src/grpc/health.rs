@@ -15,7 +15,7 @@ use crate::streaming::Streaming;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn check(backend: &impl Backend, request: HealthCheckRequest) -> Reply<HealthCheckResponse> {
-    match status_of(backend, &request.service).await {
+    match status_of(backend, is_served(&request.service)).await {
         ServingStatus::ServiceUnknown => Err(Status::not_found("unknown service")),
         status => Ok(HealthCheckResponse { status: status.into() }),
     }
@@ -25,26 +25,30 @@ pub async fn check(backend: &impl Backend, request: HealthCheckRequest) -> Reply
 pub fn watch<B: Backend>(
     mut call: Streaming<B, HealthCheckRequest>,
 ) -> impl Stream<Item = Reply<HealthCheckResponse>> {
-    let next_change = |(backend, service, last): (B, String, _)| async move {
+    let next_change = |(backend, is_served, last): (B, bool, _)| async move {
         loop {
-            let status = status_of(&backend, &service).await;
+            let status = status_of(&backend, is_served).await;
             if Some(status) != last {
                 let response = HealthCheckResponse { status: status.into() };
-                return Some((Ok(response), (backend, service, Some(status))));
+                return Some((Ok(response), (backend, is_served, Some(status))));
             }
             tokio::time::sleep(CHECK_EVERY).await;
         }
     };
     let changes = async move {
-        let service = call.only_request().await?.service;
-        Ok(stream::unfold((call.backend, service, None), next_change))
+        let is_served = is_served(&call.only_request().await?.service);
+        Ok(stream::unfold((call.backend, is_served, None), next_change))
     };
     changes.try_flatten_stream()
 }
 
 /// The empty name stands for the whole node.
-async fn status_of(backend: &impl Backend, service: &str) -> ServingStatus {
-    if !service.is_empty() && !services().any(|served| served == service) {
+fn is_served(service: &str) -> bool {
+    service.is_empty() || services().any(|served| served == service)
+}
+
+async fn status_of(backend: &impl Backend, is_served: bool) -> ServingStatus {
+    if !is_served {
         return ServingStatus::ServiceUnknown;
     }
     backend.health().await.map_or(ServingStatus::NotServing, |()| ServingStatus::Serving)

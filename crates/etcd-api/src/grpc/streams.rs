@@ -119,14 +119,24 @@ struct Incoming {
     account: Account,
     /// Pays for the buffer.
     charge: Option<Charge>,
+    /// Pays for what the last request was unpacked to, which the call may keep until it asks for another.
+    unpacked: Option<Charge>,
 }
 
 impl Incoming {
     fn new(head: &mut Parts, body: RecvStream, account: &Account) -> Self {
         let (early, encoding) = (EarlyBody::of(head), Encoding::of(&head.headers));
         let (buffer, account) = (BytesMut::new(), account.clone());
-        let mut incoming =
-            Self { body: Ok(body), has_ended: false, encoding, buffer, unreleased: 0, account, charge: None };
+        let mut incoming = Self {
+            body: Ok(body),
+            has_ended: false,
+            encoding,
+            buffer,
+            unreleased: 0,
+            account,
+            charge: None,
+            unpacked: None,
+        };
         if !early.is_empty() {
             incoming.append(&early);
         }
@@ -160,6 +170,7 @@ impl Incoming {
         &mut self,
         context: &mut Context,
     ) -> Poll<Result<Option<In>, Unreadable>> {
+        self.unpacked = None;
         self.take_frames(context);
         if let Some(message) = self.decode()? {
             // A call may go on for hours without asking for another request, and has not stalled.
@@ -200,7 +211,9 @@ impl Incoming {
             In::decode(encoded)?
         } else {
             let mut charge = self.account.charge_nothing();
-            In::decode(&self.encoding.unpack(encoded, MAX_MESSAGE_BYTES, &mut charge)?[..])?
+            let unpacked = self.encoding.unpack(encoded, MAX_MESSAGE_BYTES, &mut charge)?;
+            self.unpacked = Some(charge.standing());
+            In::decode(&unpacked[..])?
         };
         self.buffer.advance(PREFIX_BYTES + length);
         Ok(Some(message))

@@ -11,6 +11,9 @@ use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
 use crate::{load, pb};
 
+/// Each is asked of every segment in it. A branch may have as many operations on ranges.
+const MAX_COMPARED_RANGES: usize = MAX_RANGES_TIMES_OPERATIONS.isqrt();
+
 impl Call for pb::TxnRequest {
     type Response = pb::TxnResponse;
     const METHOD: &str = "Txn";
@@ -21,6 +24,7 @@ impl Call for pb::TxnRequest {
             return Err(Invalid::TooManyOperations);
         }
         if [&self.success, &self.failure].iter().any(|it| ranges(it) * size(it) > MAX_RANGES_TIMES_OPERATIONS)
+            || compared_ranges(self) > MAX_COMPARED_RANGES
         {
             return Err(Invalid::TooManyRanges);
         }
@@ -101,6 +105,14 @@ fn ranges(branch: &[pb::RequestOp]) -> usize {
         Request::RequestTxn(txn) => ranges(&txn.success) + ranges(&txn.failure),
     });
     ranges.sum()
+}
+
+fn compared_ranges(txn: &pb::TxnRequest) -> usize {
+    let nested = txn.success.iter().chain(&txn.failure).map(|step| match &step.request {
+        Some(Request::RequestTxn(nested)) => compared_ranges(nested),
+        _ => 0,
+    });
+    txn.compare.iter().filter(|compare| !compare.range_end.is_empty()).count() + nested.sum::<usize>()
 }
 
 fn drops_a_range(branch: &[pb::RequestOp]) -> bool {

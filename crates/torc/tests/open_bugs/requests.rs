@@ -3,7 +3,6 @@
 use std::iter::repeat_n;
 
 use tonic::Code;
-use torc_bulk::Cutter;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
@@ -106,45 +105,4 @@ async fn the_events_of_a_transaction_come_in_the_order_of_its_operations() {
     let watch = pb::WatchCreateRequest { start_revision, ..under("a") };
     let events = Watcher::open(fleet.endpoint(), watch).await.events(2).await;
     assert_ne!(events[..2], ["a/1=", "a/2="], "the events come in the order of their keys");
-}
-
-/// An open bug: the limit on ranges counts no compares, though each costs memory for every segment.
-#[tokio::test]
-#[should_panic(expected = "compares of ranges pass the limit")]
-async fn too_many_compares_of_ranges_are_refused() {
-    let (_fleet, client) = serving_ring().await;
-    let is_empty = |number| pb::Compare {
-        key: format!("m/{number}").into(),
-        range_end: "m0".into(),
-        target_union: Some(pb::compare::TargetUnion::Version(0)),
-        ..Default::default()
-    };
-    let request = pb::TxnRequest { compare: (0..1025).map(is_empty).collect(), ..Default::default() };
-    let reply = settle(&client, &Request::RequestTxn(request), Code::InvalidArgument).await;
-    assert!(reply.is_err(), "compares of ranges pass the limit");
-}
-
-/// A `TxnRequest` with a field that the node does not know.
-#[derive(Clone, prost::Message)]
-struct PaddedTxn {
-    #[prost(message, repeated, tag = "2")]
-    success: Vec<pb::RequestOp>,
-    #[prost(bytes = "vec", tag = "9999")]
-    padding: Vec<u8>,
-}
-
-/// An open bug: the limit leaves out unknown fields, though a load keeps the whole request in memory.
-#[tokio::test]
-#[should_panic(expected = "a load of over 8 MiB is taken")]
-async fn a_load_that_is_padded_beyond_the_limit_is_refused() {
-    let (_fleet, client) = serving_ring().await;
-    let file = Cutter::new(Vec::new()).cut([("key", "value")].into_iter()).next().unwrap().unwrap();
-    let padded = PaddedTxn { success: file.transaction().success, padding: vec![0; 9 << 20] };
-    let load = async || {
-        let mut grpc = tonic::client::Grpc::new(client.channel.clone());
-        grpc.ready().await.unwrap();
-        let path = "/etcdserverpb.KV/Txn".parse().unwrap();
-        grpc.unary(tonic::Request::new(padded.clone()), path, tonic_prost::ProstCodec::default()).await
-    };
-    assert!(is_too_large(load).await, "a load of over 8 MiB is taken");
 }

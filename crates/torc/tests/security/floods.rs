@@ -1,12 +1,10 @@
 //! Slow and greedy callers take a bounded share of a node, which serves others meanwhile.
 
 use std::fs;
-use std::net::SocketAddr;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use h2::client::SendRequest;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -15,26 +13,10 @@ use torc_etcd_api::grpc::message;
 use torc_etcd_api::pb;
 use torc_protocol::api::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 
+use crate::memory::{MIB, connect_deaf, peak_memory};
 use crate::security::caller::{Caller, Reception, Route, await_hang_up, grpc_head};
 use crate::support::client::{Client, Request, Transport, put};
-use crate::support::fleet::{Fleet, Node, eventually};
-
-const MIB: usize = 1 << 20;
-
-fn peak_memory(node: &Node) -> usize {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    line.split_whitespace().next().unwrap().parse::<usize>().unwrap() << 10
-}
-
-/// Its window is closed, so that it is told how each call began, and never takes an answer.
-async fn connect_deaf(node: SocketAddr) -> SendRequest<Bytes> {
-    let socket = TcpStream::connect(node).await.unwrap();
-    let (calls, connection) =
-        h2::client::Builder::new().initial_window_size(0).handshake(socket).await.unwrap();
-    tokio::spawn(connection);
-    calls
-}
+use crate::support::fleet::{Fleet, eventually};
 
 #[tokio::test]
 async fn more_half_open_connections_than_a_node_keeps_shut_nobody_out() {

@@ -1,0 +1,50 @@
+//! A stream pays for the requests that it keeps, as they are in memory.
+
+use std::io::Read;
+
+use axum::http::Request;
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::bufread::GzEncoder;
+use futures_util::future::join_all;
+use prost::Message;
+
+use super::{MIB, assert_takes_less_than, connect_deaf, serving_ring};
+use crate::support::fleet::Fleet;
+
+fn gzipped(message: &impl Message) -> Vec<u8> {
+    let mut packed = Vec::new();
+    GzEncoder::new(&message.encode_to_vec()[..], Compression::fast()).read_to_end(&mut packed).unwrap();
+    [&[1], &(packed.len() as u32).to_be_bytes()[..], &packed].concat()
+}
+
+/// Gives the calls once each has begun, or has failed.
+async fn open(fleet: &Fleet, count: usize, path: &str, body: Bytes) -> impl Sized {
+    let media = if path.starts_with("v3/") { "application/json" } else { "application/grpc" };
+    let (mut calls, mut answers) = (connect_deaf(fleet[0].client).await, Vec::new());
+    for _ in 0..count {
+        let head = Request::post(format!("http://{}/{path}", fleet[0].client)).header("content-type", media);
+        calls = calls.ready().await.unwrap();
+        let (answer, mut stream) =
+            calls.send_request(head.header("grpc-encoding", "gzip").body(()).unwrap(), false).unwrap();
+        stream.send_data(body.clone(), true).unwrap();
+        answers.push(answer);
+    }
+    let answers = join_all(answers).await;
+    assert!(answers.iter().flatten().any(|answer| answer.status().is_success()));
+    answers
+}
+
+#[tokio::test]
+async fn a_watch_of_health_does_not_keep_the_name_that_it_was_given() {
+    let (fleet, _) = serving_ring(&[]).await;
+    let calls = open(&fleet, 3000, "grpc.health.v1.Health/Watch", gzipped(&"a".repeat(65_000)).into());
+    assert_takes_less_than(100 * MIB, &fleet, calls).await;
+}
+
+#[tokio::test]
+async fn the_requests_of_a_stream_in_json_are_not_all_parsed_ahead() {
+    let (fleet, _) = serving_ring(&[]).await;
+    let body = r#"{"create_request": {"key": "YQ=="}}"#.repeat(2) + &"{}".repeat(32_000);
+    assert_takes_less_than(100 * MIB, &fleet, open(&fleet, 100, "v3/watch", body.into())).await;
+}

@@ -21,10 +21,12 @@ use crate::service::Reply;
 use crate::streaming::Streaming;
 
 const SECOND: Duration = Duration::from_secs(1);
+const ANY_LEASE: i64 = 0;
 
-/// Every lease exists.
 #[derive(Clone)]
 struct Ring {
+    /// Either every lease exists, or none.
+    has_leases: bool,
     call_takes: Duration,
     refusal: Option<Refusal>,
     /// Reports fail until then.
@@ -66,7 +68,14 @@ impl Backend for Ring {
                 // A TTL and no owner, as a lease's row has them.
                 let (key, value) = (read.range.start.clone(), vec![8, 0].into());
                 let (created, modified, lease) = (timestamp, timestamp, Default::default());
-                let entries = vec![Entry { key, value, created, modified, generation: 1, lease }];
+                let entries = Vec::from_iter(self.has_leases.then_some(Entry {
+                    key,
+                    value,
+                    created,
+                    modified,
+                    generation: 1,
+                    lease,
+                }));
                 effects.push(Effect::Read(Page { entries, ..Page::default() }));
             }
         }
@@ -102,15 +111,22 @@ impl Ring {
     fn new(call_takes: Duration, refusal: Option<Refusal>, outage: Duration) -> Self {
         let (backlog, reports) = Default::default();
         let (is_back_at, rights) = (Instant::now() + outage, Rights::everything().into());
-        let ring = Self { call_takes, refusal, is_back_at, rights, backlog, reports };
+        let ring = Self { has_leases: true, call_takes, refusal, is_back_at, rights, backlog, reports };
         tokio::spawn(report_backlog(ring.clone()));
         ring
     }
 
     /// Renews the leases from 1 on.
     fn renew(&self, leases: i64) -> BoxStream<'static, Reply<LeaseKeepAliveResponse>> {
+        self.renew_all(1..=leases)
+    }
+
+    fn renew_all(
+        &self,
+        ids: impl Iterator<Item = i64> + Send + 'static,
+    ) -> BoxStream<'static, Reply<LeaseKeepAliveResponse>> {
         let (backend, account) = (self.clone(), Budget::default().open_account());
-        let requests = stream::iter(1..=leases).map(|id| Ok(LeaseKeepAliveRequest { id })).boxed();
+        let requests = stream::iter(ids).map(|id| Ok(LeaseKeepAliveRequest { id })).boxed();
         keep_alive(Streaming { backend, account, requires_leader: false, requests }).boxed()
     }
 
@@ -127,7 +143,7 @@ impl Ring {
 
 #[tokio::test(start_paused = true)]
 async fn each_lease_of_a_long_queue_is_reported_until_it_is_renewed() {
-    let (ring, began) = (Ring::new(SECOND / 8, None, Duration::ZERO), Instant::now());
+    let (ring, began) = (Ring::new(SECOND * 3 / 16, None, Duration::ZERO), Instant::now());
     let mut answers = ring.renew(20_000);
     while let Some(answer) = answers.next().await {
         assert!(ring.longest_silence(answer.unwrap().id, began) < SECOND);
@@ -166,12 +182,44 @@ async fn a_renewal_that_fails_or_is_given_up_is_reported_once_the_ring_is_back()
     }
 }
 
-/// An open bug: the node cannot name the leases of requests that it has no room to read.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an unread renewal is not reported")]
 async fn a_renewal_that_waits_unread_beyond_a_full_queue_is_reported() {
+    let (ring, began) = (Ring::new(SECOND / 8, None, Duration::ZERO), Instant::now());
+    let mut answers = ring.renew(200_000);
+    timeout(4 * SECOND, answers.by_ref().count()).await.unwrap_err();
+    assert!(ring.longest_silence(130_000, began) < 3 * SECOND, "a third of its time has passed");
+    assert_eq!(ring.reports_of(200_000), [], "the queue is not full");
+    assert!(ring.longest_silence(ANY_LEASE, began) < SECOND, "an unread renewal is not reported");
+    timeout(15 * SECOND, answers.by_ref().count()).await.unwrap_err();
+    let last = *ring.reports_of(ANY_LEASE).last().unwrap();
+    assert!(ring.reports_of(200_000)[0] < last + 3 * SECOND);
+    assert!(last.elapsed() > 2 * SECOND, "other leases are kept although all requests have been read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_behind_many_repeats_is_reported_and_keeps_no_other_lease() {
     let ring = Ring::new(SECOND / 8, None, Duration::ZERO);
-    timeout(8 * SECOND, ring.renew(200_000).count()).await.unwrap_err();
-    assert_ne!(ring.reports_of(130_000), []);
-    assert_ne!(ring.reports_of(200_000), [], "an unread renewal is not reported");
+    let ids = (0..15).flat_map(|_| 1..=20_000).chain([20_001]);
+    timeout(2 * SECOND, ring.renew_all(ids).count()).await.unwrap_err();
+    assert_ne!(ring.reports_of(20_001), []);
+    assert_eq!(ring.reports_of(ANY_LEASE), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_ids_that_do_not_exist_keeps_no_lease() {
+    let ring = Ring { has_leases: false, ..Ring::new(SECOND / 8, None, Duration::ZERO) };
+    timeout(6 * SECOND, ring.renew_all(ANY_LEASE..200_000).count()).await.unwrap_err();
+    sleep(5 * SECOND).await;
+    assert_eq!(ring.reports_of(ANY_LEASE), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_is_reported_beyond_a_minute_while_its_queue_moves() {
+    let (ring, began) = (Ring::new(SECOND / 8, None, Duration::ZERO), Instant::now());
+    let mut answers = ring.renew(3000);
+    while began.elapsed() < 70 * SECOND {
+        answers.next().await.unwrap().unwrap();
+        sleep(SECOND).await;
+    }
+    assert!(ring.longest_silence(3000, began) < SECOND);
 }

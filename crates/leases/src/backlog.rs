@@ -3,11 +3,12 @@
 //! Only the node that has the request knows of it, and that node may be unable to commit anything. So it *reports* the lease
 //! to the replicas of the lease's row, in a message that needs no lock, no disk and no place in a window.
 //!
-//! A report may count although only a minority has heard it. So a node that reaches no majority stops reporting, or its clients
-//! would keep their locks for as long as they tried to renew them.
+//! A node that is heard, but hears no majority, stops reporting in the end. Otherwise its clients would keep their locks for as
+//! long as they tried to renew them.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -56,27 +57,37 @@ struct Requests {
     last_arrived: Instant,
     reported_at: Instant,
     interval: Duration,
+    /// That of the last request's client.
+    pace: Arc<Pace>,
     /// The time of the first report since a majority of the lease's replicas last answered.
     unanswered_since: Option<Instant>,
+}
+
+/// What a client's successful renewals have shown. Both are zero before the first.
+#[derive(Default)]
+struct Pace {
+    shortest_ttl_secs: AtomicU64,
+    last_renewed_at: AtomicU64,
 }
 
 /// A client that renews leases.
 pub struct Renewer {
     backlog: Backlog,
     rights: Value,
+    pace: Arc<Pace>,
 }
 
 /// A request for a renewal. If it is dropped before it is settled, it has failed.
 pub struct Waiting {
     backlog: Backlog,
-    key: (Value, LeaseId),
+    key: Option<(Value, LeaseId)>,
     is_settled: bool,
 }
 
 impl Backlog {
     /// The node cannot tell whether the client may renew a lease without reading its row, so reports carry its rights.
     pub fn renewer(&self, writable: &[KeyRange]) -> Renewer {
-        Renewer { backlog: self.clone(), rights: encode(&writable) }
+        Renewer { backlog: self.clone(), rights: encode(&writable), pace: Arc::default() }
     }
 
     /// Never returns.
@@ -148,8 +159,9 @@ impl State {
         self.requests.retain(|(rights, lease), requests| {
             // A client that has died may leave requests behind, whose answers it never takes.
             let is_recent = now - requests.last_arrived < BACKLOG_REMEMBERED;
-            let is_owed = is_recent && (requests.waiting > 0 || requests.failure.is_some());
-            if is_owed && now - requests.reported_at >= requests.interval {
+            let is_owed = requests.waiting > 0 && (is_recent || requests.pace.is_moving(now))
+                || requests.failure.is_some() && is_recent;
+            if is_owed && now - requests.reported_at >= requests.pace.shorten(requests.interval) {
                 requests.reported_at = now;
                 due.entry(rights.clone()).or_default().push(*lease);
             }
@@ -159,17 +171,53 @@ impl State {
     }
 }
 
+impl Pace {
+    fn is_moving(&self, now: Instant) -> bool {
+        let at = self.last_renewed_at.load(Relaxed);
+        at > 0 && now - Instant(at) < BACKLOG_REMEMBERED
+    }
+
+    /// A short lease must not end between two reports, however many requests are ahead of it.
+    fn shorten(&self, interval: Duration) -> Duration {
+        match self.shortest_ttl_secs.load(Relaxed) {
+            0 => interval,
+            seconds => interval.min(Duration::from_secs(seconds) / 3),
+        }
+    }
+}
+
 impl Renewer {
+    pub fn note_renewal(&self, now: Instant, ttl: Duration) {
+        let Pace { shortest_ttl_secs, last_renewed_at } = &*self.pace;
+        last_renewed_at.store(now.0, Relaxed);
+        if !(1..ttl.as_secs()).contains(&shortest_ttl_secs.load(Relaxed)) {
+            shortest_ttl_secs.store(ttl.as_secs(), Relaxed);
+        }
+    }
+
     /// Notes a request, which has to wait for so many of the client's others.
     pub fn ask(&self, now: Instant, lease: LeaseId, ahead: usize) -> Waiting {
+        if lease == LeaseId::NONE {
+            return Waiting { backlog: self.backlog.clone(), key: None, is_settled: false };
+        }
+        self.note_request(now, lease, ahead)
+    }
+
+    /// The same for requests that there is no room to read. That keeps every lease which the client may renew.
+    pub fn ask_for_any(&self, now: Instant, ahead: usize) -> Waiting {
+        self.note_request(now, LeaseId::NONE, ahead)
+    }
+
+    fn note_request(&self, now: Instant, lease: LeaseId, ahead: usize) -> Waiting {
         let (key, mut state) = ((self.rights.clone(), lease), self.backlog.state());
         let requests =
             state.requests.entry(key.clone()).or_insert(Requests { reported_at: now, ..Requests::default() });
         requests.waiting += 1;
         requests.last_arrived = now;
         requests.interval = REPORTED_EVERY + PER_REQUEST_AHEAD * ahead as u32;
+        requests.pace = self.pace.clone();
         state.reporter.take().into_iter().for_each(Waker::wake);
-        Waiting { backlog: self.backlog.clone(), key, is_settled: false }
+        Waiting { backlog: self.backlog.clone(), key: Some(key), is_settled: false }
     }
 }
 
@@ -182,9 +230,10 @@ impl Waiting {
 
 impl Drop for Waiting {
     fn drop(&mut self) {
+        let Some(key) = &self.key else { return };
         let State { requests, failures, .. } = &mut *self.backlog.state();
         let has_room = requests.len() <= MOST_LEASES;
-        let requests = requests.get_mut(&self.key).expect("a lease is kept while a request waits");
+        let requests = requests.get_mut(key).expect("a lease is kept while a request waits");
         requests.waiting -= 1;
         *failures += 1;
         requests.failure = (!self.is_settled && has_room).then_some(*failures);

@@ -62,11 +62,9 @@ impl<'a, H: Host> Call<'a, H> {
         Ok((pages(answer).next().expect("a read gives a page"), timestamp))
     }
 
-    /// Reads at this node's own clock. That may miss the latest writes, but unlike a snapshot it never delays them.
+    /// It may miss the latest writes, but neither delays a writer nor waits for one. The timestamp is from before the reads.
     pub(crate) async fn read_recent(&self, reads: Vec<Read>) -> Result<Answer, Refusal> {
-        let at = Some(self.execute(Transaction::default()).await?.timestamp);
-        let then = reads.into_iter().map(|read| Operation::Read(Read { at, ..read })).collect();
-        self.execute(Transaction { then, ..Transaction::default() }).await
+        self.execute(Transaction::read_committed(reads)).await
     }
 
     pub(crate) async fn get(&self, key: &Key) -> Result<(Option<Entry>, Timestamp), Refusal> {

@@ -17,6 +17,8 @@ use crate::sparing::Spared;
 pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 /// A lease that is still there this long after it was found due is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// After so many changes of views, those who have counted from the beginning may soon be gone.
+const CHANGES_PER_CHECKPOINT: u64 = 2;
 
 /// Adds up the time between successful reads, and notices when they are too far apart.
 pub(crate) struct Stopwatch {
@@ -47,6 +49,8 @@ pub(crate) struct Countdown {
     pub remaining: Duration,
     /// How often this node has tried to end the lease.
     pub tries: u32,
+    /// How often the views of the renewals have changed since the row was written.
+    pub view_changes: u64,
     /// How many of the coming scans count as following an outage.
     unwitnessed_scans: u8,
     /// The revision of a scan that followed the last outage. The first to succeed will not do, since it may have chosen
@@ -107,10 +111,14 @@ impl Countdown {
         }
         // Clients are told the remaining time by the age of the row, and a leap of the ring's time has spoilt that.
         if is_leap_ahead(scanned_at, self.renewal.written) {
-            return self.tries == 0 && self.remaining >= step / 8;
+            return self.tries == 0;
+        }
+        let counted = self.renewal.remaining.saturating_sub(self.remaining);
+        if self.view_changes >= CHANGES_PER_CHECKPOINT && self.remaining.min(counted) >= step / 8 {
+            return self.tries == 0;
         }
         let is_worth_it = self.remaining >= grace || self.is_overdue(grace) && self.remaining >= step / 2;
-        is_worth_it && self.tries == 0 && self.renewal.remaining.saturating_sub(self.remaining) >= step
+        is_worth_it && self.tries == 0 && counted >= step
     }
 
     /// The node may be counting for the first time after an outage, so even a checkpoint leaves the lease its grace.
@@ -120,6 +128,7 @@ impl Countdown {
             renewal,
             remaining,
             tries: 0,
+            view_changes: 0,
             unwitnessed_scans: 0,
             steady_since: None,
             put_off_by: Duration::ZERO,
@@ -147,6 +156,7 @@ impl Countdown {
         let least = if is_fresh { Duration::ZERO } else { grace.min(renewal.ttl) };
         if renewal != self.renewal {
             self.remaining = self.remaining.min(renewal.remaining.max(least));
+            self.view_changes = 0;
         }
         self.unwitnessed_scans = self.unwitnessed_scans.saturating_sub(1);
         self.renewal = renewal;

@@ -107,7 +107,7 @@ impl Due {
         }
         let renewal = renewals[0];
         if matches!(lane, Lane::Large | Lane::LargeRetry) {
-            _ = call.expire_large(renewal).await;
+            _ = call.expire_large(renewal, &|| !self.state().waiting[lane as usize].is_empty()).await;
         } else if call.expire(renewal).await == Ok(true) {
             // If it was closed before it came due, somebody has failed to end it.
             let lane = if renewal.ttl.is_zero() { Lane::LargeRetry } else { Lane::Large };

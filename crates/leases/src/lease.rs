@@ -38,6 +38,9 @@ pub fn random_id(host: &impl Host) -> LeaseId {
 impl<H: Host> Call<'_, H> {
     /// Chooses the id if `id` is [`LeaseId::NONE`]. The time to live is in whole seconds, and at least one.
     pub async fn grant(&self, id: LeaseId, ttl: Duration, owner: &[KeyRange]) -> Result<Lease, Error> {
+        if id != LeaseId::NONE {
+            self.await_revivals(KeyRange::single(&id.key())).await?;
+        }
         let id = if id == LeaseId::NONE { random_id(self.host) } else { id };
         let ttl = Duration::from_secs(ttl.as_secs()).max(SHORTEST_TTL);
         let is_absent = |key| is_unchanged(&key, Timestamp::ZERO);
@@ -98,6 +101,9 @@ impl<H: Host> Call<'_, H> {
     pub async fn inspect(&self, lease: &Lease, with_keys: bool) -> Result<Standing, Error> {
         let rest = scan_after_leap(lease.ttl);
         let mut stale = BTreeSet::new();
+        if with_keys {
+            self.await_whole_list(lease.id).await?;
+        }
         loop {
             match self.read_standing(lease, with_keys).await? {
                 Some((standing, mut attachments)) => {
@@ -174,6 +180,7 @@ impl<H: Host> Call<'_, H> {
 
     /// In the order in which they would have expired without renewals, much as etcd lists them.
     pub async fn list(&self) -> Result<(Vec<Lease>, Timestamp), Error> {
+        self.await_revivals(prefix_range(LEASES)).await?;
         let (page, revision) = self.read(Read::of(prefix_range(LEASES))).await?;
         let mut leases = Vec::from_iter(page.entries.iter().map(Lease::from_entry));
         leases.sort_by_key(|lease| lease.granted + lease.ttl);

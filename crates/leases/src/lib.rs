@@ -7,6 +7,7 @@ mod backlog;
 mod batch;
 mod call;
 mod countdown;
+mod deleter;
 mod due;
 mod ending;
 mod expiry;
@@ -19,6 +20,7 @@ mod reattaching;
 mod rows;
 mod segments;
 mod sparing;
+mod strays;
 
 pub use backlog::{Backlog, Renewer, Waiting};
 pub use call::{Call, Error};

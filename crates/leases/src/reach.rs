@@ -5,6 +5,7 @@
 //! speak for those between. Some more are read, in case the node has yet to hear of a border.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use torc_protocol::api::{Detail, Read, Refusal};
@@ -25,17 +26,12 @@ pub(crate) struct Reach(BTreeMap<Key, bool>);
 impl Reach {
     /// `overdue` is a part of `all`, and both are sorted.
     pub async fn probe(&mut self, host: &impl Host, all: &[Key], overdue: &[Key]) {
-        let mut sample = self.sample(all, overdue);
-        if all.len() > SAMPLES_OF_ALL {
-            let span = KeyRange::new(all[0].clone(), successor(&all[all.len() - 1]));
-            sample.extend(host.borders(span).await.iter().flat_map(|border| beside(all, border)).cloned());
-        }
-        let sample = Vec::from_iter(sample);
+        let sample = with_each_segment(host, self.sample(all, overdue), all).await;
         let was_whole = self.0.values().all(|&is_read| is_read);
-        let results = if sample.is_empty() || was_whole && read(host, &sample).await.is_ok() {
+        let results = if sample.is_empty() || was_whole && read(host, &sample, OUTAGE).await.is_ok() {
             vec![Ok(()); sample.len()]
         } else {
-            join_all(sample.chunks(1).map(|row| read(host, row))).await
+            join_all(sample.chunks(1).map(|row| read(host, row, OUTAGE))).await
         };
         self.0 = sample.into_iter().zip(results.iter().map(Result::is_ok)).collect();
     }
@@ -65,15 +61,28 @@ impl Reach {
     }
 }
 
+/// Reads enough of the sorted `keys` to show that all their segments serve.
+pub(crate) async fn check_reach(host: &impl Host, keys: &[Key], timeout: Duration) -> Result<(), Refusal> {
+    read(host, &with_each_segment(host, Reach::default().sample(keys, &[]), keys).await, timeout).await
+}
+
+async fn with_each_segment(host: &impl Host, mut sample: BTreeSet<Key>, all: &[Key]) -> Vec<Key> {
+    if all.len() > SAMPLES_OF_ALL {
+        let span = KeyRange::new(all[0].clone(), successor(&all[all.len() - 1]));
+        sample.extend(host.borders(span).await.iter().flat_map(|border| beside(all, border)).cloned());
+    }
+    Vec::from_iter(sample)
+}
+
 /// The last of the sorted `rows` below `border`, and the first from there on.
 fn beside<'a>(rows: &'a [Key], border: &Key) -> impl Iterator<Item = &'a Key> + use<'a> {
     let (below, above) = rows.split_at(rows.partition_point(|row| row < border));
     below.last().into_iter().chain(above.first())
 }
 
-async fn read(host: &impl Host, rows: &[Key]) -> Result<(), Refusal> {
+async fn read(host: &impl Host, rows: &[Key], timeout: Duration) -> Result<(), Refusal> {
     let reads = rows.iter().map(|row| Read { detail: Detail::Keys, ..Read::of(KeyRange::single(row)) });
-    Call::new(host, OUTAGE).read_recent(Vec::from_iter(reads)).await.map(drop)
+    Call::new(host, timeout).read_recent(Vec::from_iter(reads)).await.map(drop)
 }
 
 #[cfg(test)]

@@ -4,17 +4,19 @@
 //! search is done, no lease ends whose list of keys may be short, and none is said to be gone whose row may have been lost.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction, Upkeep};
 use torc_protocol::keys::{Key, KeyRange, Value, prefix_range, successor};
-use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED, RENEWALS};
+use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED, RENEWALS, Search};
 use torc_protocol::time::Timestamp;
 
-use crate::call::Call;
+use crate::call::{Call, pages};
 use crate::ending::all_of;
 use crate::host::Host;
 use crate::rows::{Lease, Renewal, decode, delete, encode, is_attached, is_unchanged};
+use crate::strays::mend_stray_rows;
 
 /// A lost lease's time to live is unknown, and too short a guess would end it early.
 const REVIVED_TTL: Duration = Duration::from_secs(24 * 3600);
@@ -28,17 +30,10 @@ const KEYS_PER_COMMIT: usize = 16;
 /// The row `REATTACHED`.
 #[derive(Default)]
 struct Progress {
-    /// That of the recovery for which the search has begun.
-    given_up_at: Timestamp,
-    /// Absent once it is done.
-    next_key: Option<Key>,
+    search: Search,
+    /// The `given_up_at` of the last search that was finished.
+    finished_for: Timestamp,
     written: Timestamp,
-}
-
-impl Progress {
-    fn has_passed(&self, given_up_at: Timestamp) -> bool {
-        self.given_up_at >= given_up_at && self.next_key.is_none()
-    }
 }
 
 /// The lease and the time to live of each renewal. They are listed once, and only if some lease is to be granted again.
@@ -73,7 +68,7 @@ async fn list_renewals(host: &impl Host) -> Result<BTreeSet<(LeaseId, Duration)>
 
 /// The replicas of the first renewals do this. Once in a run is enough, since every recovery restarts them.
 pub(crate) async fn reattach_keys(host: &impl Host, renewals: &KeyRange) {
-    if !renewals.contains(&Renewal::key_after_end(LeaseId::NONE)) {
+    if !renewals.contains(&Key::from_static(RENEWALS)) {
         return;
     }
     let mut old = OldRenewals::default();
@@ -91,18 +86,24 @@ async fn search(host: &impl Host, old: &mut OldRenewals) -> Result<(), Refusal> 
     let mut last_seen = None;
     loop {
         let progress = call().progress().await?;
-        if progress.has_passed(given_up_at) {
+        if progress.search.has_passed(given_up_at) {
             return Ok(());
         }
         if last_seen.replace(progress.written).is_some_and(|written| written != progress.written) {
             host.sleep(STAND_BY).await;
             continue;
         }
-        let start = progress.next_key.filter(|_| progress.given_up_at >= given_up_at);
-        let next_key = search_from(host, start.unwrap_or(CLIENT_KEYS.start), given_up_at, old).await?;
+        let Progress { search, finished_for, .. } = progress;
+        let start =
+            search.next_key.filter(|_| search.given_up_at >= given_up_at).unwrap_or(CLIENT_KEYS.start);
+        let next_key = search_from(host, start, finished_for..given_up_at, old).await?;
+        if next_key.is_none() {
+            mend_stray_rows(host, STEP_TIMEOUT).await?;
+        }
         let key = Key::from_static(REATTACHED);
         let conditions = vec![is_unchanged(&key, progress.written)];
-        let then = vec![Operation::Put { key, value: encode(&(given_up_at, next_key)) }];
+        let then =
+            vec![Operation::Put { key, value: encode(&(Search { given_up_at, next_key }, finished_for)) }];
         let answer = call().execute(Transaction { conditions, then, otherwise: Vec::new() }).await?;
         if answer.outcome.conditions_held {
             last_seen = Some(answer.timestamp);
@@ -110,11 +111,11 @@ async fn search(host: &impl Host, old: &mut OldRenewals) -> Result<(), Refusal> 
     }
 }
 
-/// Gives the key at which to go on.
+/// Mends what the recoveries of the time `unsearched` have given up. Gives the key at which to go on.
 async fn search_from(
     host: &impl Host,
     mut start: Key,
-    given_up_at: Timestamp,
+    unsearched: Range<Timestamp>,
     old: &mut OldRenewals,
 ) -> Result<Option<Key>, Refusal> {
     let call = || Call::new(host, STEP_TIMEOUT);
@@ -122,9 +123,10 @@ async fn search_from(
         let (range, limit) = (KeyRange { start, ..CLIENT_KEYS }, Some(host.settings().rows_per_page));
         let (page, _) = call().read(Read { limit, detail: Detail::Keys, ..Read::of(range) }).await?;
         // A put that keeps a key's lease does not write its attachment again.
-        let leased = page.entries.iter().filter(|it| it.lease != LeaseId::NONE && it.created < given_up_at);
-        for entries in Vec::from_iter(leased).chunks(KEYS_PER_COMMIT) {
-            call().reattach(entries, old).await?;
+        let leased =
+            page.entries.iter().filter(|it| it.lease != LeaseId::NONE && it.created < unsearched.end);
+        for entries in call().lacking_rows(Vec::from_iter(leased)).await?.chunks(KEYS_PER_COMMIT) {
+            call().reattach(entries, unsearched.start, old).await?;
         }
         match page.entries.last() {
             Some(last) if page.more => start = successor(&last.key),
@@ -152,7 +154,11 @@ impl<H: Host> Call<'_, H> {
     pub(crate) async fn await_whole_list(&self, id: LeaseId) -> Result<(), Refusal> {
         let given_up_at = self.given_up_at(id.attachments()).await?;
         if given_up_at > Timestamp::ZERO
-            && self.get(&id.key()).await?.0.is_some_and(|it| it.modified < given_up_at)
+            && self
+                .get(&id.key())
+                .await?
+                .0
+                .is_some_and(|it| it.modified < given_up_at || Lease::from_entry(&it).is_revived)
         {
             self.await_search(given_up_at).await?;
         }
@@ -166,8 +172,7 @@ impl<H: Host> Call<'_, H> {
 
     /// For a lease that has been found without a row. It fails if the search has granted that again.
     pub(crate) async fn rule_out_revival(&self, id: LeaseId) -> Result<(), Refusal> {
-        let given_up_at = self.row_lost_at(id).await?;
-        self.await_search(given_up_at).await?;
+        let given_up_at = self.await_revivals(KeyRange::single(&id.key())).await?;
         let is_revived = |entry: Entry| Lease::from_entry(&entry).is_revived;
         if given_up_at > Timestamp::ZERO && self.get(&id.key()).await?.0.is_some_and(is_revived) {
             return Err(Refusal::Unavailable);
@@ -175,8 +180,14 @@ impl<H: Host> Call<'_, H> {
         Ok(())
     }
 
+    /// Returns once no lease with one of these rows can be granted again any more. Gives the time of their last loss.
+    pub(crate) async fn await_revivals(&self, rows: KeyRange) -> Result<Timestamp, Refusal> {
+        let lost_at = self.host.upkeep(Upkeep::AskLost(rows), self.time_left()).await?.timestamp;
+        self.await_search(lost_at).await.map(|()| lost_at)
+    }
+
     async fn await_search(&self, given_up_at: Timestamp) -> Result<(), Refusal> {
-        while given_up_at > Timestamp::ZERO && !self.progress().await?.has_passed(given_up_at) {
+        while given_up_at > Timestamp::ZERO && !self.progress().await?.search.has_passed(given_up_at) {
             self.host.sleep(BETWEEN_LOOKS.min(self.time_left())).await;
         }
         Ok(())
@@ -186,11 +197,40 @@ impl<H: Host> Call<'_, H> {
         let (Some(entry), _) = self.get(&Key::from_static(REATTACHED)).await? else {
             return Ok(Progress::default());
         };
-        let (given_up_at, next_key) = decode(&entry.value);
-        Ok(Progress { given_up_at, next_key, written: entry.modified })
+        // The row of an earlier release ends after the search.
+        let (search, earlier): (Search, _) =
+            postcard::from_bytes(&entry.value).unwrap_or_else(|_| (decode(&entry.value), Timestamp::ZERO));
+        let finished_for = if search.next_key.is_none() { search.given_up_at } else { earlier };
+        Ok(Progress { search, finished_for, written: entry.modified })
     }
 
-    async fn reattach(&self, entries: &[&Entry], old: &mut OldRenewals) -> Result<(), Refusal> {
+    /// Leaves out the keys that have all their rows, as nearly all do.
+    async fn lacking_rows<'a>(&self, entries: Vec<&'a Entry>) -> Result<Vec<&'a Entry>, Refusal> {
+        let ids = Vec::from_iter(BTreeSet::from_iter(entries.iter().map(|it| it.lease)));
+        let leases = Vec::from_iter(self.find_recent(&ids).await?.into_iter().flatten());
+        let rows = leases
+            .iter()
+            .map(Lease::renewal_key)
+            .chain(entries.iter().map(|it| it.lease.attachment(&it.key)));
+        let read =
+            |row: Key| Operation::Read(Read { detail: Detail::Keys, ..Read::of(KeyRange::single(&row)) });
+        let reads = Transaction { then: rows.map(read).collect(), ..Transaction::default() };
+        let exists = Vec::from_iter(pages(self.execute(reads).await?).map(|page| !page.entries.is_empty()));
+        let (are_renewed, are_listed) = exists.split_at(leases.len());
+        let whole =
+            BTreeSet::from_iter(leases.iter().zip(are_renewed).filter(|(_, is)| **is).map(|(it, _)| it.id));
+        let lacking =
+            entries.into_iter().zip(are_listed).filter(|(it, is)| !(**is && whole.contains(&it.lease)));
+        Ok(lacking.map(|(entry, _)| entry).collect())
+    }
+
+    /// Every lease that was lost up to `searched_to` has been granted again already, so one that is missing now has ended since.
+    async fn reattach(
+        &self,
+        entries: &[&Entry],
+        searched_to: Timestamp,
+        old: &mut OldRenewals,
+    ) -> Result<(), Refusal> {
         let leases = self.find_recent(&Vec::from_iter(entries.iter().map(|it| it.lease))).await?;
         let mut mendings = Vec::new();
         for (&&Entry { ref key, lease: id, modified, .. }, lease) in entries.iter().zip(leases) {
@@ -207,7 +247,7 @@ impl<H: Host> Call<'_, H> {
                     otherwise: Vec::new(),
                 }));
             }
-            let if_gone = if self.row_lost_at(id).await? > modified {
+            let if_gone = if self.row_lost_at(id).await? > modified.max(searched_to) {
                 let mut revival =
                     if lease.is_none() { old.deletions(self.host, id).await? } else { Vec::new() };
                 if lease.is_none_or(|lease| lease.is_revived) {

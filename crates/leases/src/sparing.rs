@@ -50,6 +50,9 @@ async fn ask(host: &impl Host, leases: &[LeaseId]) -> Result<Vec<(LeaseId, Durat
     let answer = host.upkeep(Upkeep::AskBacklog(leases.to_vec()), OUTAGE).await?;
     let now = answer.timestamp;
     let mut reports = pages(answer).next().unwrap_or_default().entries;
+    for any in Vec::from_iter(reports.extract_if(.., |report| report.lease == LeaseId::NONE)) {
+        reports.extend(leases.iter().map(|&lease| Entry { lease, ..any.clone() }));
+    }
     let may_write = |report: &Entry, keys: &[KeyRange]| covers_all(&decode::<Vec<_>>(&report.value), keys);
     let doubtful = Vec::from_iter(reports.extract_if(.., |report| !may_write(report, &[CLIENT_KEYS])));
     if !doubtful.is_empty() {

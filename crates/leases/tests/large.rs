@@ -96,7 +96,10 @@ impl Host for SlowRing {
     }
 
     async fn upkeep(&self, upkeep: Upkeep, _: Duration) -> Result<Answer, Refusal> {
-        assert!(matches!(upkeep, Upkeep::AskGivenUp(_) | Upkeep::AskLost(_)), "only clients call");
+        assert!(
+            matches!(upkeep, Upkeep::AskGivenUp(_) | Upkeep::AskLost(_) | Upkeep::Shield { .. }),
+            "only clients call"
+        );
         Ok(Answer::empty_at(Timestamp::ZERO))
     }
 

@@ -6,7 +6,7 @@ use futures_channel::oneshot;
 use torc_checker::Span;
 use torc_checker::leases::{Allowance, Call, Reply, Request, Workload, check};
 use torc_leases::Settings;
-use torc_protocol::reserved::RENEWALS;
+use torc_protocol::reserved::{REATTACHED, RENEWALS};
 
 use crate::dice::Dice;
 use crate::healing::time_limit;
@@ -99,15 +99,12 @@ impl LeaseClients {
     /// Nobody renews any more, so every lease must end, and leave neither keys nor rows of the store's own.
     pub fn await_every_end(&mut self, world: &mut World) -> Result<(), String> {
         world.note(format_args!("=== every lease must end"));
-        // A loss may take a lease's renewal, or bring its keys back. Every lease that still has a renewal must end all the same.
-        let (start, end) =
-            if world.has_lossy_era() { ("\0\0renewal/", "\0\0renewal0") } else { ("\0\0", "\0\x01") };
-        let own_rows = Request::Scan(Span::new(start, end));
+        let own_rows = Request::Scan(Span::new("\0\0", "\0\x01"));
         world.await_that(time_limit(world), |world| {
             let via = self.dice.pick(&world.running()).expect("a whole ring has nodes");
             let reply = world.lease_call(via, own_rows.clone(), Duration::from_secs(10));
             if let Reply::Entries { entries, .. } = &reply {
-                if entries.is_empty() {
+                if entries.iter().all(|row| row.key.as_bytes() == REATTACHED) {
                     return Ok(());
                 }
                 let is_lossy = world.has_lossy_era();
@@ -117,10 +114,7 @@ impl LeaseClients {
             }
             Err(format!("a lease does not end: {reply:?}"))
         })?;
-        if world.has_lossy_era() {
-            return Ok(());
-        }
-        if self.load.has_atomics {
+        if self.load.has_atomics && !world.has_lossy_era() {
             self.poll_every_folder(world)?;
         }
         let last_scan = self.history.len();

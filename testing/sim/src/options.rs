@@ -52,6 +52,11 @@ pub struct Options {
     /// Reboots no machine, as in a quarter of the runs, so that the ring must heal without an operator
     #[arg(long)]
     pub only_kills: bool,
+    // Holds a ring with faults to the deadlines of a calm one. It is off because members need faults too. Turn it on after a
+    // change to gateways or to the scans of leases. See journal/a-stuck-renewal-prolonged-all-leases.md.
+    /// Strikes only gateways and spares, and demands that leases end on time and that the history lasts
+    #[arg(long, conflicts_with_all = ["faults", "without", "long_life"])]
+    pub bystanders: bool,
     // Finds bugs that need a long past. It is off because such runs take longer. Turn it on after a change to
     // what nodes forget. The gain was not measured. See journal/very-old-disk.md, for one that it found.
     /// Runs several rounds of faults, with long absences, very old disks and very old packets
@@ -105,6 +110,7 @@ impl fmt::Display for Options {
             self.atomics.then(|| "atomics".into()),
             self.crowd.then(|| "crowd".into()),
             self.only_kills.then(|| "only-kills".into()),
+            self.bystanders.then(|| "bystanders".into()),
             self.long_life.then(|| "long-life".into()),
             self.bug.map(|bug| format!("bug {bug}")),
             self.no_invariants.then(|| "no-invariants".into()),

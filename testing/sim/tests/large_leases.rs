@@ -94,9 +94,7 @@ fn the_keys_that_a_drop_has_left_go_at_one_revision() {
     assert_eq!(BTreeSet::from_iter(counts), [0, 4].into(), "the keys have gone in parts");
 }
 
-/// An open bug: the one deletion depends on every key, and begins again after each put.
 #[test]
-#[should_panic(expected = "the lease does not end")]
 fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
     let mut ring = ring_with_lease(1000, 10_000);
     let Reply::Entries { entries, .. } = ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE)

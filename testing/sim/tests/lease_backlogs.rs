@@ -8,9 +8,9 @@ use torc_checker::leases::{Reply, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::Tuning;
-use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Options, Scenario, Trace, simulate};
 
 const VIA: MachineId = MachineId(0);
 const RENEWED: i64 = 1;
@@ -188,23 +188,40 @@ fn strike_bystanders(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-fn leases_end_as_on_a_calm_ring_while_random_faults_strike_gateways_and_spares() {
-    assert_seldom_fails(18, 100, strike_bystanders);
-}
-
-/// An open bug: a scan that waits a second for one unfinished renewal counts as an outage for all the leases.
-#[test]
-#[should_panic(expected = "the silent lease is late")]
 fn no_fault_of_a_gateway_or_spare_prolongs_another_lease() {
-    assert_never_fails(strike_bystanders);
+    assert_seldom_fails(0, 100, strike_bystanders);
 }
 
-/// An open bug: its reports count for ten seconds.
 #[test]
-#[should_panic(expected = "the lease is late")]
 fn a_holder_that_reaches_only_a_minority_loses_its_lease_on_time() {
     let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
     leave_a_minority_to(&mut ring, gateway);
     (0..8).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
     assert_eq!(living(&mut ring, VIA), [0; 0], "the lease is late");
+}
+
+#[test]
+fn seeds_that_strike_only_gateways_and_spares_pass_as_calm_ones() {
+    let options = Options { bystanders: true, ..Options::default() };
+    assert_seldom_fails(0, 40, |seed| simulate(seed, &options, Trace::Silent).failure.map_or(Ok(()), Err));
+}
+
+/// The three that have restarted would otherwise outvote the two that remember.
+#[test]
+fn a_report_counts_although_most_who_have_heard_it_restart() {
+    (1..=10).into_par_iter().for_each(|seed| {
+        let (mut ring, gateway) = ring_with_leases(seed, 60, Tuning::default());
+        ring.run_for(15 * SECOND);
+        stop_commits_of(&mut ring, gateway);
+        fail_to_renew(&mut ring, gateway, SECOND);
+        let owed_until = ring.now() + 59 * SECOND;
+        for member in (2..5).map(MachineId) {
+            ring.run_for(3 * SECOND);
+            ring.kill(member);
+            ring.start(member);
+        }
+        let left = owed_until - ring.now();
+        ring.run_for(left);
+        assert!(living(&mut ring, VIA).contains(&RENEWED), "seed {seed}: the backlog has counted");
+    });
 }

@@ -61,9 +61,7 @@ fn a_lease_ends_on_time_although_all_its_replicas_leave_the_ring() {
     (1..=5).for_each(|seed| replace_all_replicas(seed, 8 * SECOND));
 }
 
-/// An open bug: what the nodes have counted since the last checkpoint goes with them.
 #[test]
-#[should_panic(expected = "a lease is late after all the nodes that counted for it have gone")]
 fn a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints() {
-    replace_all_replicas(1, 2 * SECOND);
+    (1..=12).for_each(|seed| replace_all_replicas(seed, 2 * SECOND));
 }

@@ -136,9 +136,7 @@ fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
     assert!(!stuck.into_iter().any(|(_, key)| exists(&mut ring, via, &key)));
 }
 
-/// An open bug: a try to end a large lease keeps one of its lane's four places for a minute.
 #[test]
-#[should_panic(expected = "an unrelated large lease has not ended")]
 fn large_leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_other_large_ones() {
     let grant_large = |ring: &mut Scenario, via, lease, seconds, first: &str| {
         grant_with_key(ring, via, lease, seconds, first);

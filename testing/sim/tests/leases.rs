@@ -311,9 +311,7 @@ fn a_crowd_of_leases_ends_together_except_for_those_that_are_renewed() {
     end_a_crowd_within(3 * SECOND);
 }
 
-/// A limit, whose rate promise 45 gives (`journal/many-leases.md`).
 #[test]
-#[should_panic(expected = "some of a crowd are late")]
 fn a_crowd_of_leases_ends_within_a_second() {
     end_a_crowd_within(SECOND);
 }
@@ -547,9 +545,7 @@ fn the_remaining_time_of_a_lease_near_its_end_is_told_just_after_a_lossy_recover
     assert_eq!(reply, Reply::Keys(vec!["key".into()]), "the remaining time is refused");
 }
 
-/// An open bug: a checkpoint could get in the way of the lease's end (`journal/refusals-after-a-leap.md`).
 #[test]
-#[should_panic(expected = "the remaining time is refused")]
 fn the_remaining_time_of_a_lease_near_its_end_is_told_just_after_a_leap() {
     let reply = call(&mut leap_in_a_long_lease(30), Request::Inspect { lease: 1 });
     assert_eq!(reply, Reply::Keys(vec!["key".into()]), "the remaining time is refused");

@@ -127,7 +127,9 @@ impl<B: Backend> Renewals<B> {
             };
             match reply {
                 Ok((response, arrived, repeats)) => {
-                    self.watch_backlog(response.ttl, self.queue.now() - arrived);
+                    let ttl = Duration::from_secs(response.ttl.cast_unsigned());
+                    self.queue.note_answer(ttl);
+                    self.watch_backlog(ttl, self.queue.now() - arrived);
                     self.queue.stop_clock();
                     return Ok(Some((response, 1 + repeats)));
                 }
@@ -155,9 +157,9 @@ impl<B: Backend> Renewals<B> {
     }
 
     /// A backlog has all grants here refused, so only a wait that endangers some lease counts as one.
-    fn watch_backlog(&mut self, ttl: i64, waited: Duration) {
-        if ttl > 0 {
-            self.shortest_ttl = self.shortest_ttl.min(Duration::from_secs(ttl.cast_unsigned()));
+    fn watch_backlog(&mut self, ttl: Duration, waited: Duration) {
+        if !ttl.is_zero() {
+            self.shortest_ttl = self.shortest_ttl.min(ttl);
         }
         if waited > self.shortest_ttl / 4 {
             backlog::note_delay(waited);

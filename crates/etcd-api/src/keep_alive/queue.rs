@@ -1,7 +1,8 @@
 //! The requests of a stream whose renewals have not begun yet.
 //!
 //! They are read far ahead, so that their leases can be reported as waiting. In a backlog, a request for a lease that is waiting
-//! already joins the earlier one, so the wait depends only on how many different leases there are.
+//! already joins the earlier one, so the wait depends only on how many different leases there are. If those are too many to read,
+//! the node reports that any lease of this client may be waiting.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -21,6 +22,8 @@ use crate::pb::LeaseKeepAliveRequest;
 use crate::service::Reply;
 
 const MOST_QUEUED: usize = 1 << 17;
+/// With so many, others probably lie unread. A queue that is being refilled does not fall below this.
+const NEARLY_FULL: usize = MOST_QUEUED / 8 * 7;
 const REQUEST_BYTES: usize = 256;
 /// Reading gives way to the renewals after so many requests.
 const READ_AT_ONCE: usize = 256;
@@ -43,12 +46,14 @@ pub(super) struct Queue {
     /// Where each lease's last request is, counting those that have been taken.
     places: HashMap<i64, usize>,
     taken: usize,
-    /// Of all the requests together.
-    repeats: usize,
+    /// Stands for the unread requests while it is nearly full.
+    overflow: Option<Waiting>,
+    /// By how many the recent renewals of existing leases outnumber those of others.
+    credit: isize,
     rounds: RenewalRounds,
     account: Account,
     renewer: Renewer,
-    /// Since when it has been too full to read on, of different leases alone.
+    /// Since when it has been too full to read on.
     full_since: Option<Instant>,
     /// For how long its clock has stood still.
     stood: Duration,
@@ -61,14 +66,15 @@ impl Queue {
         account: Account,
         renewer: Renewer,
     ) -> Self {
-        let (requests, places, taken, repeats, rounds, full_since, stood) = Default::default();
+        let (requests, places, taken, overflow, credit, rounds, full_since, stood) = Default::default();
         let (unread, stopped_at) = (Some(unread), Instant::now());
         Self {
             unread,
             requests,
             places,
             taken,
-            repeats,
+            overflow,
+            credit,
             rounds,
             account,
             renewer,
@@ -97,14 +103,30 @@ impl Queue {
             self.places.shrink_to(READ_AT_ONCE);
             return None;
         };
-        if let Ok(Request { lease, repeats, .. }) = &request {
-            self.repeats -= repeats;
-            if self.places.get(&lease.0) == Some(&self.taken) {
-                self.places.remove(&lease.0);
-            }
+        if let Ok(Request { lease, .. }) = &request
+            && self.places.get(&lease.0) == Some(&self.taken)
+        {
+            self.places.remove(&lease.0);
         }
         self.taken += 1;
         Some(request)
+    }
+
+    /// `ttl` is zero if the lease does not exist.
+    pub fn note_answer(&mut self, ttl: Duration) {
+        const MOST: isize = RENEWED_AT_ONCE.cast_signed();
+        self.credit = (self.credit + if ttl.is_zero() { -1 } else { 1 }).clamp(-MOST, MOST);
+        if !ttl.is_zero() {
+            self.renewer.note_renewal(host::now(), ttl);
+        }
+    }
+
+    /// A flood of invented ids must keep no lease, so there is less haste before the first answers.
+    fn watch_overflow(&mut self) {
+        let ahead = if self.credit > 0 { 0 } else { MOST_QUEUED };
+        let overflows = self.requests.len() >= NEARLY_FULL && self.unread.is_some() && self.credit >= 0;
+        let next = overflows.then(|| self.renewer.ask_for_any(host::now(), ahead));
+        std::mem::replace(&mut self.overflow, next).into_iter().for_each(Waiting::settle);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -114,12 +136,14 @@ impl Queue {
     pub fn close(&mut self) {
         self.unread = None;
         self.requests.clear();
+        self.overflow = None;
     }
 
     /// Waits for a request and for room, and takes what else has come. It may be cancelled.
     pub async fn read(&mut self) {
-        let room = (MOST_QUEUED - self.requests.len() - self.repeats).min(READ_AT_ONCE);
-        if room == 0 && self.repeats == 0 {
+        self.watch_overflow();
+        let room = (MOST_QUEUED - self.requests.len()).min(READ_AT_ONCE);
+        if room == 0 {
             self.full_since = self.full_since.or(Some(self.now()));
         }
         if room == 0 || self.unread.is_none() {
@@ -160,7 +184,6 @@ impl Queue {
             earlier.entrant = entrant;
             std::mem::replace(&mut earlier.waiting, waiting).settle();
             earlier.repeats += 1;
-            self.repeats += 1;
             self.full_since = None;
             return Ok(());
         }

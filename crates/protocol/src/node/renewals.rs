@@ -1,7 +1,8 @@
 //! Tells the driver which leases to watch over: those whose renewals lie in this node's segments.
 //!
 //! That spreads the work as the rows are spread, and gives each lease as many watchers as it has replicas. A node only
-//! looks at its own disk, so a ring without leases sends nothing for them.
+//! looks at its own disk, so a ring without leases sends nothing for them. The exception is the first of those segments after a recovery,
+//! since its watchers have to search for the keys of lost leases, even if no lease is left.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -27,7 +28,7 @@ pub(super) struct Renewals {
 
 impl Renewals {
     /// Returns a notice for the driver if the ranges have changed.
-    pub fn update(&mut self, io: &Io, replicas: &Replicas) -> Option<Output> {
+    pub fn update(&mut self, io: &Io, replicas: &Replicas, has_recovered: bool) -> Option<Output> {
         let all = prefix_range(RENEWALS);
         let is_seat = |replica: &Replica| replica.view.arc_of(io.me.peer.id).is_some();
         let mut ranges = self.ranges.clone();
@@ -47,7 +48,7 @@ impl Renewals {
         }
         ranges.retain(|range, lost_at| match *lost_at {
             Some(at) => io.now - at < 2 * HANDOVER,
-            None => has_rows(io.disk.store(), range),
+            None => has_recovered && range.contains(&all.start) || has_rows(io.disk.store(), range),
         });
         let has_changed = !ranges.keys().eq(self.ranges.keys());
         self.ranges = ranges;

@@ -18,6 +18,8 @@ use crate::wire::ReadMode;
 pub(crate) enum Consistency {
     /// Each key as it was at some instant during the reading.
     Latest,
+    /// The newest versions that are stored, which may lack those of commits that have not been applied yet.
+    Committed,
     /// All keys as they were at one instant during the reading.
     Snapshot,
     At(Timestamp),
@@ -73,6 +75,9 @@ impl Reading {
         let step = match consistency {
             Consistency::Latest => {
                 Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Latest, routing, None, max_bytes))
+            }
+            Consistency::Committed => {
+                Step::Paging(Paging::new(cx.io.timestamp(), ReadMode::Committed, routing, None, max_bytes))
             }
             Consistency::At(at) => Step::Paging(Paging::new(at, ReadMode::Past, routing, None, max_bytes)),
             Consistency::Snapshot if scans.iter().all(Scan::is_done) || cx.io.planted(Bug::TrustOneRound) => {

@@ -5,8 +5,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::replicas::Replicas;
+use crate::io::Io;
 use crate::types::api::BACKLOG_REMEMBERED;
-use crate::types::{Instant, LeaseId, Value};
+use crate::types::keys::prefix_range;
+use crate::types::reserved::LEASES;
+use crate::types::{Instant, KeyRange, LeaseId, Value};
+use crate::wire::Reply;
 
 /// Beyond so many, the older half is forgotten early.
 const MAX_REPORTS: usize = 1 << 18;
@@ -17,6 +22,8 @@ pub(crate) struct BacklogReports {
     /// By the lease and the client's rights, so that a client which may not renew it displaces no report of one that may.
     heard_at: BTreeMap<(LeaseId, Value), Instant>,
     swept_at: Instant,
+    /// Since when this run has had each of its seats among the rows of leases.
+    seated_at: BTreeMap<KeyRange, Instant>,
 }
 
 impl BacklogReports {
@@ -31,14 +38,22 @@ impl BacklogReports {
         }
     }
 
-    pub(super) fn of(&self, now: Instant, leases: &[LeaseId]) -> Vec<(LeaseId, Value, Duration)> {
-        let reports = leases.iter().flat_map(|&lease| {
+    /// Reports of [`LeaseId::NONE`] concern all leases.
+    pub(super) fn of(&self, now: Instant, seat: &KeyRange, leases: &[LeaseId]) -> Reply {
+        let reports = leases.iter().chain([&LeaseId::NONE]).flat_map(|&lease| {
             self.heard_at.range((lease, Value::new())..).take_while(move |((id, _), _)| *id == lease)
         });
-        reports.map(|((lease, rights), &at)| (*lease, rights.clone(), now - at)).collect()
+        Reply::Backlog {
+            reports: reports.map(|((lease, rights), &at)| (*lease, rights.clone(), now - at)).collect(),
+            remembers: self.seated_at.get(seat).map_or(Duration::ZERO, |&at| now - at),
+        }
     }
 
-    pub fn forget_old(&mut self, now: Instant) {
+    pub fn tick(&mut self, io: &Io, replicas: &Replicas) {
+        let (now, rows) = (io.now, prefix_range(LEASES));
+        let seats = replicas.overlapping(&rows).filter(|it| it.view.arc_of(io.me.peer.id).is_some());
+        self.seated_at =
+            seats.map(|it| (it.range.clone(), *self.seated_at.get(&it.range).unwrap_or(&now))).collect();
         if now - self.swept_at >= SWEPT_EVERY {
             self.swept_at = now;
             self.heard_at.retain(|_, at| now - *at < BACKLOG_REMEMBERED);

@@ -1,31 +1,36 @@
-//! Finds out when a recovery last gave up writes in a range. Every view of an era says that, so no member need be asked.
+//! Goes through the views of a range, for upkeep that needs no answer from their members.
+//!
+//! Every view of an era says when a recovery last gave up writes in it, for instance.
 
 use std::task::{Poll, ready};
 
 use crate::io::RequestId;
-use crate::quorum::{Context, Ended};
+use crate::quorum::{Call, Context, Ended};
 use crate::types::{Answer, Direction, Instant, KeyRange, Refusal, Timestamp};
-use crate::wire::View;
+use crate::wire::{Request, View};
 
 const VIEWS_AT_ONCE: usize = 64;
+
+/// What to do with each view.
+#[derive(Debug)]
+pub(crate) enum Visit {
+    FindLatest(fn(&View) -> Timestamp),
+    AddEpoch,
+    Tell(Box<Request>),
+}
 
 #[derive(Debug)]
 pub(crate) struct GivenUpQuery {
     request: RequestId,
     unseen: KeyRange,
-    time_in: fn(&View) -> Timestamp,
-    latest: Timestamp,
+    visit: Visit,
+    found: Timestamp,
     deadline: Instant,
 }
 
 impl GivenUpQuery {
-    pub fn new(
-        request: RequestId,
-        range: KeyRange,
-        time_in: fn(&View) -> Timestamp,
-        deadline: Instant,
-    ) -> Self {
-        Self { request, unseen: range, time_in, latest: Timestamp::ZERO, deadline }
+    pub fn new(request: RequestId, range: KeyRange, visit: Visit, deadline: Instant) -> Self {
+        Self { request, unseen: range, visit, found: Timestamp::ZERO, deadline }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Ended> {
@@ -33,15 +38,18 @@ impl GivenUpQuery {
             let tiles =
                 cx.peers.views.tile_ahead(&mut cx.io, &self.unseen, Direction::Ascending, VIEWS_AT_ONCE);
             for tile in ready!(tiles) {
-                self.latest = self.latest.max((self.time_in)(&tile.view));
+                match &self.visit {
+                    Visit::FindLatest(time_in) => self.found = self.found.max(time_in(&tile.view)),
+                    Visit::AddEpoch => self.found.0 = self.found.0.wrapping_add(tile.view.epoch.0),
+                    Visit::Tell(request) => {
+                        Call::broadcast(&mut cx.io, &tile.view, &tile.range.start, (**request).clone())
+                    }
+                }
                 self.unseen = self.unseen.around(&tile.range, Direction::Ascending).1;
             }
         }
-        let result = if self.unseen.is_empty() {
-            Ok(Answer::empty_at(self.latest))
-        } else {
-            Err(Refusal::Unavailable)
-        };
+        let result =
+            if self.unseen.is_empty() { Ok(Answer::empty_at(self.found)) } else { Err(Refusal::Unavailable) };
         Poll::Ready(Ended { request: self.request, result, trace: None })
     }
 }

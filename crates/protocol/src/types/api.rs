@@ -71,6 +71,17 @@ impl Transaction {
         Some((&read.range, Timestamp(read.limit? as u64)))
     }
 
+    /// Reads the newest versions that a majority has stored, without waiting for any writer. So it may miss an acknowledged write, and
+    /// a later one may show less.
+    pub fn read_committed(reads: impl IntoIterator<Item = Read>) -> Self {
+        let then = reads.into_iter().map(|read| Operation::Read(Read { at: Some(Read::COMMITTED), ..read }));
+        Self { then: then.collect(), ..Self::default() }
+    }
+
+    pub(crate) fn is_read_committed(&self) -> bool {
+        matches!(self.then.first(), Some(Operation::Read(read)) if read.at == Some(Read::COMMITTED))
+    }
+
     /// If so, it needs one replica and no majority.
     pub fn is_stale_read(&self) -> bool {
         self.stale_read().is_some()
@@ -145,6 +156,7 @@ impl Answer {
 pub enum Upkeep {
     Run(Transaction),
     /// Tells a majority of the replicas of these leases' rows that renewals are waiting. They keep the client's `rights` unread.
+    /// [`LeaseId::NONE`] stands for all leases, here and in the answer to a question.
     ReportBacklog {
         leases: Vec<LeaseId>,
         rights: Value,
@@ -156,6 +168,14 @@ pub enum Upkeep {
     AskGivenUp(KeyRange),
     /// The same, but only where the majority was lost, and not merely some orphans were dropped.
     AskLost(KeyRange),
+    /// The answer's timestamp is the sum of the epochs of this range's views, as far as the node has heard of them.
+    AskEpochs(KeyRange),
+    /// Asks the replicas to let only this node's deletion of the lease write these `rows` of its list of keys, for the next few
+    /// seconds. That replaces the lease's last shield. Nobody confirms it.
+    Shield {
+        lease: LeaseId,
+        rows: Option<KeyRange>,
+    },
 }
 
 /// Holds if `field relation operand` is true of every key in the range. If the range has no key,
@@ -257,6 +277,8 @@ impl Read {
     pub const POSSIBLY_STALE: Timestamp = Timestamp(u64::MAX - 1);
     /// As `at`, this marks a [`Transaction::room_check`], whose `limit` is its timestamp.
     const ROOM_CHECK: Timestamp = Timestamp(u64::MAX - 2);
+    /// As `at`, this marks the reads of [`Transaction::read_committed`].
+    const COMMITTED: Timestamp = Timestamp(u64::MAX - 3);
 
     pub fn is_of_present(&self) -> bool {
         matches!(self.at, None | Some(Self::PRESENT_UNLESS_COMPACTED))

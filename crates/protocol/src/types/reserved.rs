@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{End, Key, KeyRange, prefix_range};
+use super::time::Timestamp;
 
 const ESCAPED_ZERO: &[u8] = b"\0\x01";
 
@@ -26,10 +27,25 @@ pub const RELEASED: &[u8] = b"\0\0released";
 /// How far the search for leased keys has got that follows a recovery.
 pub const REATTACHED: &[u8] = b"\0\0reattached";
 pub const ATTACHMENTS: &[u8] = b"\0\0attached/";
-pub(crate) const RECEIPTS: &[u8] = b"\0\0receipt/";
+pub const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";
 pub(crate) const RESIDUES: &[u8] = b"\0\0residue/";
 pub(crate) const TICKETS: &[u8] = b"\0\0ticket/";
+
+/// The row [`REATTACHED`] begins with this.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Search {
+    /// That of the recovery for which the search has begun.
+    pub given_up_at: Timestamp,
+    /// Absent once it is done.
+    pub next_key: Option<Key>,
+}
+
+impl Search {
+    pub fn has_passed(&self, given_up_at: Timestamp) -> bool {
+        self.given_up_at >= given_up_at && self.next_key.is_none()
+    }
+}
 
 /// The key under which the ring stores a client's key.
 pub fn escape(key: &[u8]) -> Key {

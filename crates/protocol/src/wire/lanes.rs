@@ -55,6 +55,6 @@ fn shows_liveness(message: &Message) -> bool {
             | Message::ProbeReply(_)
             | Message::Heartbeats(_)
             | Message::Alerts(_)
-            | Message::Request { request: Request::ReportBacklog { .. }, .. }
+            | Message::Request { request: Request::ReportBacklog { .. } | Request::Shield { .. }, .. }
     )
 }

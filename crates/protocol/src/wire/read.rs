@@ -30,11 +30,19 @@ impl Query {
 pub(crate) enum ReadMode {
     /// The newest versions, whatever their timestamps.
     Latest,
+    /// The same, without waiting for the writers that hold locks.
+    Committed,
     /// The versions as of the query's timestamp.
     Past,
     /// Like `Past`, but only if nothing has been written since the read began, except by transactions that `but_for`
     /// stamps. The first round of a snapshot names nobody, and the round at a cut names who gave the cut.
     Quiet { but_for: Stamper },
+}
+
+impl ReadMode {
+    pub fn wants_newest(&self) -> bool {
+        matches!(self, Self::Latest | Self::Committed)
+    }
 }
 
 /// The part of one range read that lies in one segment.

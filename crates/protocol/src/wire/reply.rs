@@ -136,7 +136,11 @@ pub(crate) enum Reply {
     /// Answers `Room`, unless `NoRoom` does.
     HasRoom,
     /// Answers `AskBacklog` with the rights and the age of each report, and `ReportBacklog` with none.
-    Backlog(Vec<(LeaseId, Value, Duration)>),
+    Backlog {
+        reports: Vec<(LeaseId, Value, Duration)>,
+        /// For how long this run has had the seat. It may have missed or forgotten older reports.
+        remembers: Duration,
+    },
     Permit {
         is_granted: bool,
     },

@@ -152,6 +152,8 @@ pub(crate) enum Request {
     ReportBacklog { leases: Arc<[LeaseId]>, rights: Value },
     /// Asks what has been reported of these leases.
     AskBacklog(Arc<[LeaseId]>),
+    /// The sender is deleting these `rows` of a closed lease's list of keys, and other writers should wait. It gets no answer.
+    Shield { lease: LeaseId, rows: Option<Box<KeyRange>> },
 }
 
 impl Request {

@@ -1,5 +1,6 @@
 //! Between the checker's calls on leases and the code that serves them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -28,6 +29,7 @@ impl World {
         if let (Request::Compact { revision }, Some(ring_time)) = (&request, &mut self.ring_time) {
             ring_time.note_compaction(*revision);
         }
+        self.uses_leases.store(true, Relaxed);
         let (sender, reply) = oneshot::channel();
         let has_lost_writes = self.has_lossy_era();
         let failure = move |error| match error {

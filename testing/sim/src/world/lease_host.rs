@@ -124,6 +124,10 @@ pub(super) struct LeaseRuntime {
     is_woken: Arc<Flag>,
     /// Most runs have no calls on leases, and need no future that reports a backlog.
     has_had_calls: bool,
+    /// Nor does a recovery need to search for their keys. This is set at the first call on any node.
+    is_used: Arc<AtomicBool>,
+    /// The ranges to watch over from then on, if they have changed.
+    next_ranges: Option<Vec<KeyRange>>,
 }
 
 struct Flag(AtomicBool);
@@ -135,7 +139,7 @@ impl Wake for Flag {
 }
 
 impl LeaseRuntime {
-    pub fn new(seed: u64, settings: Settings, bug: Option<Bug>) -> Self {
+    pub fn new(seed: u64, settings: Settings, bug: Option<Bug>, is_used: Arc<AtomicBool>) -> Self {
         let state = State {
             now: Instant::default(),
             dice: Dice::new(seed),
@@ -156,6 +160,8 @@ impl LeaseRuntime {
             expiries: BTreeMap::new(),
             is_woken: Arc::new(Flag(false.into())),
             has_had_calls: false,
+            is_used,
+            next_ranges: None,
         }
     }
 
@@ -210,9 +216,13 @@ impl LeaseRuntime {
                     let sender = self.host.state().unanswered.remove(&request);
                     _ = sender.expect("a request is answered once").send(result);
                 }
-                Output::Renewals(ranges) => self.watch_over(ranges),
+                Output::Renewals(ranges) => self.next_ranges = Some(ranges),
                 _ => unreachable!("no other output was taken"),
             }
+            self.is_woken.0.store(true, Relaxed);
+        }
+        if let Some(ranges) = self.next_ranges.take_if(|_| self.is_used.load(Relaxed)) {
+            self.watch_over(ranges);
             self.is_woken.0.store(true, Relaxed);
         }
     }

@@ -213,7 +213,12 @@ impl World {
             token = token.map(|token| BootToken { position: 0, ..token });
         }
         let seed = self.dice.seed();
-        let leases = LeaseRuntime::new(seed, self.lease_settings, self.spec.tuning.planted_bug);
+        let leases = LeaseRuntime::new(
+            seed,
+            self.lease_settings,
+            self.spec.tuning.planted_bug,
+            self.uses_leases.clone(),
+        );
         let mut node = Node::start(self.config(id), store, token, seed, clock.read(Duration::ZERO), wall);
         node.note_birth(self.machines[id.0].birth);
         if forces_clock {

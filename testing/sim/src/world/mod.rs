@@ -160,6 +160,7 @@ pub struct World {
     pub refuses_when_cut_off: bool,
     /// For the nodes that start from now on.
     pub lease_settings: torc_leases::Settings,
+    uses_leases: std::sync::Arc<std::sync::atomic::AtomicBool>,
     now: Duration,
     dice: Dice,
     schedule: Schedule<WorldEvent>,
@@ -206,6 +207,7 @@ impl World {
             processor: None,
             refuses_when_cut_off: false,
             lease_settings: Default::default(),
+            uses_leases: Default::default(),
             now: Duration::ZERO,
             dice,
             schedule: Schedule::default(),

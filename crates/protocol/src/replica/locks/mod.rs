@@ -2,6 +2,7 @@
 
 pub(super) mod fences;
 pub(super) mod intents;
+pub(super) mod shields;
 pub(super) mod table;
 pub(super) mod validations;
 pub(super) mod waiters;

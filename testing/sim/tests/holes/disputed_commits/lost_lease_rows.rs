@@ -33,6 +33,10 @@ impl Dispute {
 fn recovered(seconds: u64, meanwhile: impl Fn(&mut Dispute)) -> Dispute {
     let mut dispute = Dispute::any();
     dispute.demand(Request::Grant { lease: OLD, seconds });
+    after_a_loss(dispute, meanwhile)
+}
+
+fn after_a_loss(mut dispute: Dispute, meanwhile: impl Fn(&mut Dispute)) -> Dispute {
     dispute.ring.run_for(3 * SECOND);
     let is_cut = crosses(&dispute.survivors);
     lose(&mut dispute.ring, move |it| is_always_lost(it) || is_cut(it));
@@ -87,4 +91,90 @@ fn a_named_request_whose_receipt_was_given_up_does_not_run_again() {
     dispute.demand(Request::Grant { lease: 3, seconds: 600 });
     dispute.demand(named(3, "z3"));
     assert_eq!(["z1", "z2", "z3"].map(|key| dispute.version_of(key)), [Some(1); 3]);
+}
+
+/// The search takes several seconds to get from the first of these keys to the last.
+fn grant_with_distant_keys(dispute: &mut Dispute, keys: &[&str]) {
+    dispute.ring.lease_settings.rows_per_page = 1;
+    dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
+    (100..400).for_each(|number| dispute.attach(&format!("z{number}"), 0));
+    keys.iter().for_each(|key| dispute.attach(key, LOST));
+}
+
+#[test]
+fn a_lease_is_not_taken_for_missing_before_it_is_granted_again() {
+    let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["zz"]));
+    // The simulator would fail a grant that is refused because the lease exists.
+    let grant = Request::Grant { lease: LOST, seconds: 1 };
+    let reply = dispute.ring.lease_call(dispute.coordinator, grant, 3 * SECOND);
+    assert_eq!(reply, Reply::Refused, "its id is given away");
+    let replies = Vec::from_iter((0..90).map(|_| {
+        dispute.ring.run_for(SECOND);
+        dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: LOST })
+    }));
+    assert!(matches!(replies[..], [Reply::Refused, .., Reply::Done { .. }]), "{replies:?}");
+    assert!(!replies.contains(&Reply::NoLease));
+    assert_eq!(dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: 3 }), Reply::NoLease);
+}
+
+#[test]
+fn a_lease_that_is_revoked_during_the_search_stays_gone() {
+    let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["z0", "zz"]));
+    while !matches!(dispute.ask(Request::Revoke { lease: LOST }), Reply::Done { .. }) {
+        assert_eq!(dispute.version_of("z0"), Some(1));
+    }
+    assert_eq!(dispute.version_of("zz"), None, "the key has outlived a revoke");
+}
+
+#[test]
+fn the_only_lease_of_a_ring_is_granted_again() {
+    let mut dispute = after_a_loss(Dispute::any(), |it| {
+        it.demand(Request::Grant { lease: LOST, seconds: 600 });
+        it.attach("z", LOST);
+    });
+    dispute.ring.run_for(PROMISE);
+    dispute.demand(Request::Renew { lease: LOST });
+}
+
+/// Here it is the range of `z` that loses its last writes. A leased put into it is dropped, which leaves a gap in the leases' range.
+fn recovered_with_a_gap(meanwhile: impl Fn(&mut Dispute)) -> Dispute {
+    let scene = |seed| {
+        let mut dispute = Dispute::cast(seed, None)?;
+        dispute.demand(Request::Grant { lease: OLD, seconds: 600 });
+        dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
+        dispute.attach("z", LOST);
+        dispute.ring.run_for(3 * SECOND);
+        let is_cut = crosses(&[dispute.lost[0], dispute.healthy[0]]);
+        let is_lost = move |it: &Envelope| is_always_lost(it) || is_cut(it);
+        lose(&mut dispute.ring, is_lost.clone());
+        meanwhile(&mut dispute);
+        let Dispute { ring, healthy, coordinator, .. } = &mut dispute;
+        ring.run_for(PROMISE);
+        lose(ring, move |it| is_lost(it) || finishes_commits(it) || it.carries(RequestKind::AcceptVotes));
+        let put = Request::Put { key: "z1".into(), value: String::new(), lease: OLD };
+        drop(ring.submit_lease_call(*coordinator, put, PROMISE));
+        ring.run_for(2 * SECOND);
+        healthy[1..].iter().for_each(|&node| ring.destroy(node));
+        lose(ring, is_always_lost);
+        dispute.recover();
+        let seats = dispute.ring.report(dispute.survivors[0]).expect("it runs").seats;
+        (seats[0].given_up_at > Timestamp::ZERO).then_some(dispute)
+    };
+    scenes(1, scene).next().expect("there is one")
+}
+
+#[test]
+fn a_revoked_lease_is_not_granted_again_for_a_key_whose_deletion_was_given_up() {
+    let mut dispute = recovered_with_a_gap(|it| it.demand(Request::Revoke { lease: LOST }));
+    dispute.ring.run_for(PROMISE);
+    assert_eq!(dispute.ask(Request::Inspect { lease: LOST }), Reply::NoLease);
+    assert_eq!(dispute.version_of("z"), None);
+}
+
+/// An open bug: a view says only that some write was dropped, which might have been any receipt.
+#[test]
+#[should_panic(expected = "a named request is refused")]
+fn a_dropped_put_leaves_a_lease_its_named_requests() {
+    let reply = recovered_with_a_gap(|_| {}).ask(named(LOST, "z2"));
+    assert!(matches!(reply, Reply::Ran { .. }), "a named request is refused");
 }

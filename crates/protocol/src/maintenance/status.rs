@@ -1,4 +1,4 @@
-//! What maintenance contributes to a node's report. No decision depends on it.
+//! What maintenance tells the rest of the node about its groups, mostly for the report.
 
 use std::time::Duration;
 
@@ -7,11 +7,21 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::transfer::Handoff;
-use crate::types::{CopyReport, Peer, WitnessVerdict};
+use crate::types::{CopyReport, Peer, Timestamp, WitnessVerdict};
 
 impl Maintenance {
     pub fn healthy_members(&self, cx: &Context, replica: &Replica) -> usize {
         self.reconcilers.get(&replica.range.start).map_or(0, |reconciler| reconciler.healthy(cx).len())
+    }
+
+    /// Whether this member and enough others vote, and those have been heard at `since` or later by the ring's time.
+    pub fn has_majority(&self, cx: &Context, replica: &Replica, since: Timestamp) -> bool {
+        let Some(reconciler) = self.reconcilers.get(&replica.range.start) else { return false };
+        let mut voters = replica.view.members.iter().filter(|member| {
+            member.peer.id == cx.io.me.peer.id
+                || reconciler.is_voting(cx, member.peer.id) && cx.peers.detector.clock_of(member) >= since
+        });
+        replica.is_serving(cx.io.me) && voters.nth(replica.view.majority() - 1).is_some()
     }
 
     /// The time since each member's last heartbeat, in the order of the arcs.

@@ -363,7 +363,7 @@ impl Node {
     fn install(&mut self, Share { summary, assignments, given_up, .. }: Share) {
         let io = &mut self.cx.io;
         io.disk.begin_batch();
-        io.jump_with_history(summary.began_at);
+        io.hear_clock(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
         self.server.begin_era(io, &own);
         if !summary.has_signer(self.identity.id) {

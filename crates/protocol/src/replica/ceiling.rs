@@ -37,7 +37,7 @@ impl LoggedCeiling {
 
     pub(super) fn log(io: &mut Io, reached: Timestamp, ceiling: Timestamp) -> SyncTicket {
         let logged = Self { ceiling, reached };
-        io.disk.write(vec![Change::put(Table::Meta, KEY, &logged)])
+        log_time(io, reached, Change::put(Table::Meta, KEY, &logged))
     }
 }
 
@@ -45,12 +45,18 @@ impl LoggedCeiling {
 /// could serve from zero, and lose its history when it heard the true time.
 pub(super) fn log_first_time(io: &mut Io) {
     let now = io.timestamp();
-    io.disk.write(vec![Change::put(Table::Meta, FIRST_TIME_KEY, &now)]);
+    log_time(io, now, Change::put(Table::Meta, FIRST_TIME_KEY, &now));
+}
+
+fn log_time(io: &mut Io, reached: Timestamp, record: Change) -> SyncTicket {
+    let changes = io.change_of_served_ts(reached).into_iter().chain([record]).collect();
+    io.disk.write(changes)
 }
 
 pub(super) fn resume_from_first_time(io: &mut Io) {
     let first_time = io.disk.load(Table::Meta, FIRST_TIME_KEY).unwrap_or_default();
     io.clock.hear(io.now, first_time);
+    io.resume_history(LoggedCeiling::load(io).reached.max(first_time));
 }
 
 pub(super) fn deletion_of_times() -> Vec<Change> {

@@ -1,5 +1,7 @@
 //! How a serving replica's watermarks rise, from what the members of its group tell each other.
 
+use std::time::Duration;
+
 use super::server::Server;
 use super::state::Replica;
 use crate::io::Io;
@@ -10,6 +12,29 @@ use crate::wire::{Heartbeat, Merging, TxnId, Watermarks};
 
 /// An idle manager takes a commit for nine seconds, which with a tick is within the ten that are promised.
 const IDLE_LATENESS: f64 = 1.8;
+
+/// Connected watchers ask every few seconds, and then have a whole outage to read through.
+const LONGEST_GRACE: Duration = Duration::from_secs(30);
+
+/// The watchers of a segment stand still while it has no majority, although the rest of the ring goes on. So a replica
+/// that returns or is new serves for a while before it lets much history go at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Grace {
+    /// When its group was last seen to have a majority.
+    served_at: Timestamp,
+    left: Duration,
+}
+
+impl Grace {
+    fn left_at(self, io: &Io, now: Timestamp) -> Duration {
+        let gap = Duration::from_micros(now.0.saturating_sub(self.served_at.0));
+        if io.is_outage(gap) {
+            (self.left + gap).min(LONGEST_GRACE).min(io.tuning.history)
+        } else {
+            self.left.saturating_sub(gap)
+        }
+    }
+}
 
 /// What a node has lately heard from the members of one segment, itself included.
 pub(crate) struct GroupStatus<'a> {
@@ -52,6 +77,14 @@ impl Server {
         }
     }
 
+    /// The segment's group has a majority.
+    pub fn note_service(&mut self, io: &mut Io, key: &Key) {
+        let Some(replica) = self.replicas.get_mut(key) else { return };
+        let now = io.clock.present(io.now);
+        replica.grace = Grace { served_at: now, left: replica.grace.left_at(io, now) };
+        io.note_service();
+    }
+
     /// Once a tick, for each segment that this node serves.
     pub fn advance_watermarks(&mut self, io: &mut Io, key: &Key, group: GroupStatus) {
         // The group has to resolve a disputed commit's time before this replica can let go of its part.
@@ -75,7 +108,10 @@ impl Server {
         if replica.last_activity_ts > watermarks.txn_gc_ts {
             self.manager.raise_floor(io, whole_buckets(now - io.tuning.max_lateness));
         }
-        let history_gc_ts = if group.keeps_history { watermarks.history_gc_ts } else { io.oldest_kept() };
+        let oldest_kept = io.oldest_kept();
+        let is_far_behind = watermarks.history_gc_ts + io.tuning.history / 2 < oldest_kept;
+        let keeps_history = group.keeps_history || is_far_behind && !replica.grace.left_at(io, now).is_zero();
+        let history_gc_ts = if keeps_history { watermarks.history_gc_ts } else { oldest_kept };
         let txn_gc_ts = raise_gc_timestamps(io, replica, history_gc_ts, group.everyone);
         self.raise_txn_gc_ts(io, key, txn_gc_ts);
     }

@@ -70,8 +70,10 @@ impl Mending {
             let sources = HoleSources::new(call.view(), statuses_in(call), needed, is_patient);
             let replicas = &mut destination.server.replicas;
             let replica = replicas.get(destination.key).ok_or(Failed)?;
+            // The damage may be why nothing is served, so here the history expires in an outage too.
+            let now = cx.io.timestamp();
             let (supply, oldest) =
-                (sources.supply(replica), cx.io.oldest_kept().max(replica.oldest_readable()));
+                (sources.supply(replica), cx.io.oldest_kept_at(now).max(replica.oldest_readable()));
             let is_given_up =
                 |hole: &Hole| hole.until <= oldest || supply.is_none() && sources.is_past_mending(hole);
             if replicas.give_up_history(&mut cx.io, destination.key, is_given_up) {

@@ -43,6 +43,8 @@ pub struct Packet {
     pub(crate) clock: Timestamp,
     /// How far bursts of readings have put that ahead of the time.
     pub(crate) borrowed_micros: u16,
+    /// How long before that reading the sender last knows some group to have had a majority.
+    pub(crate) unserved_millis: Option<u64>,
     pub(crate) pulse: Pulse,
     pub(crate) messages: Vec<Message>,
 }

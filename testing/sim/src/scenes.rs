@@ -4,6 +4,10 @@ use std::iter::repeat_with;
 use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
+use torc_protocol::config::Tuning;
+
+use crate::script::{filler, write};
+use crate::{Layout, MachineId, Scenario, Topology};
 
 /// For a story that ends as soon as a planted or open bug shows, which it need not do in every seed.
 pub const UNTIL_IT_SHOWS: RangeInclusive<u64> = 1..=2000;
@@ -44,4 +48,25 @@ pub fn assert_never_fails(story: impl Fn(u64) -> Result<(), String>) {
 
 fn failure(seed: u64, story: impl Fn(u64) -> Result<(), String>) -> Option<String> {
     story(seed).err().map(|complaint| format!("seed {seed}: {complaint}"))
+}
+
+/// A ring in which the groups of the keys `a` and `z` share no node. Gives those, and a node that is in neither. The
+/// segments must be as small as those of `small_and_forgetful`.
+pub fn groups_apart(seed: u64, tuning: Tuning) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
+    let mut ring = Scenario::calm(seed, Layout::even(12, 3), tuning);
+    write(&mut ring, MachineId(0), filler);
+    let groups_of = |topology: Topology| ["a", "z"].map(|key| topology.group_of(key).machines());
+    let mut groups = groups_of(ring.settle());
+    // Balance may well give one node a seat in both. It is replaced, once others have taken its seats.
+    for _ in 0..12 {
+        let Some(&shared) = groups[0].iter().find(|node| groups[1].contains(node)) else { break };
+        ring.leave(shared);
+        ring.settle();
+        let site = ring.site(shared);
+        ring.add_machine_at(site);
+        groups = groups_of(ring.settle());
+    }
+    assert!(groups[0].iter().all(|node| !groups[1].contains(node)), "the groups should be apart");
+    let outsider = ring.running().into_iter().find(|node| !groups.concat().contains(node));
+    (ring, groups, outsider.expect("two groups leave a node over"))
 }

@@ -30,6 +30,7 @@ mod loaders;
 mod maintenance;
 mod many_drops;
 mod near_replicas;
+mod outages;
 mod overload;
 mod presplit;
 mod read_memory;

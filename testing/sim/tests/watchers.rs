@@ -109,3 +109,29 @@ fn a_request_for_progress_is_answered_promptly_just_after_a_burst_of_writes() {
         }
     }
 }
+
+/// Each watcher has a range of its own, and the sites are far apart.
+#[test]
+fn many_watchers_of_small_previous_values_do_not_queue_for_slots() {
+    const WATCHERS: usize = 600;
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let (via, key) = (MachineId(0), |number: usize| format!("user/{number:03}"));
+    let ask = |ring: &mut Scenario, number, position| {
+        let range = KeyRange::single(key(number).as_bytes());
+        let topic = Topic { range, with_previous: true, with_ranges: false };
+        ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
+    };
+    for change in ["new", "overwritten"] {
+        ask(&mut ring, 0, FollowFrom::Now);
+        ring.run_for(SECOND);
+        let (_, after) = ring.next_progress().expect("the ring is calm");
+        write(&mut ring, via, |attempt| {
+            Request::of((0..WATCHERS).map(|number| put(&key(number), format!("{change} {number} {attempt}"))))
+        });
+        ring.run_for(SECOND);
+        (0..WATCHERS).for_each(|number| ask(&mut ring, number, FollowFrom::After(after)));
+        ring.run_for(2 * SECOND);
+        assert_eq!(std::iter::from_fn(|| ring.next_progress()).count(), WATCHERS, "{change} keys are late");
+        ring.run_for(PROMISE);
+    }
+}

@@ -14,7 +14,6 @@ use crate::wire::{Reply, TaskId};
 const MAX_TOPICS: usize = 1 << 16;
 /// Each new follower looks at all the feeds of its topic. Followers that find no room come back when some have caught up.
 const MAX_FEEDS_OF_TOPIC: usize = 64;
-const MAX_BEGINNING: usize = 256;
 /// A watch that can go elsewhere is told soon. One that cannot asks again at once.
 const WAIT_WHILE_CUT_OFF: Duration = Duration::from_millis(250);
 /// A follower that is further ahead than this will have asked again before there is anything for it.
@@ -29,18 +28,13 @@ impl Node {
         let deadline = now + timeout;
         let client = |wants_progress| Follower::Client { request, deadline, wants_progress };
         match follow.position {
-            FollowFrom::Now if self.shared_by_feeds.beginning == MAX_BEGINNING => {
-                self.shared_by_feeds.answer(request, Err(FollowError::Overloaded))
-            }
             FollowFrom::Now => {
                 let deadline =
                     if self.cx.flow.is_cut_off { deadline.min(now + WAIT_WHILE_CUT_OFF) } else { deadline };
-                self.shared_by_feeds.beginning += 1;
-                self.tasks.spawn(Task::Present(Box::new(Present::new(
-                    request,
-                    follow.topic.range,
-                    deadline,
-                ))));
+                match Present::begin(now, &mut self.shared_by_feeds, request, follow.topic.range, deadline) {
+                    Ok(present) => _ = self.tasks.spawn(Task::Present(Box::new(present))),
+                    Err(error) => self.shared_by_feeds.answer(request, Err(error)),
+                }
             }
             FollowFrom::After(after) | FollowFrom::PromptlyAfter(after)
                 if !self.cx.io.clock.may_be_behind(now) && is_leap_ahead(after, self.cx.io.timestamp()) =>

@@ -5,6 +5,7 @@
 //! finds the timestamp at which a new follower begins.
 
 mod backlog;
+mod beginnings;
 mod dropped_keys;
 mod feed;
 mod gathering;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use super::beginnings::Lane;
 use super::gathering::{Admission, Asker, Gatherings, union_of};
 use super::pace::{count_if_wide, count_segments};
 use super::shared::SharedByFeeds;
@@ -48,6 +49,9 @@ pub(crate) struct Present {
     askers: Vec<Asker>,
     deadline: Instant,
     stage: Stage,
+    lane: Lane,
+    /// When it takes the segments that have not answered to be stalled.
+    stalls_at: Instant,
     /// The keys whose replicas have yet to be asked in the first round, and those that have yet to answer.
     unasked: Vec<KeyRange>,
     calls: Vec<(KeyRange, Call)>,
@@ -58,8 +62,16 @@ pub(crate) struct Present {
 }
 
 impl Present {
-    pub fn new(request: RequestId, range: KeyRange, deadline: Instant) -> Self {
-        Self {
+    pub fn begin(
+        now: Instant,
+        shared: &mut SharedByFeeds,
+        request: RequestId,
+        range: KeyRange,
+        deadline: Instant,
+    ) -> Result<Self, FollowError> {
+        Ok(Self {
+            lane: shared.beginnings.enter(now, &range)?,
+            stalls_at: now + PATIENCE,
             askers: vec![Asker { request, range }],
             deadline,
             stage: Stage::Arriving,
@@ -67,22 +79,42 @@ impl Present {
             calls: Vec::new(),
             marking: None,
             given_up_at: Timestamp::ZERO,
-        }
+        })
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut SharedByFeeds) -> Poll<()> {
         let result = if cx.io.sleep_until(self.deadline).is_pending() {
-            ready!(self.find(cx, shared))
-                .map(|batch| Arc::new(ChangeBatch { given_up_at: self.given_up_at, ..batch }))
+            let found = self.find(cx, shared);
+            if found.is_pending() && cx.io.sleep_until(self.stalls_at).is_ready() {
+                self.note_stall(cx, shared);
+            }
+            ready!(found).map(|batch| Arc::new(ChangeBatch { given_up_at: self.given_up_at, ..batch }))
         } else if matches!(self.stage, Stage::Gathering { .. }) {
             self.askers = shared.wide_beginnings.leave(&cx.io);
             Err(FollowError::Overloaded)
         } else {
             Err(FollowError::Unavailable)
         };
-        shared.beginning -= 1;
+        shared.beginnings.leave(self.lane);
+        if result.is_ok() {
+            self.askers.iter().for_each(|asker| shared.beginnings.note_answer(&asker.range));
+        }
         self.askers.iter().for_each(|asker| shared.answer(asker.request, result.clone()));
         Poll::Ready(())
+    }
+
+    fn note_stall(&mut self, cx: &Context, shared: &mut SharedByFeeds) {
+        let silent = match (self.stage, &self.marking) {
+            (Stage::Gathering { .. }, _) => return,
+            (Stage::SearchingSince(began), _) if cx.io.now < began + PATIENCE => return,
+            (Stage::Arriving, _) => union_of(&self.askers),
+            (_, Some((marking, ..))) => marking.unanswered().cloned().collect(),
+            (_, None) => {
+                self.calls.iter().map(|(_, call)| &call.view().range).chain(&self.unasked).cloned().collect()
+            }
+        };
+        self.stalls_at = Instant::NEVER;
+        shared.beginnings.note_stall(cx.io.now, &mut self.lane, silent, self.deadline);
     }
 
     fn find(

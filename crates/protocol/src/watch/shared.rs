@@ -1,13 +1,15 @@
 //! What all of a node's feeds have in common: their limits, and the answers that wait for the driver.
 //!
 //! A feed needs a *slot* to read a large batch, or to read the past. There are only as many slots as the node's budget for
-//! readers has room for whole batches. A feed without one may still sweep the present, but only for a few bytes.
+//! readers has room for whole batches. A feed without one may still sweep the present, but only for a few bytes. Nothing
+//! tells how large the values are that those have replaced, so to look it needs a *small slot*, of which there are more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use super::beginnings::Beginnings;
 use super::gathering::Gatherings;
 use super::pace::WideQueue;
 use super::recent::RecentChanges;
@@ -20,6 +22,7 @@ use crate::wire::TaskId;
 
 /// A feed whose segment does not answer must not keep the others waiting.
 const SLOT_LASTS: Duration = Duration::from_secs(1);
+const SMALL_SLOTS_PER_SLOT: usize = 8;
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(30);
 const CHANGES_PER_TURN: usize = 300_000;
 /// After a turn that has handed out so many, the node rests from that. Another client's request takes several turns, and
@@ -36,11 +39,11 @@ pub(crate) struct SharedByFeeds {
     answered_changes: usize,
     /// It is `NEVER` until the next turn ends, since the followers go through their changes before that.
     rests_until: Instant,
-    /// How many new followers are finding out where to begin.
-    pub beginning: usize,
+    pub(super) beginnings: Beginnings,
     /// The feeds that have a slot, and since when.
     slots: BTreeMap<TaskId, Instant>,
-    /// The feeds that wait for one. Only the first keeps asking.
+    small_slots: BTreeMap<TaskId, Instant>,
+    /// The feeds that wait for a slot. Only the first keeps asking.
     queue: VecDeque<TaskId>,
     /// Whether something has changed for the first in the queue.
     has_queue_moved: bool,
@@ -112,19 +115,38 @@ impl SharedByFeeds {
         }
     }
 
+    /// Ready once the running feed has one. The longer it has waited, the more seldom it asks.
+    pub(super) fn poll_small_slot(&mut self, cx: &mut Context, waits_since: Instant) -> Poll<()> {
+        if take_one_of(&mut self.small_slots, SMALL_SLOTS_PER_SLOT, cx) {
+            return Poll::Ready(());
+        }
+        let pause = ((cx.io.now - waits_since) / 2).clamp(ASKS_AGAIN_AFTER, SLOT_LASTS);
+        let next_try = cx.io.now + pause / 2 + cx.io.jitter(pause);
+        cx.io.sleep_until(next_try)
+    }
+
     pub(super) fn return_slot(&mut self, io: &Io) {
+        self.small_slots.remove(&io.running.task);
         self.has_queue_moved |= self.slots.remove(&io.running.task).is_some();
     }
 
-    fn take_slot(&mut self, Context { io, flow, .. }: &Context) -> bool {
-        self.slots.retain(|_, &mut since| io.now - since < SLOT_LASTS);
-        let most = io.tuning.read_memory_bytes / (CHUNKS_PER_BATCH * io.tuning.chunk_bytes);
-        let has_room = self.slots.is_empty() || (self.slots.len() < most && !flow.read_memory.is_crowded(io));
-        if has_room {
-            self.slots.insert(io.running.task, io.now);
-        }
-        has_room
+    fn take_slot(&mut self, cx: &Context) -> bool {
+        take_one_of(&mut self.slots, 1, cx)
     }
+}
+
+fn take_one_of(
+    slots: &mut BTreeMap<TaskId, Instant>,
+    per_batch: usize,
+    Context { io, flow, .. }: &Context,
+) -> bool {
+    slots.retain(|_, &mut since| io.now - since < SLOT_LASTS);
+    let most = per_batch * io.tuning.read_memory_bytes / (CHUNKS_PER_BATCH * io.tuning.chunk_bytes);
+    let has_room = slots.is_empty() || (slots.len() < most && !flow.read_memory.is_crowded(io));
+    if has_room {
+        slots.insert(io.running.task, io.now);
+    }
+    has_room
 }
 
 #[cfg(test)]

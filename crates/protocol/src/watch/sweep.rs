@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::io::Io;
 use crate::quorum::{Call, Context, HasCall, take_in_reply};
 use crate::types::changes::{ChangeBatch, FollowError, KeyChange};
-use crate::types::{Bug, End, Event, Instant, Key, KeyRange, Timestamp};
+use crate::types::{Bug, Direction, End, Event, Instant, Key, KeyRange, Timestamp};
 use crate::wire::{ChangePage, ChangeQuery, Reply, Request, Row, View};
 
 /// How many segments are asked at once.
@@ -32,6 +32,11 @@ const ROW_BYTES: usize = 2 * size_of::<((Timestamp, Key), Row)>();
 /// The most that a feed reads in one sweep if it has no slot.
 pub(super) fn frugal_bytes(io: &Io) -> usize {
     io.tuning.chunk_bytes / 4
+}
+
+/// A sweep that takes this long waits for a segment without a majority.
+pub(super) fn stall_of_sweep(io: &Io) -> Duration {
+    MAX_SWEEP.max(io.tuning.history / 4)
 }
 
 /// What has set the end of a batch.
@@ -61,6 +66,8 @@ struct UnreadRange {
     after: Timestamp,
     /// Whether every replica is to send values, and not only the nearest.
     values_from_all: bool,
+    /// The end of the sweep when they were last asked for.
+    asked_until: Timestamp,
 }
 
 impl HasCall for (UnreadRange, Call) {
@@ -75,9 +82,10 @@ impl HasCall for (UnreadRange, Call) {
 
 #[derive(Debug)]
 pub(super) struct Sweep {
-    began: Instant,
+    pub began: Instant,
+    extended_at: Option<Instant>,
     after: Timestamp,
-    /// It only falls.
+    /// It only falls, unless the sweep is extended.
     until: Timestamp,
     limit: Limit,
     unread: VecDeque<UnreadRange>,
@@ -105,10 +113,14 @@ impl Sweep {
     ) -> Self {
         Self {
             began: now,
+            extended_at: None,
             after,
             until: goal,
             limit: Limit::Goal,
-            unread: ranges.into_iter().map(|range| UnreadRange { range, after, values_from_all }).collect(),
+            unread: ranges
+                .into_iter()
+                .map(|range| UnreadRange { range, after, values_from_all, asked_until: goal })
+                .collect(),
             wave: Vec::new(),
             calls: 0,
             rows: BTreeMap::new(),
@@ -126,7 +138,11 @@ impl Sweep {
 
     /// The keys that a majority has yet to answer for.
     pub fn unanswered(&self) -> impl Iterator<Item = &KeyRange> + Clone {
-        self.wave.iter().map(|(piece, _)| piece).chain(&self.unread).map(|piece| &piece.range)
+        self.open_pieces().map(|piece| &piece.range)
+    }
+
+    fn open_pieces(&self) -> impl Iterator<Item = &UnreadRange> + Clone {
+        self.wave.iter().map(|(piece, _)| piece).chain(&self.unread)
     }
 
     fn bytes_in_wave(&self) -> usize {
@@ -160,11 +176,45 @@ impl Sweep {
             if is_empty || (self.wave.is_empty() && self.unread.is_empty()) {
                 return Poll::Ready(Ok(Some(self.finish())));
             }
-            if !self.wave.is_empty() {
+            let passes_silent = self.extended_at.is_some() && self.wave.len() < self.widest_wave;
+            if !self.wave.is_empty() && (!passes_silent || self.unread.is_empty()) {
                 return Poll::Pending;
             }
             ready!(cx.flow.read_memory.poll_room(&mut cx.io));
             ready!(self.send_wave(cx));
+        }
+    }
+
+    /// While some segments of its `whole` range are silent, it reads on in the others now and then. Those would otherwise
+    /// have collected what comes next by the time that the silent ones are back.
+    pub fn extend_if_stalled(&mut self, cx: &mut Context, whole: &KeyRange) {
+        let due = self.extended_at.unwrap_or(self.began) + stall_of_sweep(&cx.io);
+        if self.limit != Limit::Goal || cx.io.sleep_until(due).is_pending() {
+            return;
+        }
+        // A segment that is merely slow must not keep the changes from ever being handed out.
+        if self.rows.len() + self.dropped.len() > 0
+            && self.open_pieces().all(|piece| piece.after > self.after)
+        {
+            return;
+        }
+        let mut silent = Vec::from_iter(self.unanswered().filter(|range| !range.is_empty()));
+        silent.sort();
+        let (mut answered, mut rest) = (Vec::new(), whole.clone());
+        for range in silent {
+            let (below, above) = rest.around(range, Direction::Ascending);
+            answered.push(below);
+            rest = above;
+        }
+        answered.push(rest);
+        answered.retain(|range| !range.is_empty());
+        if answered.is_empty() {
+            return;
+        }
+        self.extended_at = Some(cx.io.now);
+        let after = std::mem::replace(&mut self.until, cx.io.timestamp());
+        for range in answered {
+            self.unread.push_front(UnreadRange { range, after, values_from_all: true, asked_until: after });
         }
     }
 
@@ -199,14 +249,14 @@ impl Sweep {
         };
         for (piece, view) in pieces {
             let call = self.ask(cx, &piece, &view, max_bytes);
-            self.wave.push((piece, call));
+            self.wave.push((UnreadRange { asked_until: self.until, ..piece }, call));
             self.calls += 1;
         }
         Poll::Ready(())
     }
 
     fn ask(&self, cx: &mut Context, piece: &UnreadRange, view: &Arc<View>, max_bytes: usize) -> Call {
-        let UnreadRange { ref range, after, values_from_all } = *piece;
+        let UnreadRange { ref range, after, values_from_all, .. } = *piece;
         let majority = view.majority();
         let rotation = cx.io.rng.usize(..view.members.len());
         let mut targets = Vec::new();
@@ -239,7 +289,7 @@ impl Sweep {
                 _ => return Err(FollowError::Unavailable),
             }
         }
-        for page in pages.iter().filter(|page| !page.is_full) {
+        for page in pages.iter().filter(|page| !page.is_full && page.until < piece.asked_until) {
             self.end_at(page.until, Limit::Writer);
         }
         let reached = pages.iter().map(|page| page.until).fold(self.until, Timestamp::min);
@@ -248,7 +298,9 @@ impl Sweep {
             pages.truncate(1);
         }
         let is_cut_short = pages.iter().any(|page| page.is_full);
-        if is_cut_short && reached > self.after && cx.io.now - self.began > MAX_SWEEP {
+        // What an extension has read of the other segments may be gone from there by now.
+        let is_overdue = cx.io.now - self.began > MAX_SWEEP && self.extended_at.is_none();
+        if is_cut_short && reached > self.after && is_overdue {
             self.end_at(reached, Limit::Size);
         }
         let mut listed = Vec::new();

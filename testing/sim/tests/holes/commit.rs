@@ -3,7 +3,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
@@ -11,22 +11,7 @@ fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], Ma
     if !is_direct {
         tuning.max_direct_writes = 0;
     }
-    let mut ring = Scenario::calm(1, Layout::even(12, 3), tuning);
-    write(&mut ring, MachineId(0), filler);
-    let groups_of = |topology: Topology| ["a", "z"].map(|key| topology.group_of(key).machines());
-    let mut groups = groups_of(ring.settle());
-    // Balance may well give one node a seat in both. It is replaced, once others have taken its seats.
-    for _ in 0..12 {
-        let Some(&shared) = groups[0].iter().find(|node| groups[1].contains(node)) else { break };
-        ring.leave(shared);
-        ring.settle();
-        let site = ring.site(shared);
-        ring.add_machine_at(site);
-        groups = groups_of(ring.settle());
-    }
-    assert!(groups[0].iter().all(|node| !groups[1].contains(node)), "the groups should be apart");
-    let outsider = ring.running().into_iter().find(|node| !groups.concat().contains(node));
-    (ring, groups, outsider.expect("two groups leave a node over"))
+    torc_sim::scenes::groups_apart(1, tuning)
 }
 
 /// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot

@@ -15,6 +15,13 @@ and at the puts last. It now reads what a put needs before it looks at any revis
 The tests are `a_request_with_two_faults_gets_etcds_error` and `faults_are_named_in_etcds_order`, which sends every pair of eight steps to both. The cost is that a transaction which puts with a lease, `ignore_value` or `ignore_lease`
 reads the present before it is refused for a revision.
 
+**A fault behind a nested compare** could lose to a revision in the future, although etcd names it first. That showed in 6 of 4,200 random transactions. `Planner::plan` refused the revision while the condition was still a guess.
+It now reads the present first, but only if it would otherwise refuse, so sound transactions read as before. The test is `a_fault_behind_a_nested_compare_is_named_in_etcds_order`.
+
+**Four more** were found by a model testing the clients at 363cd6d6. `Resign` with `rev` 0 failed, `Proclaim` ignored the leader's `lease`, a negative `watch_id` was refused, and `Lock` with a missing lease had the code `NotFound` where etcd has `Unknown`.
+All now answer as etcd does (`odd_calls_of_locks_and_elections_end_as_in_etcd`, `a_watch_may_have_a_negative_id`). The id -1 stays refused, since it marks a response for all of a stream's watches.
+The fifth, that the header of a read of the past has that revision, is what the manual has always said of a read's revision, and programs may rely on it.
+
 ## What stays open
 
 The tests of these are expected to fail.
@@ -26,9 +33,8 @@ The one event gives the right state (`a_key_that_a_transaction_writes_twice_has_
 - To store both takes a second version under one timestamp. Merging by timestamp, catching up, comparing replicas and backups all rest on there being one.
 - To commit in two steps would show readers the state between them, and to refuse the transaction would differ from etcd more.
 
-**A fault behind a nested compare** can lose to a revision in the future, although etcd names it first. That showed on real processes, in 6 of 4,200 random transactions.
-The fault is a put in the nested `else` branch, or a nested read at revision -1 after a compaction. `Planner::plan` refuses the revision while the nested condition is still a guess. Both errors are true, and nothing is written
-(`a_fault_behind_a_nested_compare_is_named_in_etcds_order`). Reading the present first whenever a condition is unknown should mend it, but that changes the order of reads for sound transactions too, and has not been tried.
+**A transaction's events come in key order**, where etcd's follow its operations (`the_events_of_a_transaction_come_in_the_order_of_its_operations`). A watch is put together from the versions in several segments, so each version would have to store its place in its transaction.
+That changes every stored row, bulk file and backup, and the rows that exist have no place to give. The events of one revision come in one response and have no key twice, so every order gives the same state. It was not built.
 
 **Keys that tie in a sort** by version, revision or value come in key order. In etcd they do so only in lists of up to twelve. Beyond that their order is whatever Go's unstable sort leaves, which Go does not specify,
 so it belongs to the compiler with which etcd was built and not to etcd 3.4 (`many_keys_that_tie_come_in_etcds_order`).

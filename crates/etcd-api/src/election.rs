@@ -36,13 +36,29 @@ impl<B: Backend> Service<'_, B> {
         timeout: Duration,
     ) -> Reply<pb::ProclaimResponse> {
         let leader = request.leader.ok_or_else(leader_missing)?;
-        let put = pb::PutRequest {
-            key: leader.key.clone(),
-            value: request.value,
-            ignore_lease: true,
-            ..Default::default()
+        // etcd would create the key, and so a candidate that has never campaigned.
+        if leader.rev == 0 {
+            return Err(not_leader());
+        }
+        let put = |lease| {
+            let (key, value) = (leader.key.clone(), request.value.clone());
+            Request::RequestPut(pb::PutRequest {
+                key,
+                value,
+                lease,
+                ignore_lease: lease == 0,
+                ..Default::default()
+            })
         };
-        let response = self.run(&only_if(still_leads(&leader)?, Request::RequestPut(put)), timeout).await?;
+        // A put that keeps its lease does not need the leases' range.
+        let mut keeping = only_if(still_leads(&leader), put(0));
+        keeping.compare.push(compare(&leader.key, CompareTarget::Lease, TargetUnion::Lease(leader.lease)));
+        let began = Instant::now();
+        let mut response = self.run(&keeping, timeout).await?;
+        if !response.succeeded {
+            let moving = only_if(still_leads(&leader), put(leader.lease));
+            response = self.run(&moving, timeout.saturating_sub(began.elapsed())).await?;
+        }
         if response.succeeded {
             Ok(pb::ProclaimResponse { header: response.header })
         } else {
@@ -60,16 +76,13 @@ impl<B: Backend> Service<'_, B> {
 
     pub async fn resign(self, request: pb::ResignRequest, timeout: Duration) -> Reply<pb::ResignResponse> {
         let leader = request.leader.ok_or_else(leader_missing)?;
-        let resignation = only_if(still_leads(&leader)?, delete(leader.key));
+        let resignation = only_if(still_leads(&leader), delete(leader.key));
         Ok(pb::ResignResponse { header: self.run(&resignation, timeout).await?.header })
     }
 }
 
-fn still_leads(leader: &pb::LeaderKey) -> Reply<pb::Compare> {
-    if leader.rev == 0 {
-        return Err(not_leader());
-    }
-    Ok(compare(&leader.key, CompareTarget::Create, TargetUnion::CreateRevision(leader.rev)))
+fn still_leads(leader: &pb::LeaderKey) -> pb::Compare {
+    compare(&leader.key, CompareTarget::Create, TargetUnion::CreateRevision(leader.rev))
 }
 
 fn not_leader() -> Status {

@@ -88,6 +88,16 @@ async fn wait_on_behalf(
             let has_failed = result.is_err();
             sender.send(result).is_err() || has_failed
         }
+        // etcd's services pass this error on without its code.
+        Err(refusal @ Refusal::LeaseNotFound) => {
+            let status = refused(refusal);
+            _ = sender.send(Err(Status::with_metadata(
+                Code::Unknown,
+                status.message(),
+                status.metadata().clone(),
+            )));
+            false
+        }
         // A client that hears of an unknown outcome may call again to keep its place.
         Err(refusal) => sender.send(Err(refused(refusal))).is_err() && refusal == Refusal::OutcomeUnknown,
     };

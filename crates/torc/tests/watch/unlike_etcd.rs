@@ -4,6 +4,7 @@
 use std::fmt::Debug;
 use std::net::SocketAddr;
 
+use etcd_client::{LeaseGrantOptions, LockOptions, ProclaimOptions, ResignOptions};
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
 
@@ -86,7 +87,6 @@ async fn faults_are_named_in_etcds_order() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the ring differs from etcd")]
 async fn a_fault_behind_a_nested_compare_is_named_in_etcds_order() {
     compare(async |client, _| {
         let exists = pb::Compare {
@@ -98,7 +98,11 @@ async fn a_fault_behind_a_nested_compare_is_named_in_etcds_order() {
         let update = pb::PutRequest { key: "absent".into(), ignore_value: true, ..Default::default() };
         let failure = branch([Request::RequestPut(update)]);
         let nested = pb::TxnRequest { compare: vec![exists], failure, ..Default::default() };
-        client.call(TRANSPORTS[0], &txn([read_at(i64::MAX), Request::RequestTxn(nested)])).await.unwrap_err()
+        let untaken =
+            pb::TxnRequest { success: branch([read_at(i64::MAX)]), failure: vec![], ..nested.clone() };
+        let faulty = txn([read_at(i64::MAX), Request::RequestTxn(nested)]);
+        let untaken = client.call(TRANSPORTS[0], &Request::RequestTxn(untaken)).await.err();
+        (client.call(TRANSPORTS[0], &faulty).await.unwrap_err(), untaken)
     })
     .await;
 }
@@ -148,4 +152,38 @@ async fn a_key_that_a_transaction_deletes_and_makes_anew_has_its_previous_value(
     let delete = pb::DeleteRangeRequest { key: "a".into(), range_end: ZERO, ..Default::default() };
     write(&client, txn([Request::RequestDeleteRange(delete), put("a/1", "new")])).await;
     assert_eq!(watcher.events(1).await, ["a/1=new was old"]);
+}
+
+#[tokio::test]
+async fn a_watch_may_have_a_negative_id() {
+    compare(async |client, endpoint| {
+        let mut watcher =
+            Watcher::open(endpoint, pb::WatchCreateRequest { watch_id: -7, ..under("a") }).await;
+        write(client, put("a/1", "")).await;
+        watcher.next().await.watch_id
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn odd_calls_of_locks_and_elections_end_as_in_etcd() {
+    compare(async |client, endpoint| {
+        write(client, put("first", "")).await;
+        let mut client = etcd_client::Client::connect([endpoint.to_string()], None).await.unwrap();
+        let failure = |error| match error {
+            etcd_client::Error::GRpcStatus(status) => (status.code() as i32, status.message().to_owned()),
+            other => panic!("{other}"),
+        };
+        let lock = client.lock("lock", Some(LockOptions::new().with_lease(7))).await.map(drop);
+        for id in [1, 2] {
+            client.lease_grant(600, Some(LeaseGrantOptions::new().with_id(id))).await.unwrap();
+        }
+        let leader = client.campaign("vote", "a", 1).await.unwrap().take_leader().unwrap();
+        let never_led = ResignOptions::new().with_leader(leader.clone().with_rev(0));
+        let resign = client.resign(Some(never_led)).await.map(drop);
+        client.proclaim("b", Some(ProclaimOptions::new().with_leader(leader.with_lease(2)))).await.unwrap();
+        let lease = client.leader("vote").await.unwrap().kv().unwrap().lease();
+        (lock.map_err(failure), resign.map_err(failure), lease)
+    })
+    .await;
 }

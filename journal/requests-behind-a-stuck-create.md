@@ -12,10 +12,15 @@
 
 **The cost.** Such a cancellation may be answered before earlier requests.
 
-## What stays open
+## Later watches
 
-**Later watches of that stream are not created until the outage ends.** etcd's clients match `created` responses to their requests by order, so those cannot overtake. Nor can the stuck watch be answered first: its response
-names the revision from which a client resumes it, and only its range can say which revision lies above every acknowledged write and below every later one. To refuse it would end a watch that should outlast the outage.
+Later watches of that stream were still not created until the outage ended. etcd's clients match `created` responses to their requests by order, so those cannot overtake. Nor can the stuck watch be created first: its response
+names the revision from which a client resumes it, and only its range can say which revision lies above every acknowledged write and below every later one.
 
+So it is now refused, as any request for a lost range is, but only once it has kept a watch waiting for 15 to 20 s whose own range has answered. A watch that is in nobody's way outlasts the outage as before. The test is `a_watch_is_created_behind_one_that_cannot_be`.
+
+## What cannot be mended
+
+Go's client sends a stream's next request for a watch only when the last has been answered, so the node never learns that one waits. To refuse every stuck watch would end those that should outlast the outage, and would open etcd's double barrier.
 Requests for progress wait as well, since a notice would speak for the stuck watch too. Once 64 requests are waiting, the node reads no more of them, not even cancellations.
-A client can give a `start_revision`, use another stream, or send `hasleader: true`. The test `a_watch_is_created_behind_one_that_cannot_be` is expected to fail.
+A client can give a `start_revision`, use another stream, or send `hasleader: true`.

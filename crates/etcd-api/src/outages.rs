@@ -235,15 +235,17 @@ async fn a_watch_is_cancelled_behind_one_that_cannot_be_created() {
     assert_eq!(call.answers_within(30).await, answers);
 }
 
-/// An open bug. The answers must keep their order, and the first needs a revision that only the lost range can give.
+/// The answers must keep their order, and the first needs a revision that only the lost range can give.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a healthy watch waits behind a stuck one")]
 async fn a_watch_is_created_behind_one_that_cannot_be() {
     let mut call = WatchCall::open(&Ring::new(Rights::everything()));
     call.create(LOST_KEY, 0);
+    call.create(LOST_KEY, 0);
+    assert_eq!(call.answers_within(60).await, [], "a watch is refused although it is in nobody's way");
     call.create("healthy", 0);
-    let has_events = call.responses_within(30).await.iter().any(|response| !response.events.is_empty());
-    assert!(has_events, "a healthy watch waits behind a stuck one");
+    let answers = [(-1, true, true), (-1, true, true), (0, true, false)];
+    assert_eq!(call.answers_within(29).await, answers, "a healthy watch waits behind a stuck one");
+    assert!(call.responses_within(1).await.iter().any(|response| !response.events.is_empty()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic, is_leap_ahead};
-use torc_protocol::keys::KeyRange;
+use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
 use super::quiet::skip_lull;
@@ -17,24 +17,24 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 /// Tens of thousands of watches may be asking again and again.
 const PAUSE_IN_A_CROWD: Duration = Duration::from_millis(500);
 
-/// Asks once. After `Unavailable` or `Overloaded`, the caller may ask again at once.
+/// Asks once. After `Unavailable` or `Overloaded`, the caller may ask again at once. `note` is the row with the topic's lulls.
 pub async fn follow(
     backend: &impl Backend,
-    topic: Topic,
+    topic: &Topic,
+    note: Option<&Key>,
     position: FollowFrom,
 ) -> Result<Arc<ChangeBatch>, FollowError> {
-    let range = topic.range.clone();
-    let mut result = backend.follow(Follow { topic, position }, TIMEOUT).await;
+    let mut result = backend.follow(Follow { topic: topic.clone(), position }, TIMEOUT).await;
     if let Err(FollowError::LeapAhead) = result
         && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
     {
-        result = Err(Box::pin(judge_leap(backend, &range, after)).await);
+        result = Err(Box::pin(judge_leap(backend, &topic.range, after)).await);
     }
     if let Err(FollowError::Collected { oldest, given_up_at }) = result
         && let FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) = position
         // Otherwise the key may look unchanged only because the write that the client knows has been lost.
         && after >= given_up_at
-        && let Some(skipped) = match range.only_key() { Some(_) => Box::pin(skip_unchanged(backend, &range, after, oldest)).await, None => Box::pin(skip_lull(backend, &range, after, oldest)).await, }
+        && let Some(skipped) = Box::pin(skip_into_history(backend, topic, note, after, oldest)).await
     {
         result = skipped;
     }
@@ -45,6 +45,19 @@ pub async fn follow(
             Err(error)
         }
         result => result,
+    }
+}
+
+async fn skip_into_history(
+    backend: &impl Backend,
+    topic: &Topic,
+    note: Option<&Key>,
+    after: Timestamp,
+    oldest: Timestamp,
+) -> Option<Result<Arc<ChangeBatch>, FollowError>> {
+    match skip_unchanged(backend, topic, after, oldest).await {
+        None => skip_lull(backend, note?, after, oldest).await,
+        skipped => skipped,
     }
 }
 
@@ -75,7 +88,7 @@ impl Cursor {
     /// Waits for as long as the ring cannot serve, so the only error is `Collected`. The batch may be empty.
     pub async fn next(&mut self, backend: &impl Backend) -> Result<Arc<ChangeBatch>, FollowError> {
         loop {
-            match follow(backend, self.topic.clone(), FollowFrom::After(self.after)).await {
+            match follow(backend, &self.topic, None, FollowFrom::After(self.after)).await {
                 Ok(batch) => {
                     self.after = batch.until;
                     return Ok(batch);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
@@ -10,14 +11,14 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
-use torc_protocol::api::{Detail, Operation, Read, Refusal};
+use torc_protocol::api::{Detail, MAX_ANSWER_BYTES, Operation, Read, Refusal};
 use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, KeyChange, Topic};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
 use super::cursor::follow;
 use super::responses::with_events;
-use super::watcher::Watcher;
+use super::watcher::{NO_WATCH, Watcher};
 use crate::backend::Backend;
 use crate::error::{COMPACTED, no_leader};
 use crate::memory::Charge;
@@ -26,8 +27,7 @@ use crate::pb::watch_request::RequestUnion;
 use crate::service::{Reply, Service};
 use crate::streaming::Streaming;
 
-/// The id of a response that is about no one watch.
-const NO_WATCH: i64 = -1;
+const IN_THE_WAY: &str = "torc: the range is unavailable, and later watches wait behind this one; try again";
 /// What a watch takes without its keys.
 const WATCH_BYTES: usize = 2 << 10;
 /// A larger batch is passed on only if the connection has plenty of room for it.
@@ -47,6 +47,8 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(1);
 const LATER_COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a cancellation waits for the requests before it, which may be stuck on a range without a majority.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a watch that cannot begin holds up one that could, before it has its last try.
+const CREATION_PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 
 pub fn watch<B: Backend>(
@@ -56,6 +58,8 @@ pub fn watch<B: Backend>(
         call,
         has_requests: true,
         preparing: FuturesOrdered::new(),
+        requests_taken: 0,
+        last_ready: Arc::default(),
         cancels: Cancels::default(),
         watches: BTreeMap::new(),
         following: FuturesUnordered::new(),
@@ -77,7 +81,7 @@ enum Prepared {
     /// With a compaction, the watch is cancelled as soon as it has been created. After a refusal, it is not known whether
     /// there is one.
     Create {
-        watcher: Watcher,
+        watcher: Box<Watcher>,
         after: Timestamp,
         compaction: Result<Option<Timestamp>, Refusal>,
     },
@@ -92,7 +96,7 @@ struct Watch {
     watcher: Watcher,
     /// The client has been given every change up to here.
     after: Timestamp,
-    /// The revision of the last change in its range, or the one after which it began.
+    /// The revision of its last event, or the one after which it began.
     quiet_after: Timestamp,
     /// The revision of the last barrier that it has failed to reach in time.
     missed: Timestamp,
@@ -151,6 +155,9 @@ struct Session<B> {
     call: Streaming<B, pb::WatchRequest>,
     has_requests: bool,
     preparing: FuturesOrdered<BoxFuture<'static, Reply<Prepared>>>,
+    requests_taken: u64,
+    /// The number of the latest request for a watch whose range has answered.
+    last_ready: Arc<AtomicU64>,
     cancels: Cancels,
     watches: BTreeMap<i64, Watch>,
     following: FuturesUnordered<Abortable<BoxFuture<'static, Followed>>>,
@@ -209,9 +216,13 @@ impl<B: Backend> Session<B> {
         let backend = self.call.backend.clone();
         let requires_leader = self.call.requires_leader;
         let watched = self.watches.values().next().map(|watch| watch.watcher.topic.clone());
+        self.requests_taken += 1;
+        let (number, last_ready) = (self.requests_taken, self.last_ready.clone());
         self.preparing.push_back(Box::pin(async move {
-            Ok(match request.request_union {
-                Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights()) {
+            let prepared = match request.request_union {
+                Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights())
+                    .map(Box::new)
+                {
                     Ok(watcher) => match watcher.after {
                         Some(after) => {
                             let compaction =
@@ -220,8 +231,11 @@ impl<B: Backend> Session<B> {
                             Prepared::Create { watcher, after, compaction }
                         }
                         None => {
-                            let after = present(&backend, &watcher.topic, requires_leader).await?;
-                            Prepared::Create { watcher, after, compaction: Ok(None) }
+                            let is_in_the_way = || last_ready.load(Relaxed) > number;
+                            match present(&backend, &watcher.topic, requires_leader, is_in_the_way).await? {
+                                Some(after) => Prepared::Create { watcher, after, compaction: Ok(None) },
+                                None => Prepared::Refuse(IN_THE_WAY.to_owned()),
+                            }
                         }
                     },
                     Err(reason) => Prepared::Refuse(reason),
@@ -236,14 +250,18 @@ impl<B: Backend> Session<B> {
                     probed.map_or(Prepared::Nothing, Prepared::Progress)
                 }
                 None => Prepared::Nothing,
-            })
+            };
+            if matches!(prepared, Prepared::Create { compaction: Ok(_), .. }) {
+                last_ready.fetch_max(number, Relaxed);
+            }
+            Ok(prepared)
         }));
     }
 
     fn carry_out(&mut self, prepared: Prepared) {
         match prepared {
             Prepared::Create { watcher, after, compaction } => {
-                match (self.create(watcher, after, compaction.is_err()), compaction) {
+                match (self.create(*watcher, after, compaction.is_err()), compaction) {
                     (Ok(_), Ok(None) | Err(_)) => {}
                     (Ok(id), Ok(Some(revision))) => self.cancel(id, COMPACTED.to_owned(), revision),
                     (Err(reason), _) => self.refuse(reason),
@@ -345,7 +363,7 @@ impl<B: Backend> Session<B> {
             Some(_) => return,
         };
         let backend = self.call.backend.clone();
-        let topic = watch.watcher.topic.clone();
+        let (topic, note) = (watch.watcher.topic.clone(), watch.watcher.note.clone());
         let requires_leader = self.call.requires_leader;
         let (account, awaited_bytes) = (self.call.account.clone(), watch.awaited_bytes);
         let doubtful_start = watch.may_be_compacted.then(|| watch.after.next());
@@ -354,12 +372,12 @@ impl<B: Backend> Session<B> {
                 if let Some(start) = doubtful_start {
                     Box::pin(check_start(&backend, &topic, start)).await?;
                 }
-                follow(&backend, topic.clone(), position).await
+                follow(&backend, &topic, Some(&note), position).await
             }
             .await;
             // A watch of the future gets no batches either, so only a second question tells.
             if requires_leader && matches!(result, Err(FollowError::Unavailable)) {
-                present(&backend, &topic, true).await?;
+                present(&backend, &topic, true, || false).await?;
             }
             Ok(result)
         };
@@ -391,8 +409,9 @@ impl<B: Backend> Session<B> {
     /// If there is none, the watch waits for room and then asks for the batch again. It holds nothing meanwhile.
     fn find_room(&mut self, id: i64, batch: &ChangeBatch, set_aside: Option<Charge>) -> bool {
         let Some(watch) = self.watches.get_mut(&id) else { return false };
-        let bytes =
-            batch.changes.iter().filter(|change| watch.watcher.wants(change)).map(KeyChange::weight).sum();
+        let wanted = batch.changes.iter().filter(|change| watch.watcher.wants(change));
+        // One transaction can weigh a little more, and there would never be plenty of room for that.
+        let bytes = wanted.map(KeyChange::weight).sum::<usize>().min(MAX_ANSWER_BYTES);
         watch.awaited_bytes = None;
         if bytes <= SMALL_BATCH_BYTES {
             return true;
@@ -411,11 +430,13 @@ impl<B: Backend> Session<B> {
         let changes = &batch.changes[..batch.changes.len() - batch.above(until).len()];
         if let Some(last) = changes.last() {
             self.last_event = self.last_event.max(last.entry.modified);
+        }
+        if let Some(last) = changes.iter().rfind(|change| watch.watcher.wants(change)) {
             watch.quiet_after = last.entry.modified;
         } else if let Some(ranges) =
             self.call.backend.quiet_ranges().filter(|_| !watch.watcher.wants_progress)
         {
-            ranges.saw(&watch.watcher.topic.range, watch.quiet_after, until);
+            ranges.saw(&watch.watcher, watch.quiet_after, until);
         }
         watch.after = until;
         watch.may_be_compacted = false;
@@ -483,12 +504,21 @@ impl<B: Backend> Session<B> {
     }
 }
 
-/// The revision after which a watch from now begins.
-async fn present(backend: &impl Backend, topic: &Topic, requires_leader: bool) -> Reply<Timestamp> {
+/// The revision after which a watch from now begins. It gives up only if it has long been in the way of a later watch.
+async fn present(
+    backend: &impl Backend,
+    topic: &Topic,
+    requires_leader: bool,
+    is_in_the_way: impl Fn() -> bool,
+) -> Reply<Option<Timestamp>> {
+    let mut in_the_way_since = None;
     loop {
-        match follow(backend, topic.clone(), FollowFrom::Now).await {
-            Ok(batch) => return Ok(batch.until),
+        let is_last_try = is_in_the_way()
+            && in_the_way_since.get_or_insert_with(Instant::now).elapsed() >= CREATION_PATIENCE;
+        match follow(backend, topic, None, FollowFrom::Now).await {
+            Ok(batch) => return Ok(Some(batch.until)),
             Err(FollowError::Unavailable) if requires_leader => return Err(no_leader()),
+            Err(FollowError::Unavailable) if is_last_try => return Ok(None),
             Err(_) => {}
         }
     }

@@ -2,13 +2,18 @@
 
 use bytes::Bytes;
 use torc_protocol::changes::{KeyChange, Topic};
+use torc_protocol::keys::Key;
 use torc_protocol::time::Timestamp;
 
+use super::quiet::key_of_note;
 use crate::error::permission_denied;
 use crate::pb;
 use crate::pb::watch_create_request::FilterType;
 use crate::rights::Rights;
 use crate::translate::key_range;
+
+/// The id of a response that is about no one watch.
+pub const NO_WATCH: i64 = -1;
 
 #[derive(Clone, Debug)]
 pub struct Watcher {
@@ -19,6 +24,8 @@ pub struct Watcher {
     pub after: Option<Timestamp>,
     pub wants_progress: bool,
     pub takes_fragments: bool,
+    /// The row with the lulls of watches like this one.
+    pub note: Key,
     wants_puts: bool,
     wants_deletions: bool,
 }
@@ -37,19 +44,26 @@ impl Watcher {
                 permission_denied().message()
             ));
         }
-        if request.watch_id < 0 {
-            return Err("torc: a watch's id must not be negative".to_owned());
+        if request.watch_id == NO_WATCH {
+            return Err("torc: a watch's id must not be -1, which stands for all of them".to_owned());
         }
         let after = Timestamp(request.start_revision.max(0).cast_unsigned()).previous();
+        let wants_puts = !request.filters().any(|filter| filter == FilterType::Noput);
+        let wants_deletions = !request.filters().any(|filter| filter == FilterType::Nodelete);
         Ok(Self {
+            note: key_of_note(&range, wants_puts, wants_deletions),
             topic: Topic { range, with_previous: request.prev_kv, with_ranges: false },
             id: (request.watch_id != 0).then_some(request.watch_id),
             after: (request.start_revision != 0).then_some(after),
             wants_progress: request.progress_notify,
             takes_fragments: request.fragment,
-            wants_puts: !request.filters().any(|filter| filter == FilterType::Noput),
-            wants_deletions: !request.filters().any(|filter| filter == FilterType::Nodelete),
+            wants_puts,
+            wants_deletions,
         })
+    }
+
+    pub fn has_filter(&self) -> bool {
+        !self.wants_puts || !self.wants_deletions
     }
 
     pub fn wants(&self, change: &KeyChange) -> bool {

@@ -1,6 +1,5 @@
 //! Expected failures. Only the check for the bug itself has the expected message.
 
-mod history;
 mod requests;
 
 use tonic::Code;
@@ -9,7 +8,7 @@ use crate::support::client::{Client, Reply, Request, Transport, revision_of};
 use crate::support::fleet::eventually;
 
 /// Sends it until it is answered or refused with `code`. A crowded machine causes other refusals.
-async fn settle(client: &Client, request: &Request, code: Code) -> Reply {
+pub async fn settle(client: &Client, request: &Request, code: Code) -> Reply {
     eventually(async || match client.call(Transport::Grpc, request).await {
         Err(failure) if failure.code != code => Err(failure.message),
         reply => Ok(reply),
@@ -18,6 +17,6 @@ async fn settle(client: &Client, request: &Request, code: Code) -> Reply {
 }
 
 /// Gives the revision. The write may have taken effect more than once.
-async fn write(client: &Client, request: Request) -> i64 {
+pub async fn write(client: &Client, request: Request) -> i64 {
     revision_of(&settle(client, &request, Code::InvalidArgument).await.unwrap())
 }

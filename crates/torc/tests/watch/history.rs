@@ -1,4 +1,4 @@
-//! Watches and reads that are told too soon that their revision is compacted.
+//! Watches and reads that go on from revisions which are older than the history window.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,14 +7,14 @@ use tokio::time::sleep;
 use tonic::Code;
 use torc_cluster::Process;
 use torc_etcd_api::pb;
+use torc_etcd_api::pb::watch_create_request::FilterType;
 use torc_protocol::report::Report;
 
+use crate::open_bugs::{settle, write};
 use crate::support::client::{Client, Request, everything, put};
 use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
 use crate::support::{free_ports, torc};
-use crate::watch::watcher::{Watcher, under};
-
-use super::{settle, write};
+use crate::watch::watcher::{Watcher, delete, describe, under};
 
 async fn found(history: Duration) -> Fleet {
     Fleet::found_with(5, &["--history-secs", &history.as_secs().to_string()]).await
@@ -44,9 +44,7 @@ async fn await_contact(node: SocketAddr) {
     .await
 }
 
-/// An open bug: no lull is noted for a single key, and only one that exists can show that it is unchanged.
 #[tokio::test]
-#[should_panic(expected = "the watch of an absent key cannot resume")]
 async fn a_watch_of_an_absent_key_resumes_after_the_history_has_passed() {
     let fleet = found(Duration::from_secs(10)).await;
     let client = Client::new(fleet[0].client);
@@ -62,9 +60,40 @@ async fn a_watch_of_an_absent_key_resumes_after_the_history_has_passed() {
     assert!(!response.cancel_reason.contains("compacted"), "the watch of an absent key cannot resume");
 }
 
-/// An open bug: a range's note holds one lull, so the other watcher's next lull replaces the one that is needed.
+/// Only a watch with the same filter may skip what that has left out.
 #[tokio::test]
-#[should_panic(expected = "the quiet watch cannot resume")]
+async fn a_watch_resumes_although_its_filter_has_left_out_changes() {
+    let fleet = found(Duration::from_secs(20)).await;
+    let client = Client::new(fleet[0].client);
+    let start_revision = write(&client, put("tick/", "")).await;
+    let plain = pb::WatchCreateRequest { start_revision, ..under("jobs") };
+    let filtered = pb::WatchCreateRequest { filters: vec![FilterType::Noput.into()], ..plain.clone() };
+    let _connected = Watcher::open(fleet[1].client, filtered.clone()).await;
+    write(&client, put("jobs/1", "")).await;
+    sleep(Duration::from_secs(5)).await;
+    await_compaction(&client, write(&client, put("tick/", "")).await, &fleet).await;
+
+    write(&client, delete("jobs/1")).await;
+    let response = Watcher::open(fleet[3].client, filtered).await.next().await;
+    assert_eq!(Vec::from_iter(response.events.iter().map(describe)), ["jobs/1 deleted"], "{response:?}");
+    assert!(Watcher::open(fleet[3].client, plain).await.next().await.cancel_reason.contains("compacted"));
+}
+
+/// Those who leave etcd's double barrier watch each other's keys like this.
+#[tokio::test]
+async fn a_watch_of_a_key_begins_at_its_last_put_however_old_that_is() {
+    let fleet = found(Duration::from_secs(10)).await;
+    let client = Client::new(fleet[0].client);
+    let start_revision = write(&client, put("waiter", "1")).await;
+    sleep(Duration::from_secs(5)).await;
+    await_compaction(&client, write(&client, put("tick/", "")).await, &fleet).await;
+
+    let watch = pb::WatchCreateRequest { key: "waiter".into(), start_revision, ..Default::default() };
+    let response = Watcher::open(fleet[3].client, watch).await.next().await;
+    assert_eq!(Vec::from_iter(response.events.iter().map(describe)), ["waiter=1"], "{response:?}");
+}
+
+#[tokio::test]
 async fn a_quiet_watch_resumes_although_another_has_seen_a_later_change() {
     let history = Duration::from_secs(20);
     let fleet = found(history).await;
@@ -81,9 +110,7 @@ async fn a_quiet_watch_resumes_although_another_has_seen_a_later_change() {
     assert!(!response.cancel_reason.contains("compacted"), "the quiet watch cannot resume");
 }
 
-/// An open bug: the gateway's clock counts the outage, and the first node to return takes that for time that has passed.
 #[tokio::test]
-#[should_panic(expected = "the outage has ended the history")]
 async fn the_history_outlasts_an_outage_through_which_a_gateway_runs() {
     let history = Duration::from_secs(20);
     let mut fleet = found(history).await;

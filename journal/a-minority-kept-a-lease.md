@@ -17,3 +17,10 @@ counts too, so a node that is only slow goes on reporting, and one whose links a
 **The tests** are `a_holder_that_reaches_only_a_minority_loses_its_lease` and `a_node_reports_again_once_it_reaches_a_majority`.
 
 **The cost.** Such a lease still ends late, by ten seconds and the time between two renewals.
+
+## It still ended twelve seconds late
+
+The second option above was built after all. A scan whose majority disagrees about a report asks the remaining members, and waits a round trip for them. The report then counts from when a majority last heard it. A silent member
+counts as having heard it, and so does one whose seat or run is younger than the report, so a restart undoes nothing. This takes no guarantee away: a report that only a minority had heard never bound the scans that asked the others.
+
+The test is `a_holder_that_reaches_only_a_minority_loses_its_lease_on_time`. The limit of ten seconds stays for a node that a majority hears, but that hears none. It looks just like a node whose downlink is full.

@@ -21,3 +21,8 @@ later than the outage, and the lease could end eight seconds after it. The node 
 
 **Still open.** What was counted since the last checkpoint is lost if all five stop before the next. `a_lease_ends_on_time_although_all_its_replicas_leave_between_two_checkpoints` is expected to fail. A trial with a
 checkpoint every two seconds mended it, but writes every lease that often, against its holder's renewals. To do so only after a change of seats would put that load on a group just while it is being repaired, so it was not kept. Five that stop at once are an outage, which does not count.
+
+## Checkpoints follow changes of views
+
+That last gap is closed. A node writes a checkpoint for each lease whose row is older than two changes of its range's views, so the first newcomers take over the count while some of the old members are left. Leases that have been renewed in between
+are not written. The test now passes on twelve seeds. The cost is the load that was feared above: one batched write for up to 1,024 leases, during a repair. It was not measured.

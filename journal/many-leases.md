@@ -27,3 +27,6 @@ which is more than those cores can renew, grants were refused and the client los
 
 **Promise 45 now gives a rate.** Merely reading 20,000 renewals takes 20 rounds between sites, so no tuning ends them within a second. The last of them was 4.8 s late on loopback, which is about 4,000 a second.
 The promise says 300, which is what the simulator holds it to between sites: 1,000 leases in three seconds.
+
+**A thousand now end within a second.** What was late in `a_crowd_of_leases_ends_within_a_second` were the ten leases with over eight keys. Their group only closed them, and they then waited for a second and a scan.
+The group now deletes up to eight of those at once, beside the others. Larger crowds still take their time.

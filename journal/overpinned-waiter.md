@@ -13,3 +13,8 @@ The waiter behind it then cancelled its call, but stayed in the queue. That brea
 
 With `max_mod_revision`, the answer can depend on the commit's timestamp. That is chosen after the pins have been written, and to pin too little could give a lock two holders. So the next key is still pinned, and stays until it is unlocked or its lease ends.
 `no_waiter_is_pinned_behind_a_key_that_a_distant_maximum_admits` is expected to fail.
+
+## A maximum that is out of reach
+
+A maximum that lies over a hundred leaps or years beyond the queue's newest revision now counts as admitting the commit. That covers what clients send for "no limit", such as 2^53 - 1, and the test above passes.
+A maximum in the nearer future is as undecided as before: `no_waiter_is_pinned_behind_a_key_that_a_maximum_an_hour_ahead_admits` is expected to fail.

@@ -26,3 +26,8 @@ A call with a deadline of two seconds or less may be refused too.
 **Why it stays open.** A watcher that comes from nodes which have leapt, to a ring that has not, sends the very same request. If that one waited, it would miss every change for a year without a warning, which breaks promise 42.
 A node cannot tell the two apart, and the cancellation is the lesser harm. A longer leap would only move the bound.
 The tests are `a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled`, which passes, and `a_watch_waits_for_a_revision_that_is_a_year_ahead`, which is expected to fail.
+
+## The remaining time near a lease's end
+
+A checkpoint got in the way of an ending only because the closing compared the row's revision. The node now reads the row first, and goes by the new revision if that still stands for the same renewal.
+So a lease gets its checkpoint after a leap however little time it has left, and `the_remaining_time_of_a_lease_near_its_end_is_told_just_after_a_leap` passes. That read was made before too, so it costs nothing. The call still takes up to two seconds.

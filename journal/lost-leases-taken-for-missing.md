@@ -5,7 +5,7 @@
 **How it showed.** After a recovery had lost a lease's row, and before the search had come to its keys:
 
 - A put or a `Lock` with the lease was told that it did not exist, and `LeaseLeases` left it out.
-- Its id could be granted anew.
+- Its id could be granted anew and revoked, and its keys then brought it back.
 - Once the search had found its first key, a revoke succeeded. The next key then brought the lease back.
 
 Two more gaps lay beside these. The search ran only where a node had renewals to watch, so never if the recovery had lost them all. And it mended only the leases that had keys. Any other stayed for ever if it had lost its renewal,
@@ -13,10 +13,10 @@ and a renewal without its lease could end a later one with the same id.
 
 **The cause.** Only the calls that look a lease up waited for the search.
 
-**The fix.** A write that finds no lease in a lossy range also reads the search's progress, and is refused as unavailable until that is done. Lists, grants of a chosen id and the end of a revived lease wait for it. After any recovery the replicas of
+**The fix.** A write that finds no lease in a lossy range also reads the search's progress, and is refused as unavailable until that is done. Lists and the end of a revived lease wait for it. After any recovery the replicas of
 the first renewals watch them even if there are none. The search ends with a pass over the leases' own rows (`crates/leases/src/strays.rs`). It also checks a page of keys with two reads, where it took 64 transactions.
 
-**The tests** are `a_lease_is_not_taken_for_missing_before_it_is_granted_again` and the two after it. Every random run now demands that no row and no leased key is left, also after a lossy recovery.
+**The tests** are `a_lease_is_not_taken_for_missing_before_it_is_granted_again` and the three after it. Every random run now demands that no row and no leased key is left, also after a lossy recovery.
 
 **The cost.** A ring that has had a recovery scans for leases twice a second on five nodes, even if it has none.
 

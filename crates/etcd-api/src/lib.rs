@@ -12,6 +12,7 @@ mod census;
 mod crowds;
 mod deadline;
 mod election;
+mod errands;
 mod error;
 #[cfg(test)]
 mod fuzz;
@@ -40,6 +41,7 @@ mod unserved;
 mod watch;
 
 pub use backend::{Backend, Executed, Identity, Member, Overview};
+pub use errands::has_errands;
 pub use error::{COMPACTED, OUTCOME_UNKNOWN};
 pub use host::{expire_leases, report_backlog};
 pub use memory::{Account, Budget};

@@ -38,9 +38,6 @@ pub fn random_id(host: &impl Host) -> LeaseId {
 impl<H: Host> Call<'_, H> {
     /// Chooses the id if `id` is [`LeaseId::NONE`]. The time to live is in whole seconds, and at least one.
     pub async fn grant(&self, id: LeaseId, ttl: Duration, owner: &[KeyRange]) -> Result<Lease, Error> {
-        if id != LeaseId::NONE {
-            self.await_revivals(KeyRange::single(&id.key())).await?;
-        }
         let id = if id == LeaseId::NONE { random_id(self.host) } else { id };
         let ttl = Duration::from_secs(ttl.as_secs()).max(SHORTEST_TTL);
         let is_absent = |key| is_unchanged(&key, Timestamp::ZERO);

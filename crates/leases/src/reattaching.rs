@@ -7,15 +7,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction, Upkeep};
+use torc_protocol::api::{
+    Condition, Detail, Entry, LeaseId, Operand, Operation, Read, Refusal, Relation, Transaction, Upkeep,
+};
 use torc_protocol::keys::{Key, KeyRange, Value, prefix_range, successor};
-use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, REATTACHED, RENEWALS, Search};
+use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, ENDINGS, REATTACHED, RENEWALS, Search};
 use torc_protocol::time::Timestamp;
 
 use crate::call::{Call, pages};
 use crate::ending::all_of;
 use crate::host::Host;
-use crate::rows::{Lease, Renewal, decode, delete, encode, is_attached, is_unchanged};
+use crate::rows::{Lease, Renewal, decode, delete, encode, is_attached, is_unchanged, span_of};
 use crate::strays::mend_stray_rows;
 
 /// A lost lease's time to live is unknown, and too short a guess would end it early.
@@ -87,7 +89,7 @@ async fn search(host: &impl Host, old: &mut OldRenewals) -> Result<(), Refusal> 
     loop {
         let progress = call().progress().await?;
         if progress.search.has_passed(given_up_at) {
-            return Ok(());
+            return forget_endings(host).await;
         }
         if last_seen.replace(progress.written).is_some_and(|written| written != progress.written) {
             host.sleep(STAND_BY).await;
@@ -108,6 +110,17 @@ async fn search(host: &impl Host, old: &mut OldRenewals) -> Result<(), Refusal> 
         if answer.outcome.conditions_held {
             last_seen = Some(answer.timestamp);
         }
+    }
+}
+
+/// It waits for the closings that are under way. One that takes even longer leaves its row for the next run.
+async fn forget_endings(host: &impl Host) -> Result<(), Refusal> {
+    host.sleep(2 * STEP_TIMEOUT).await;
+    loop {
+        let (call, limit) = (Call::new(host, STEP_TIMEOUT), Some(host.settings().rows_per_page));
+        let (page, _) = call.read(Read { limit, ..Read::of(prefix_range(ENDINGS)) }).await?;
+        let Some(range) = span_of(&page.entries) else { return Ok(()) };
+        call.execute(Operation::Delete { range }.into()).await?;
     }
 }
 
@@ -147,7 +160,11 @@ impl<H: Host> Call<'_, H> {
 
     /// A grant cannot be a dropped orphan once a key has been attached, since that has read the lease's row.
     async fn row_lost_at(&self, id: LeaseId) -> Result<Timestamp, Refusal> {
-        Ok(self.host.upkeep(Upkeep::AskLost(KeyRange::single(&id.key())), self.time_left()).await?.timestamp)
+        self.lost_at(KeyRange::single(&id.key())).await
+    }
+
+    async fn lost_at(&self, rows: KeyRange) -> Result<Timestamp, Refusal> {
+        Ok(self.host.upkeep(Upkeep::AskLost(rows), self.time_left()).await?.timestamp)
     }
 
     /// Returns once every key of the lease is in its list.
@@ -172,22 +189,34 @@ impl<H: Host> Call<'_, H> {
 
     /// For a lease that has been found without a row. It fails if the search has granted that again.
     pub(crate) async fn rule_out_revival(&self, id: LeaseId) -> Result<(), Refusal> {
-        let given_up_at = self.await_revivals(KeyRange::single(&id.key())).await?;
-        let is_revived = |entry: Entry| Lease::from_entry(&entry).is_revived;
-        if given_up_at > Timestamp::ZERO && self.get(&id.key()).await?.0.is_some_and(is_revived) {
-            return Err(Refusal::Unavailable);
+        let lost_at = self.row_lost_at(id).await?;
+        if lost_at == Timestamp::ZERO
+            || self.get(&id.ending()).await?.0.is_some_and(|it| it.modified > lost_at)
+        {
+            return Ok(());
         }
-        Ok(())
+        self.await_search(lost_at).await?;
+        match self.get(&id.key()).await?.0 {
+            Some(entry) if Lease::from_entry(&entry).is_revived => Err(Refusal::Unavailable),
+            _ => Ok(()),
+        }
     }
 
-    /// Returns once no lease with one of these rows can be granted again any more. Gives the time of their last loss.
-    pub(crate) async fn await_revivals(&self, rows: KeyRange) -> Result<Timestamp, Refusal> {
-        let lost_at = self.host.upkeep(Upkeep::AskLost(rows), self.time_left()).await?.timestamp;
-        self.await_search(lost_at).await.map(|()| lost_at)
+    /// Whether a lease with one of these rows may yet be granted again.
+    pub(crate) async fn may_revive(&self, rows: KeyRange) -> Result<bool, Refusal> {
+        self.is_searching(self.lost_at(rows).await?).await
+    }
+
+    pub(crate) async fn await_revivals(&self, rows: KeyRange) -> Result<(), Refusal> {
+        self.await_search(self.lost_at(rows).await?).await
+    }
+
+    async fn is_searching(&self, given_up_at: Timestamp) -> Result<bool, Refusal> {
+        Ok(given_up_at > Timestamp::ZERO && !self.progress().await?.search.has_passed(given_up_at))
     }
 
     async fn await_search(&self, given_up_at: Timestamp) -> Result<(), Refusal> {
-        while given_up_at > Timestamp::ZERO && !self.progress().await?.search.has_passed(given_up_at) {
+        while self.is_searching(given_up_at).await? {
             self.host.sleep(BETWEEN_LOOKS.min(self.time_left())).await;
         }
         Ok(())
@@ -247,7 +276,8 @@ impl<H: Host> Call<'_, H> {
                     otherwise: Vec::new(),
                 }));
             }
-            let if_gone = if self.row_lost_at(id).await? > modified.max(searched_to) {
+            let lost_at = self.row_lost_at(id).await?;
+            let if_gone = if lost_at > modified.max(searched_to) {
                 let mut revival =
                     if lease.is_none() { old.deletions(self.host, id).await? } else { Vec::new() };
                 if lease.is_none_or(|lease| lease.is_revived) {
@@ -259,7 +289,11 @@ impl<H: Host> Call<'_, H> {
                     renew,
                     attach,
                 ]);
-                revival
+                let (range, operand) =
+                    (KeyRange::single(&id.ending()), Operand::Modified(lost_at.0.cast_signed()));
+                let has_ended_since = Condition { range, relation: Relation::Greater, operand };
+                let (conditions, then) = (vec![has_ended_since], vec![delete(key)]);
+                vec![Operation::Nested(Transaction { conditions, then, otherwise: revival })]
             } else {
                 // The lease has ended, and it is the key's deletion that was lost.
                 vec![delete(key)]

@@ -9,6 +9,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use torc_etcd_api::has_errands;
 use torc_protocol::Stop;
 use torc_storage::Syncer;
 
@@ -125,7 +126,7 @@ async fn serve(
                 if settings.is_gateway() {
                     break Ok(drain(&node, open_port).await);
                 }
-                _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
+                wind_down_after(&node, has_errands).await;
                 break Ok(Outcome::Ended(Ending::Interrupted));
             }
             _ = signals.terminate.recv() => {
@@ -143,7 +144,7 @@ async fn serve(
                     // The next start does not wait as long for the name server.
                     let name = settings.addresses.advertise.as_ref();
                     surroundings.known.lock().names.extend(name.map(|name| (name.to_string(), address)));
-                    _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
+                    wind_down_after(&node, has_errands).await;
                     break Ok(Outcome::Moved);
                 }
             }
@@ -171,14 +172,18 @@ async fn serve(
 /// A call may take several requests, so the node refuses those only once its calls have been answered.
 async fn drain(node: &Handle, open_port: oneshot::Sender<()>) -> Outcome {
     drop(open_port);
+    wind_down_after(node, || node.meters.budget.has_passing_calls() || has_errands()).await;
+    Outcome::Ended(Ending::Interrupted)
+}
+
+async fn wind_down_after(node: &Handle, is_busy: impl Fn() -> bool) {
     let draining = async {
-        while node.meters.budget.has_passing_calls() {
+        while is_busy() {
             sleep(PARTING_TIME / 10).await;
         }
     };
     _ = timeout(DRAINING_TIME, draining).await;
     _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
-    Outcome::Ended(Ending::Interrupted)
 }
 
 /// An error ends the process only if a person has started it and may be there to act. The ring may need a node that restarts

@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use torc_cluster::Process;
@@ -169,4 +170,32 @@ async fn a_gateway_answers_the_calls_in_hand_after_either_signal() {
         let answer = io::read_to_string(call).unwrap();
         assert!(answer.contains("200 OK") && answer.contains("kvs"), "{answer}");
     }
+}
+
+#[tokio::test]
+async fn a_gateway_withdraws_a_cancelled_lock_before_it_stops() {
+    let fleet = Fleet::found(5).await;
+    let (address, ports) = addresses();
+    let gateway = start_gateway(&fleet, &[&ports[..], &[format!("--join={}", fleet[0].peer)]].concat());
+    eventually(async || said_by(etcdctl(address).args(["put", "job/holder", ""]))).await;
+    let mut client = etcd_client::Client::connect([address.to_string()], None).await.unwrap();
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    let options = etcd_client::LockOptions::new().with_lease(lease);
+    let call = tokio::spawn(async move { client.lock("job", Some(options)).await });
+    let await_keys = async |count| {
+        eventually(async || {
+            let keys = said_by(etcdctl(fleet[0].client).args(["get", "--prefix", "--keys-only", "job/"]))?;
+            if keys.split_whitespace().count() == count { Ok(()) } else { Err(keys) }
+        })
+        .await
+    };
+    await_keys(2).await;
+    fleet.running().for_each(|node| node.signal(Signal::SIGSTOP));
+    call.abort();
+    // By then the gateway has heard of that.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    gateway.signal(Signal::SIGTERM).unwrap();
+    eventually(async || TcpStream::connect(address).err().ok_or("the port is still open".into())).await;
+    fleet.running().for_each(|node| node.signal(Signal::SIGCONT));
+    await_keys(1).await;
 }

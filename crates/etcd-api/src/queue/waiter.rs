@@ -13,6 +13,7 @@ use torc_protocol::time::Timestamp;
 use super::claims::Claims;
 use super::{PAUSE_AFTER_FAILURE, TIMEOUT};
 use crate::backend::Backend;
+use crate::errands::Errand;
 use crate::host::OnRuntime;
 use crate::watch::Cursor;
 
@@ -59,6 +60,8 @@ impl Place {
 impl<B: Backend> Waiter<'_, B> {
     /// Creates the key and claims it. A key that exists keeps its place. Returns the revision of its creation.
     pub async fn join(&self, value: Option<Value>, timeout: Duration) -> Result<Timestamp, Refusal> {
+        // The call may be cancelled meanwhile, and then has to be withdrawn.
+        let _errand = Errand::begin();
         let mut place = Place::default();
         loop {
             let then = match place.own {

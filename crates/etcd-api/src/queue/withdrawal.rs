@@ -10,6 +10,7 @@ use torc_protocol::keys::KeyRange;
 use super::claims::Claims;
 use super::waiter::{Place, Waiter};
 use crate::backend::Backend;
+use crate::errands::Errand;
 
 /// A call whose claim was struck out has this many pauses to make it again. They are counted between reads that
 /// succeed, so that an outage does not use them up. Only its place depends on that, and never who holds the lock.
@@ -19,6 +20,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 impl<B: Backend> Waiter<'_, B> {
     /// Goes on for as long as the ring cannot serve.
     pub async fn withdraw(&self) -> Result<(), Refusal> {
+        let _errand = Errand::begin();
         loop {
             let place = self.read_own().await?;
             let Some(claims) = place.claims() else { return Ok(()) };

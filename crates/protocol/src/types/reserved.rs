@@ -26,6 +26,8 @@ pub const BACKED_UP: &[u8] = b"\0\0backed-up";
 pub const RELEASED: &[u8] = b"\0\0released";
 /// How far the search for leased keys has got that follows a recovery.
 pub const REATTACHED: &[u8] = b"\0\0reattached";
+/// One row for each lease that has ended during that search, and so cannot be one that the recovery has lost.
+pub const ENDINGS: &[u8] = b"\0\0ended/";
 pub const ATTACHMENTS: &[u8] = b"\0\0attached/";
 pub const RECEIPTS: &[u8] = b"\0\0receipt/";
 const QUEUES: &[u8] = b"\0\0queue/";
@@ -87,6 +89,10 @@ impl LeaseId {
 
     pub fn key(self) -> Key {
         self.row_in(LEASES, &[])
+    }
+
+    pub fn ending(self) -> Key {
+        self.row_in(ENDINGS, &[])
     }
 
     /// The row that exists while `key` is attached to this lease. It outlasts a key that is dropped with its range.

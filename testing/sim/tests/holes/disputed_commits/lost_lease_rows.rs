@@ -104,10 +104,6 @@ fn grant_with_distant_keys(dispute: &mut Dispute, keys: &[&str]) {
 #[test]
 fn a_lease_is_not_taken_for_missing_before_it_is_granted_again() {
     let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["zz"]));
-    // The simulator would fail a grant that is refused because the lease exists.
-    let grant = Request::Grant { lease: LOST, seconds: 1 };
-    let reply = dispute.ring.lease_call(dispute.coordinator, grant, 3 * SECOND);
-    assert_eq!(reply, Reply::Refused, "its id is given away");
     let replies = Vec::from_iter((0..90).map(|_| {
         dispute.ring.run_for(SECOND);
         dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: LOST })
@@ -124,6 +120,19 @@ fn a_lease_that_is_revoked_during_the_search_stays_gone() {
         assert_eq!(dispute.version_of("z0"), Some(1));
     }
     assert_eq!(dispute.version_of("zz"), None, "the key has outlived a revoke");
+}
+
+/// It even has the id of a lost lease, whose key must not bring it back.
+#[test]
+fn a_new_lease_that_ends_during_the_search_is_gone_at_once_and_for_good() {
+    let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["zz"]));
+    dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
+    dispute.demand(Request::Revoke { lease: LOST });
+    assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
+    assert_eq!(dispute.version_of("zz"), Some(1), "the search is done already");
+    dispute.ring.run_for(9 * PROMISE);
+    assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
+    assert_eq!(dispute.version_of("zz"), None);
 }
 
 #[test]

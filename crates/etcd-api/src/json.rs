@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tonic::{Code, Status};
-use torc_protocol::api::MAX_REQUEST_BYTES;
+use torc_protocol::api::{MAX_ANSWER_BYTES, MAX_REQUEST_BYTES};
 
 use crate::advice::advice_in;
 use crate::answer::Answer;
@@ -43,6 +43,8 @@ const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 const MAX_STREAMED_BODY_BYTES: usize = 64 << 10;
 /// A stream's status is that of its first response, if that comes so soon. A renewal's always does.
 const FIRST_RESPONSE_WITHIN: Duration = Duration::from_secs(10);
+/// What a part takes for a moment if the body has to be normalized.
+const TREE_BYTES_PER_PART: usize = 1500;
 /// The fields of requests that are written in base64.
 const BYTES_FIELDS: [&str; 5] = ["key", "name", "range_end", "rangeEnd", "value"];
 /// These calls may wait without end.
@@ -251,7 +253,9 @@ where
             let reply = async {
                 let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
                 let mut charge = account.charge_nothing();
-                make_room(parts_of_json(&body), &mut charge)?;
+                let parts = parts_of_json(&body);
+                make_room(parts, &mut charge)?;
+                charge.expect_answer((parts * TREE_BYTES_PER_PART).min(MAX_ANSWER_BYTES))?;
                 let call = parse(&body).map_err(|error| Status::invalid_argument(error.to_string()))?;
                 Ok(method(backend, call, headers).await)
             };
@@ -263,11 +267,18 @@ where
 
 fn success(account: &Account, answer: &(impl Serialize + Answer)) -> Response {
     // JSON takes more room than this, so an answer that fails here is not worth writing.
-    if account.charge_nothing().expect_answer(answer.encoded_len()).is_err() {
+    let least = answer.encoded_len() / 3 * 4;
+    if account.charge_nothing().expect_answer(least).is_err() {
         return failure(&answer_withheld(answer.may_have_written()));
     }
     let has_only_read = (!answer.may_have_written()).then_some(Extension(HasOnlyRead));
-    (has_only_read, Json(answer)).into_response()
+    // A buffer that grew would leave as much again behind. Pages that are never written cost nothing.
+    let mut body = Vec::with_capacity((4 * least + 128).min(MAX_ANSWER_BYTES * 3 / 2));
+    serde_json::to_writer(&mut body, answer).expect("a message can be written as JSON");
+    if body.len() < MAX_BODY_BYTES {
+        body.shrink_to_fit();
+    }
+    (has_only_read, [(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 /// As in etcd's gateway, the body has any number of requests, and each response is a line.

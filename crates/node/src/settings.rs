@@ -60,7 +60,7 @@ pub struct Settings {
     pub vmclock: PathBuf,
     /// Where a fault drill changes that offset, and the bandwidth for copies, while the node runs.
     pub drill_file: Option<PathBuf>,
-    /// Has the allocator return its free memory to the system. It is called only while the node is quiet.
+    /// Has the allocator return its free memory to the system. It is called only while the node is quiet, or short of memory.
     pub release_memory: fn(),
 }
 

@@ -65,9 +65,9 @@ pub async fn start(
         tuning: settings.tuning.clone(),
     };
     let mut former_ring = None;
+    let (budget, mut cache) = (memory::budget(settings.memory), None);
     let (syncer, is_joining, storage) = match &settings.role {
         Role::Member { data } => {
-            let budget = memory::budget(settings.memory);
             let store = open_store(data, Sizes::for_memory(budget))?;
             let left_behind = store.former_peers().map_err(|error| Error::Data(data.into(), error))?;
             if store.is_blank()
@@ -79,7 +79,7 @@ pub async fn start(
                 seeds.add(peers);
                 (config.seeds, former_ring) = (seeds.current(), ring);
             }
-            tokio::spawn(memory::keep_within(budget, store.cache_limit()));
+            cache = Some(store.cache_limit());
             tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
             let is_joining = store.is_blank() && config.found_with_replicas.is_none();
             (Some(store.syncer()), is_joining, Storage::of_member(store, data))
@@ -103,6 +103,7 @@ pub async fn start(
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
     tokio::spawn(health_log::run(node.clone(), settings.expected_replicas));
+    tokio::spawn(memory::keep_within(budget, node.clone(), cache, settings.release_memory));
     tokio::spawn(keep_tidy(node.clone(), syncer.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
     tokio::spawn(follow_cpu_share(node.clone()));

@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Backlog, Executed, Identity, Member, Overview, QuietRanges, Rights};
 use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
+use torc_protocol::config::SpareMemory;
 use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::era::{Order, Response};
 use torc_protocol::events::Events;
@@ -54,6 +55,7 @@ pub enum Command {
     Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
     WallClock(Timestamp),
     CpuShare(f32),
+    SpareMemory(SpareMemory),
     SetSeeds(Vec<SocketAddr>),
     RefreshVitals,
     Tidy(oneshot::Sender<bool>),
@@ -168,6 +170,11 @@ impl Handle {
 
     pub async fn note_cpu_share(&self, share: f32) {
         self.command(Command::CpuShare(share)).await;
+    }
+
+    pub async fn note_spare_memory(&self, spare: SpareMemory) {
+        self.meters.budget.note_spare_memory(spare);
+        self.command(Command::SpareMemory(spare)).await;
     }
 
     /// Has the store give up idle memory, and says whether it was quiet enough for that.

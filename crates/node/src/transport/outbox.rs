@@ -15,6 +15,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use torc_protocol::Lane;
+use torc_protocol::config::SpareMemory;
 use torc_protocol::formats::Versioned;
 
 use super::slack::unless_wasteful;
@@ -32,16 +33,20 @@ const BATCHED_FOR: Duration = Duration::from_millis(10);
 pub struct Unsent {
     bytes: AtomicUsize,
     /// One packet may overshoot this too.
-    budget: usize,
+    budget: AtomicUsize,
 }
 
 impl Unsent {
     pub fn at_most(budget: usize) -> Self {
-        Self { bytes: 0.into(), budget }
+        Self { bytes: 0.into(), budget: budget.into() }
+    }
+
+    pub fn note_spare_memory(&self, spare: SpareMemory) {
+        self.budget.store(spare.budget(BUDGET_BYTES), Relaxed);
     }
 
     fn share(&self) -> usize {
-        self.budget.saturating_sub(self.bytes.load(Relaxed)) / 2
+        self.budget.load(Relaxed).saturating_sub(self.bytes.load(Relaxed)) / 2
     }
 }
 

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::io::RequestId;
+use crate::types::config::SpareMemory;
 use crate::types::{Instant, Key};
 use crate::wire::{View, ViewRef};
 
@@ -19,7 +20,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 const MAX_STUCK: usize = 16;
 /// Longer than a call waits between its repeats.
 const STALLED_FOR: Duration = Duration::from_secs(2);
-const MAX_BULK_BYTES: usize = 256 << 20;
+/// For all large requests together.
+const MAX_RESERVED_BYTES: usize = 256 << 20;
 /// A node with fewer requests in each tick for this long has no clients to speak of.
 const REQUESTS_WHEN_BUSY: usize = 12;
 const QUIET_AFTER: Duration = Duration::from_secs(4);
@@ -32,8 +34,9 @@ struct OpenRequest {
     came: Instant,
     is_stuck: bool,
     is_shared_page: bool,
+    is_bulk: bool,
     segments: Segments,
-    bulk_bytes: usize,
+    reserved_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -45,8 +48,8 @@ pub(crate) struct OpenRequests {
     pub shared_pages: usize,
     begun_this_tick: usize,
     busy_until: Instant,
-    /// Bulk writes wait where others are refused, so their memory needs a bound of its own.
-    bulk_bytes: usize,
+    bulk: usize,
+    reserved_bytes: usize,
     /// The segments in which a call has lately failed to reach a majority, and when.
     stalled: BTreeMap<ViewRef, Instant>,
 }
@@ -77,25 +80,35 @@ impl OpenRequests {
         }
     }
 
-    /// Counts a request as a bulk write, if there is room for it.
-    pub fn reserve_bulk(&mut self, request: RequestId, bytes: usize) -> bool {
-        let has_room = self.bulk_bytes < MAX_BULK_BYTES;
-        if has_room && let Some(open) = self.requests.get_mut(&request) {
-            open.bulk_bytes = bytes;
-            self.bulk_bytes += bytes;
+    pub fn enter_as_bulk(&mut self, request: RequestId) {
+        if let Some(open) = self.requests.get_mut(&request) {
+            open.is_bulk = true;
+            self.bulk += 1;
+        }
+    }
+
+    /// Sets memory aside for a large request, if there is room. There always is for one.
+    pub fn reserve(&mut self, request: RequestId, bytes: usize, spare: SpareMemory) -> bool {
+        let Some(open) = self.requests.get_mut(&request) else { return true };
+        let others = self.reserved_bytes - open.reserved_bytes;
+        let has_room = others == 0 || others.max(bytes) < spare.budget(MAX_RESERVED_BYTES);
+        if has_room {
+            open.reserved_bytes = bytes;
+            self.reserved_bytes = others + bytes;
         }
         has_room
     }
 
     pub fn has_bulk(&self) -> bool {
-        self.bulk_bytes > 0
+        self.bulk > 0
     }
 
     pub fn end(&mut self, request: RequestId) {
         let Some(open) = self.requests.remove(&request) else { return };
         self.stuck -= usize::from(open.is_stuck);
         self.shared_pages -= usize::from(open.is_shared_page);
-        self.bulk_bytes -= open.bulk_bytes;
+        self.bulk -= usize::from(open.is_bulk);
+        self.reserved_bytes -= open.reserved_bytes;
         self.free_places(open.segments);
     }
 

@@ -3,7 +3,7 @@
 //! Nobody knows the size of a reply before it has come, so the bound is kept in two steps. Once half of the budget is
 //! taken, large readers wait before they ask for more. If the replies that were under way fill the rest, the largest
 //! reader has to let go of all that it holds. The oldest large reader stands outside the budget, so that it can always
-//! finish. It is bounded by the limit on one answer.
+//! finish. It is bounded by the limit on one answer, and by the memory that the process has to spare.
 
 use std::collections::BTreeMap;
 use std::task::Poll;
@@ -33,11 +33,15 @@ struct HeldBytes {
 pub(crate) struct ReadMemory {
     holdings: BTreeMap<TaskId, HeldBytes>,
     total: usize,
-    /// The time of a turn, and how many bytes the values of single keys have grown by in it.
-    unpacked: (Instant, usize),
+    /// How many bytes values have grown by in this turn.
+    unpacked: usize,
 }
 
 impl ReadMemory {
+    pub fn begin_turn(&mut self) {
+        self.unpacked = 0;
+    }
+
     /// Notes that `task` now holds so many bytes.
     pub fn note(&mut self, io: &Io, task: TaskId, bytes: usize) {
         if bytes <= io.tuning.read_memory_bytes / UNCOUNTED_SHARE {
@@ -55,7 +59,7 @@ impl ReadMemory {
 
     /// Whether large readers have to wait.
     pub fn is_crowded(&self, io: &Io) -> bool {
-        self.exceeds(io, io.tuning.read_memory_bytes / 2)
+        self.exceeds(io, budget(io) / 2)
     }
 
     /// Ready once the running task may ask for more rows.
@@ -74,19 +78,18 @@ impl ReadMemory {
     /// Ready once a value may grow by so many bytes. A turn's answers are all held until it ends, and a few small packets
     /// can bring thousands of the largest values.
     pub fn poll_unpacking(&mut self, io: &mut Io, growth: usize) -> Poll<()> {
-        let so_far = if self.unpacked.0 == io.now { self.unpacked.1 } else { 0 };
-        if so_far > io.tuning.read_memory_bytes / 4 && growth > io.tuning.read_memory_bytes / UNCOUNTED_SHARE
-        {
+        if self.unpacked > budget(io) / 4 && growth > io.tuning.read_memory_bytes / UNCOUNTED_SHARE {
             return io.sleep_until(io.now + ASKS_AGAIN_AFTER);
         }
-        self.unpacked = (io.now, so_far + growth);
+        self.unpacked += growth;
         Poll::Ready(())
     }
 
     /// The reader that has to let go, if the budget is exceeded.
     pub fn next_to_evict(&self, io: &Io) -> Option<TaskId> {
-        if !self.exceeds(io, io.tuning.read_memory_bytes) {
-            return None;
+        if !self.exceeds(io, budget(io)) {
+            let has_run_out = io.tuning.spare_memory.0 == 0 && self.total > 2 * budget(io);
+            return if has_run_out { self.oldest(io) } else { None };
         }
         let oldest = self.oldest(io);
         let others = self.holdings.iter().filter(|&(&task, _)| Some(task) != oldest);
@@ -103,6 +106,10 @@ impl ReadMemory {
         let rank = |holding: &HeldBytes| (io.now - holding.active_at >= STALLED_AFTER, holding.since);
         large.min_by_key(|(_, holding)| rank(holding)).map(|(&task, _)| task)
     }
+}
+
+fn budget(io: &Io) -> usize {
+    io.tuning.spare_memory.budget(io.tuning.read_memory_bytes)
 }
 
 fn is_large(io: &Io, holding: &HeldBytes) -> bool {
@@ -126,8 +133,8 @@ mod tests {
             (Disk::new(Box::new(Memory::default()), None, me.incarnation), fastrand::Rng::with_seed(0));
         let io = &mut Io::new(me, Tuning::default(), rng, disk, TaskId(0), Instant(0), Timestamp::ZERO);
         let mut memory = ReadMemory::default();
-        for turn in [Instant(1), Instant(2)] {
-            io.now = turn;
+        for _ in 0..2 {
+            memory.begin_turn();
             assert_eq!(
                 (0..1000).filter(|_| memory.poll_unpacking(io, MAX_VALUE_BYTES).is_ready()).count(),
                 9

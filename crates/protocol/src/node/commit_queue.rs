@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use super::load_queue::Incoming;
 use crate::io::{Io, SyncTicket};
 use crate::replica::Intents;
+use crate::types::reserved::RENEWALS;
 use crate::wire::{Caller, Request, TxnId, TxnPart};
 
 /// A turn takes no further large step once it has locked or stored so many rows.
@@ -23,6 +24,10 @@ const FILE_WEIGHT_PER_ROW: usize = 512;
 /// Beyond either of these, steps are taken at once. The node then falls behind, which slows their senders down.
 const MAX_QUEUED: usize = 4096;
 const MAX_WAITING_BYTES: usize = 64 << 20;
+/// A node that is short of memory takes no large prepare while its intents have more than this budget.
+const MAX_LOCKED_BYTES: usize = 256 << 20;
+/// What a row of an intent takes with its lock, besides its key and its value.
+const LOCKED_ROW_BYTES: usize = 512;
 
 #[derive(Debug, Default)]
 pub(super) struct CommitQueue {
@@ -34,9 +39,12 @@ pub(super) struct CommitQueue {
 }
 
 impl CommitQueue {
-    /// Keeps a request that has to wait, and gives any other back.
+    /// Keeps a request that has to wait, and gives any other back, unless there is no memory for it. Then it is as if lost.
     pub fn hold(&mut self, io: &Io, intents: &Intents, incoming: Incoming) -> Option<Incoming> {
         let rows = count_rows(intents, &incoming.request);
+        if lacks_memory_for(io, intents, &incoming.request) {
+            return None;
+        }
         let is_busy = !self.waiting.is_empty() || !self.has_room_for(io, &incoming.request);
         // If a decision overtook its prepare, that would take locks which nobody releases until they are overdue.
         let follows_another = txn_of(&incoming.request)
@@ -93,6 +101,22 @@ impl CommitQueue {
     }
 }
 
+/// Each coordinator bounds its own large transactions, but any number of them may pick one replica.
+fn lacks_memory_for(io: &Io, intents: &Intents, request: &Request) -> bool {
+    let Request::Prepare(prepare) = request else { return false };
+    let weigh = |part: &TxnPart| part.weight() + count_locked(part) * LOCKED_ROW_BYTES;
+    let budget = io.tuning.spare_memory.budget(MAX_LOCKED_BYTES);
+    budget < MAX_LOCKED_BYTES
+        && weigh(&prepare.part) > FEW_ROWS * LOCKED_ROW_BYTES
+        && !prepare.part.writes.first().is_some_and(|write| write.key.starts_with(RENEWALS))
+        && intents.of(prepare.id).next().is_none()
+        && intents.iter().map(|intent| weigh(&intent.part)).sum::<usize>() > budget
+}
+
+fn count_locked(part: &TxnPart) -> usize {
+    part.writes.len() + part.reads.iter().map(|read| read.rows.len().max(1)).sum::<usize>()
+}
+
 fn stores_rows(request: &Request) -> bool {
     matches!(request, Request::Decide { .. } | Request::ApplyVersions(..))
 }
@@ -107,9 +131,7 @@ fn txn_of(request: &Request) -> Option<TxnId> {
 
 fn count_rows(intents: &Intents, request: &Request) -> usize {
     match request {
-        Request::Prepare(prepare) => {
-            prepare.part.writes.len() + prepare.part.reads.iter().map(|read| read.rows.len()).sum::<usize>()
-        }
+        Request::Prepare(prepare) => count_locked(&prepare.part),
         Request::Decide { id, scope, writes, .. } => {
             let rows_of = |part: &TxnPart| {
                 let loaded =

@@ -55,18 +55,18 @@ impl UploadStore {
         id: UploadId,
         payload: Payload,
     ) -> (Option<Reply>, Vec<Incoming>) {
-        let (now, mut released) = (cx.io.now, Vec::new());
+        let (now, spare, mut released) = (cx.io.now, cx.io.tuning.spare_memory, Vec::new());
         for waiting in self.waiting.extract_if(.., |waiting| waiting.upload == id) {
             released.push(complete(waiting.prepare, &payload));
             released.extend(waiting.decision);
         }
         // A refused file would come with its prepare, out of turn. One that is missing is uploaded again.
         let file_bytes: usize = self.stored.values().map(|it| it.payload.file_bytes()).sum();
-        if file_bytes + payload.file_bytes() > MAX_FILE_BYTES {
+        if file_bytes + payload.file_bytes() > spare.budget(MAX_FILE_BYTES) {
             return (None, released);
         }
         let bytes = Write::weigh(&payload.writes) + OVERHEAD_BYTES;
-        if !self.stored.contains_key(&id) && !self.has_room_for(bytes) {
+        if !self.stored.contains_key(&id) && !self.has_room_for(bytes, spare.budget(MAX_BYTES)) {
             return (Some(Reply::NoRoom), released);
         }
         let queued_at = payload.file.is_some().then_some(now);
@@ -107,7 +107,7 @@ impl UploadStore {
                 }
                 let bytes = encoded_size(&incoming.request) + OVERHEAD_BYTES;
                 let is_repeat = self.waiting.iter().any(|it| it.prepare.caller == incoming.caller);
-                if !is_repeat && self.has_room_for(bytes) {
+                if !is_repeat && self.has_room_for(bytes, MAX_BYTES) {
                     let until = now + MAX_WAIT;
                     self.waiting.push(AwaitingUpload {
                         upload,
@@ -141,9 +141,9 @@ impl UploadStore {
         }
     }
 
-    fn has_room_for(&self, bytes: usize) -> bool {
+    fn has_room_for(&self, bytes: usize, most: usize) -> bool {
         let held = self.stored.values().map(|it| it.bytes).chain(self.waiting.iter().map(|it| it.bytes));
-        held.sum::<usize>() + bytes <= MAX_BYTES
+        held.sum::<usize>() + bytes <= most
     }
 }
 

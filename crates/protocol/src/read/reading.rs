@@ -134,9 +134,7 @@ impl Reading {
                         Some(self.began),
                         self.max_bytes,
                     );
-                    if let Some(round) = chosen.first_pages {
-                        paging.take_pages(&mut cx.io, &mut self.scans, round)?;
-                    }
+                    paging.first_round = chosen.first_pages;
                     self.is_popular = chosen.is_popular;
                     self.step = Step::Paging(paging);
                 }

@@ -12,13 +12,18 @@ use std::time::Duration;
 use super::client_request::ClientRequest;
 use super::permit::Permit;
 use crate::flow::Segments;
+#[path = "footprint.rs"]
+mod footprint;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Fetch, popular_page};
 use crate::types::reserved::{LEASES, RENEWALS};
 use crate::types::trace::Stage;
 use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
+use footprint::footprint;
 
+/// Smaller requests are bounded by their number.
+const UNRESERVED_BYTES: usize = 32 << 10;
 const MAX_WAIT: Duration = Duration::from_millis(200);
 /// Once a request has waited in vain, its segment is offered more than it will catch up on. For a while, others then
 /// wait only long enough to keep the window full.
@@ -141,13 +146,13 @@ impl AdmissionQueue {
                 && cx.flow.open_requests.in_segment(&RENEWALS_WINDOW) < RENEWALS_AT_ONCE
             {
                 admitted.add(cx, arrival, [RENEWALS_WINDOW].into());
+            } else if !arrival.reserve_memory(cx) {
+                arrival.refuse(cx, RefusalReason::BulkMemory, answers);
             } else if let Some(permit) = Permit::for_bulk(&mut cx.io, &arrival.transaction, arrival.deadline)
             {
-                admitted.add_bulk(cx, arrival, permit.cost, Some(permit), answers);
-            } else if let Some(bytes) = arrival.transaction.bulk_file().map(|file| file.bytes().len())
-                && !cx.flow.has_clients(now)
-            {
-                admitted.add_bulk(cx, arrival, bytes, None, answers);
+                admitted.add_bulk(cx, arrival, Some(permit));
+            } else if arrival.transaction.bulk_file().is_some() && !cx.flow.has_clients(now) {
+                admitted.add_bulk(cx, arrival, None);
             } else {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
@@ -194,6 +199,14 @@ impl Arrival {
                 || matches!(operation, Operation::Put { key, .. } if key.starts_with(RENEWALS))
         };
         !self.transaction.then.is_empty() && self.transaction.then.iter().all(is_step)
+    }
+
+    /// Returns whether it has what it needs. Other clients' load must cost nobody a lease.
+    fn reserve_memory(&self, cx: &mut Context) -> bool {
+        let bytes = footprint(&self.transaction);
+        bytes <= UNRESERVED_BYTES
+            || cx.flow.open_requests.reserve(self.request, bytes, cx.io.tuning.spare_memory)
+            || self.is_for_renewals()
     }
 
     /// Returns its segments if all of them have room, and otherwise one that has none.
@@ -273,19 +286,9 @@ impl Admitted {
     }
 
     /// A bulk write takes no place in a window. It waits for its permit instead, or for the members to take its file.
-    fn add_bulk(
-        &mut self,
-        cx: &mut Context,
-        arrival: Arrival,
-        bytes: usize,
-        permit: Option<Permit>,
-        answers: &mut Answers,
-    ) {
-        if cx.flow.open_requests.reserve_bulk(arrival.request, bytes) {
-            self.add_client_request(cx.io.now, arrival, permit);
-        } else {
-            arrival.refuse(cx, RefusalReason::BulkMemory, answers);
-        }
+    fn add_bulk(&mut self, cx: &mut Context, arrival: Arrival, permit: Option<Permit>) {
+        cx.flow.open_requests.enter_as_bulk(arrival.request);
+        self.add_client_request(cx.io.now, arrival, permit);
     }
 
     fn add_client_request(&mut self, now: Instant, arrival: Arrival, permit: Option<Permit>) {

@@ -24,7 +24,6 @@ pub(super) struct Permit {
     id: TxnId,
     /// The median key of the puts, weighted by their cost. Its segment is the one that is asked.
     pub key: Key,
-    pub cost: usize,
     /// The view whose members may have granted the permit, or queued the request.
     asked_in: Option<Arc<View>>,
     call: Option<Call>,
@@ -45,16 +44,7 @@ impl Permit {
         let id = TxnId { at: io.timestamp(), nonce: io.rng.u64(..) };
         let timeout = deadline - io.now;
         let waits_until = io.now + (timeout - TIME_TO_COMMIT.min(timeout / 2));
-        Some(Self {
-            id,
-            key,
-            cost,
-            asked_in: None,
-            call: None,
-            is_held: false,
-            queued_until: None,
-            waits_until,
-        })
+        Some(Self { id, key, asked_in: None, call: None, is_held: false, queued_until: None, waits_until })
     }
 
     /// Ready once the write may go ahead. A write that is thinly spread over many segments needs no permit.

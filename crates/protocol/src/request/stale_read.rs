@@ -36,9 +36,12 @@ impl StaleRead {
             };
             if ready!(call.poll_count(cx, 1)).is_ok()
                 && let Some(Reply::Newest(newest)) = call.replies().next()
-                && let Some(answer) = answer(&self.read, newest)
             {
-                return Poll::Ready(answer);
+                let growth = newest.value_length().saturating_sub(newest.value.len());
+                ready!(cx.flow.read_memory.poll_unpacking(&mut cx.io, growth));
+                if let Some(answer) = answer(&self.read, newest) {
+                    return Poll::Ready(answer);
+                }
             }
             self.call = None;
         }

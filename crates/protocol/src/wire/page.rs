@@ -18,6 +18,8 @@ pub(crate) struct PackedPage {
     heads: Bytes,
     /// The values, one after another.
     values: Bytes,
+    /// How much longer they are once they are unpacked.
+    pub growth: usize,
     /// Only the versions from this timestamp on come with their values. Another replica sends the rest.
     pub values_from: Timestamp,
     /// The page says nothing of keys beyond this one. With none, it reaches the end of the slice.
@@ -62,13 +64,20 @@ impl PackedPage {
 pub(crate) struct Packer {
     heads: Vec<u8>,
     values: Vec<u8>,
+    growth: usize,
     expected_rows: usize,
     values_from: Timestamp,
 }
 
 impl Packer {
     pub fn new(limit: usize, values_from: Timestamp) -> Self {
-        Self { heads: Vec::new(), values: Vec::new(), expected_rows: limit.min(EXPECTED_ROWS), values_from }
+        Self {
+            heads: Vec::new(),
+            values: Vec::new(),
+            growth: 0,
+            expected_rows: limit.min(EXPECTED_ROWS),
+            values_from,
+        }
     }
 
     /// `room` is how many bytes the page may still grow by.
@@ -88,6 +97,7 @@ impl Packer {
         self.heads.extend_from_slice(key);
         if version.at >= self.values_from {
             self.values.extend_from_slice(value);
+            self.growth += version.length_of(value).saturating_sub(value.len());
         }
     }
 
@@ -99,6 +109,7 @@ impl Packer {
         PackedPage {
             heads: self.heads.into(),
             values: self.values.into(),
+            growth: self.growth,
             values_from: self.values_from,
             last_key,
             omitted,

@@ -11,7 +11,7 @@ use super::call::Ballot;
 use super::changes::ChangePage;
 use super::count::{Counted, RecentKeys};
 use super::cover::RangeActivity;
-use super::read::{FenceToken, Newest, Readout};
+use super::read::{FenceToken, Newest, Readout, SliceAnswer};
 use super::row::Row;
 use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
@@ -206,12 +206,24 @@ impl Reply {
         match self {
             Reply::Newest(newest) => newest.value_length(),
             Reply::HotValue { piece, .. } => piece.len(),
-            Reply::Readout(readout) => encoded_size(&readout.pages),
+            Reply::Readout(readout) => encoded_size(&readout.pages) + self.growth(),
             Reply::SharedPage { page: Some(page), .. } => page.weight(),
             Reply::ChangePage(page) => page.weight(),
             Reply::FeedBatch(batch) => batch.weight(),
             _ => 0,
         }
+    }
+
+    /// How much longer the values in its pages are once they are unpacked.
+    pub fn growth(&self) -> usize {
+        let Reply::Readout(readout) = self else { return 0 };
+        let growths = readout.pages.iter().map(|answer| match answer {
+            SliceAnswer::Page { committed, accepted } => {
+                committed.growth + accepted.as_ref().map_or(0, |it| it.growth)
+            }
+            SliceAnswer::NothingAbove(_) => 0,
+        });
+        growths.sum()
     }
 
     /// What an answer to a read says of the segment's heat.

@@ -6,7 +6,7 @@ use torc_bulk::{Cutter, DEADLINE};
 use torc_etcd_api::pb;
 use torc_protocol::api::MAX_KEY_BYTES;
 
-use super::{MIB, assert_takes_less_than, serving_ring};
+use super::{MIB, SMALL_NODE, assert_takes_less_than, serving_ring};
 use crate::support::client::Client;
 use crate::support::fleet::eventually;
 
@@ -55,7 +55,7 @@ async fn the_padding_of_a_load_is_not_kept() {
 
 #[tokio::test]
 async fn files_that_compress_very_well_are_not_all_unpacked_at_once() {
-    let (fleet, client) = serving_ring(&["--memory-mib=512"]).await;
+    let (fleet, client) = serving_ring(&[SMALL_NODE]).await;
     let zeros = "\0".repeat(MAX_KEY_BYTES - 16);
     let file = |file| load_of((0..1000).map(|row| format!("p/{file:03}{zeros}{row:04}")), 0);
     let loads = Vec::from_iter((0..45).map(file));

@@ -1,7 +1,9 @@
 //! Valid requests take a bounded share of a node's memory, however few bytes they are. The kernel does the counting.
 
 mod loads;
+mod reads;
 mod streams;
+mod together;
 mod transactions;
 
 use std::fs;
@@ -11,11 +13,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use h2::client::SendRequest;
 use tokio::net::TcpStream;
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::kv_client::KvClient;
 
-use crate::support::client::{Client, Request, Transport, put};
+use crate::support::client::{Client, Request, branch, put};
 use crate::support::fleet::{Fleet, Node, eventually};
 
 pub const MIB: usize = 1 << 20;
+
+/// A quarter of the usual memory, so that small floods fill the budgets.
+const SMALL_NODE: &str = "--memory-mib=512";
+const SMALL_NODE_BYTES: usize = 512 * MIB;
 
 pub fn peak_memory(node: &Node) -> usize {
     let status = fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
@@ -39,9 +47,23 @@ async fn serving_ring(options: &[&str]) -> (Fleet, Client) {
     (fleet, client)
 }
 
+/// Sends it as a `Txn`, with time to spare for a crowded machine.
+async fn send(client: &Client, request: &Request) -> tonic::Result<()> {
+    let mut call = tonic::Request::new(match request.clone() {
+        Request::RequestTxn(txn) => txn,
+        other => pb::TxnRequest { success: branch([other]), ..Default::default() },
+    });
+    call.set_timeout(Duration::from_secs(50));
+    KvClient::new(client.channel.clone()).max_decoding_message_size(usize::MAX).txn(call).await.map(drop)
+}
+
+fn get(key: impl Into<Bytes>) -> Request {
+    Request::RequestRange(pb::RangeRequest { key: key.into(), ..Default::default() })
+}
+
 /// A crowded machine causes refusals, so a write may take effect more than once.
 async fn serve(client: &Client, request: &Request) {
-    eventually(async || client.call(Transport::Grpc, request).await.map_err(|it| it.message)).await;
+    eventually(async || send(client, request).await.map_err(|it| it.to_string())).await;
 }
 
 /// Fails if any node's peak rises by so many bytes during `work`, or in what it does just afterwards.

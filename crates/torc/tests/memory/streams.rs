@@ -8,6 +8,8 @@ use flate2::Compression;
 use flate2::bufread::GzEncoder;
 use futures_util::future::join_all;
 use prost::Message;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::{MIB, assert_takes_less_than, connect_deaf, serving_ring};
 use crate::support::fleet::Fleet;
@@ -19,7 +21,7 @@ fn gzipped(message: &impl Message) -> Vec<u8> {
 }
 
 /// Gives the calls once each has begun, or has failed.
-async fn open(fleet: &Fleet, count: usize, path: &str, body: Bytes) -> impl Sized {
+pub async fn open(fleet: &Fleet, count: usize, path: &str, body: Bytes) -> impl Sized {
     let media = if path.starts_with("v3/") { "application/json" } else { "application/grpc" };
     let (mut calls, mut answers) = (connect_deaf(fleet[0].client).await, Vec::new());
     for _ in 0..count {
@@ -47,4 +49,29 @@ async fn the_requests_of_a_stream_in_json_are_not_all_parsed_ahead() {
     let (fleet, _) = serving_ring(&[]).await;
     let body = r#"{"create_request": {"key": "YQ=="}}"#.repeat(2) + &"{}".repeat(32_000);
     assert_takes_less_than(100 * MIB, &fleet, open(&fleet, 100, "v3/watch", body.into())).await;
+}
+
+#[tokio::test]
+async fn a_connection_keeps_no_room_for_a_burst_of_tiny_frames() {
+    let (fleet, _) = serving_ring(&[]).await;
+    let frame = |kind: u8, flags: u8, stream: u8, data: &[u8]| {
+        [&[0, 0, data.len() as u8, kind, flags, 0, 0, 0, stream], data].concat()
+    };
+    let head = b"\x83\x86\x04\x0a/v3/kv/put\x01\x09localhost";
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let body = [frame(0, 0, 1, b" ").repeat(170_000), frame(0, 1, 1, b"{}")].concat();
+    let call = [preface, frame(4, 0, 0, b""), frame(4, 1, 0, b""), frame(1, 4, 1, head), body].concat();
+    let bursts = async {
+        let mut sockets = Vec::new();
+        for _ in 0..12 {
+            let (mut socket, mut answer) = (TcpStream::connect(fleet[0].client).await.unwrap(), Vec::new());
+            socket.write_all(&call).await.unwrap();
+            while !String::from_utf8_lossy(&answer).contains("key is not provided") {
+                assert_ne!(socket.read_buf(&mut answer).await.unwrap(), 0, "{}", answer.escape_ascii());
+            }
+            sockets.push(socket);
+        }
+        sockets
+    };
+    assert_takes_less_than(100 * MIB, &fleet, bursts).await;
 }

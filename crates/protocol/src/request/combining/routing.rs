@@ -87,7 +87,7 @@ pub(super) fn hull_of_clients(keys: &[Key]) -> Option<KeyRange> {
 
 impl Transaction {
     /// It, and all that are nested in it.
-    pub(super) fn levels(&self) -> impl Iterator<Item = &Transaction> {
+    pub(in crate::request) fn levels(&self) -> impl Iterator<Item = &Transaction> {
         let mut unvisited = smallvec::SmallVec::<[_; 2]>::from_elem(self, 1);
         std::iter::from_fn(move || {
             let level = unvisited.pop()?;
@@ -103,7 +103,7 @@ impl Transaction {
         })
     }
 
-    fn all_operations(&self) -> impl Iterator<Item = &Operation> {
+    pub(in crate::request) fn all_operations(&self) -> impl Iterator<Item = &Operation> {
         self.levels().flat_map(|level| level.then.iter().chain(&level.otherwise))
     }
 

@@ -13,7 +13,7 @@
 | Let a node that was cut off spread a hold. | One gateway on a laptop could keep days of history in a healthy ring. |
 | **Expire by the time at which some group last had a majority.** | Chosen. The others were not built. |
 
-**The fix.** A member that votes, and has just heard a voting majority, sets its *served timestamp* to its clock. Packets carry that, and history and holds expire by it. If the member finds a gap of over two seconds, nobody in that majority knows of any service in it. It then prolongs the history and every hold by the gap. Whoever merely hears a later served timestamp was away itself, and prolongs nothing that outranks a compaction.
+**The fix.** A member that votes, and has just heard a voting majority, sets its *served timestamp* to its clock. Packets carry that, and history and holds expire by it. If the member finds a gap of over two seconds, nobody in that majority knows of any service in it. It then prolongs the history and every hold by the gap. Whoever merely hears a later served timestamp was away itself, and prolongs nothing, unless its clock jumps too. Its side of a partition may then have been serving by an earlier time. It prolongs everything, but a hold that a compaction has passed already then only keeps the versions, since the other side may have refused them.
 
 That evidence also lets a requested hold go on outranking a `Compact`, which [had stayed open](holds-without-end.md). A survivor stores its served timestamp together with any time that it logs during an outage, or its next run would vouch for that time. Mending still gives up damaged history by the clock, since the damage may be why nothing serves.
 
@@ -22,8 +22,10 @@ One segment's outage needed two more rules, because the rest of the ring rightly
 - A replica that is new, or whose group has had no majority, serves for up to 30 s before it raises its history GC timestamp by more than half a window.
 - A sweep that waits for a silent segment reads on in its other segments every quarter of a window. Previous values are read just before a batch's first change, and not at its beginning.
 
+The first version of that sweep took the silent pieces out of its range with a function that needs them to overlap it, and did not end. The story for it showed that.
+
 **The tests** are in `testing/sim/tests/outages.rs`, besides `the_history_outlasts_an_outage_through_which_a_gateway_runs` and `a_hold_that_is_not_renewed_outranks_a_compaction_after_a_long_jump`.
 
 **The cost.** Two or three bytes in each packet, and one optional row in the table `Meta`, which older releases ignore. A spare or gateway sees a hold end a few seconds after the members do. A majority that comes back cut off from a serving ring prolongs its holds too, so a compacted revision that had been held can be read again, rightly, for up to five minutes.
 
-**What remains.** If both sides of a partition serve, and an outage has put one side's time five minutes behind, that side's holds keep their versions when it heals, but outrank a `Compact` again only once they are renewed. A watch whose own node is cut off from a serving ring for longer than the history is cancelled, since nobody can tell any more that its range was quiet.
+**What remains.** A watch whose own node is cut off from a serving ring for longer than the history is cancelled, since nobody can tell any more that its range was quiet.

@@ -6,6 +6,6 @@
 
 **The cause.** Both read one fixed key.
 
-**The fix.** A health check that has not succeeded after 300 ms also tries up to eight other segments, and passes if half are served. One was enough at first, until a model testing the fix saw nodes pass that could read one segment in eleven. A request for progress reads a key that its stream watches. `Status` and `Compact` still read the first key.
+**The fix.** A health check that has not succeeded after 300 ms also tries up to eight other segments, and passes if half are served. One was enough at first, until a model testing the fix saw nodes pass that could read one segment in eleven. A request for progress reads a key that its stream watches. `Status`, and a request for progress on a stream without watches, fall back on the node's clock if it is healthy. `Compact` still reads the first key, since it needs every segment anyway.
 
 **The test** is in `crates/torc/tests/faults/lost_range.rs`, one for each.

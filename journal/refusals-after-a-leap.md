@@ -24,7 +24,7 @@ A call with a deadline of two seconds or less may be refused too.
 **How it showed.** A watch that begins more than half a year ahead is cancelled as compacted, where etcd would wait.
 
 **Why it stays open.** A watcher that comes from nodes which have leapt, to a ring that has not, sends the very same request. If that one waited, it would miss every change for a year without a warning, which breaks promise 42.
-A node cannot tell the two apart, and the cancellation is the lesser harm. A longer leap would only move the bound.
+A node cannot tell the two apart, and the cancellation is the lesser harm. A longer leap would only move the bound. Nor do the eras that the ring knows help: it need never have heard of the other side's recovery. Only a watch from beyond the year 4000, such as from the highest revision, now waits (`a_watch_waits_for_a_revision_that_no_recovery_can_have_reached`).
 The tests are `a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled`, which passes, and `a_watch_waits_for_a_revision_that_is_a_year_ahead`, which is expected to fail.
 
 ## The remaining time near a lease's end

@@ -43,3 +43,6 @@ and a rival can then be created between the two. Each takes itself for the first
 **A waiter at etcd 3.4's `Barrier` is not released.** That was found by running every recipe on real processes. The waiter reads the key, watches from the read's revision, and waits for a put and then a deletion.
 It sees the put only if nothing at all has had a revision since, so it hangs on etcd too after one write of another key. In torc every read has a revision of its own. To give a read the revision of its
 newest key would make the watches and pages that follow it fail as compacted whenever that key is old. The test is `a_waiter_at_a_barrier_watches_from_the_put_that_has_raised_it`.
+
+Two narrower ways were worked through later, and neither was built. Only the waiter's kind of read, that of a prefix's first key, could get the put's revision. But a program that pages by one key sends that too, and would be refused as compacted on every try.
+To do so only while the put is young would pass etcd's tests, and hang in use. Or the watch could send the put although it lies before its start. But it may come to another node than the read did, and then looks like that of a cache, which would get an event twice.

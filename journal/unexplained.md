@@ -46,3 +46,4 @@ These have been seen, but not explained or not confirmed.
 - A follower once saved nothing for two minutes after all its first nodes had left. It used to forget nodes that it could not reach when they were listed, which gives that symptom and is mended. In 190 runs the old code did not fail again.
 - A restore of 125 MiB right after `torc delete-range` took 82 s, and 8 s into a fresh range, on crowded cores. Replicas take the files row by row there, but used little processor time.
 - `scripts/cost 25 85000` takes 20 s longer since the benchmark loads by files. The wait for the spread of the segments is suspected.
+- Beside 400 wide watches at one gateway, a third of all requests were refused for a full window (`363cd6d6`). The ring shared three cores with other work, and the run was not repeated.

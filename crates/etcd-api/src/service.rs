@@ -1,10 +1,11 @@
 //! The calls themselves, which gRPC and JSON share.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
 use prost::Message;
-use tokio::time::Instant;
+use tokio::time::{self, Instant, sleep};
 use tonic::Status;
 use torc_leases::{Fingerprint, Name};
 use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
@@ -35,6 +36,7 @@ pub const ETCD_VERSION: &str = "3.4.23";
 
 /// `Status` has to answer when the ring does not.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const ASK_FOR_HEALTH_AFTER: Duration = Duration::from_millis(300);
 
 pub type Reply<T> = Result<T, Status>;
 
@@ -117,9 +119,30 @@ impl<B: Backend> Service<'_, B> {
     }
 
     /// Reads an arbitrary key, only to learn a revision or whether one can be read.
-    pub async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
+    async fn probe(&self, at: Option<Timestamp>, timeout: Duration) -> Result<Timestamp, Refusal> {
         let read = Read { at, ..Read::of(KeyRange::single(&CLIENT_KEYS.start)) };
         Ok(self.0.execute(Operation::Read(read).into(), timeout).await.result?.timestamp)
+    }
+
+    /// A revision of the present, if this node can serve. One range without a majority does not stop that.
+    pub async fn present(&self, timeout: Duration) -> Result<Timestamp, Refusal> {
+        let by_clock = async {
+            sleep(ASK_FOR_HEALTH_AFTER).await;
+            Box::pin(self.0.health()).await.ok()?;
+            self.0.execute(Transaction::default(), timeout).await.result.ok()
+        };
+        let (mut probed, mut by_clock) =
+            (pin!(self.probe(None, timeout)), pin!(time::timeout(timeout, by_clock)));
+        tokio::select! {
+            probed = &mut probed => match probed {
+                Err(refusal) => by_clock.await.ok().flatten().map(|it| it.timestamp).ok_or(refusal),
+                probed => probed,
+            },
+            answer = &mut by_clock => match answer {
+                Ok(Some(answer)) => Ok(answer.timestamp),
+                _ => probed.await,
+            },
+        }
     }
 
     pub fn header(&self, revision: Timestamp) -> pb::ResponseHeader {
@@ -157,7 +180,7 @@ impl<B: Backend> Service<'_, B> {
     }
 
     pub async fn status(self, _: pb::StatusRequest, timeout: Duration) -> Reply<pb::StatusResponse> {
-        let probed = self.probe(None, timeout.min(STATUS_TIMEOUT)).await;
+        let probed = Box::pin(self.present(timeout.min(STATUS_TIMEOUT))).await;
         let header = self.header(probed.unwrap_or_default());
         // An etcd is never quite empty, and tools divide by this.
         let stored_bytes = self.0.overview().await.stored_bytes.max(1).cast_signed();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
+use torc_checker::{Outcome, Read, Request, Revision, Span, Step, leases};
 use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
@@ -25,7 +25,7 @@ fn overwrite(ring: &mut Scenario, via: MachineId, key: &str) {
 }
 
 fn revision_read(ring: &mut Scenario, via: MachineId, revision: Option<Revision>) -> Option<Revision> {
-    match ring.call(via, Request::of([Step::Read(Read { revision, ..Read::of(Span::key("k")) })]), PROMISE) {
+    match ring.call(via, Request::of([Step::Read(Read { revision, ..Read::of(Span::key("z")) })]), PROMISE) {
         Outcome::Answered(response) => Some(response.revision),
         _ => None,
     }
@@ -36,9 +36,9 @@ fn ring_with_a_past(seed: u64) -> (Scenario, Vec<MachineId>, MachineId, Revision
     let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning { history: HISTORY, ..Tuning::default() });
     let (members, gateway) = (ring.running(), ring.add_gateway_at(0));
     ring.settle();
-    overwrite(&mut ring, gateway, "k");
+    overwrite(&mut ring, gateway, "z");
     let revision = revision_read(&mut ring, gateway, None).expect("the ring is calm");
-    overwrite(&mut ring, gateway, "k");
+    overwrite(&mut ring, gateway, "z");
     (ring, members, gateway, revision)
 }
 
@@ -94,7 +94,7 @@ fn a_survivor_that_restarts_late_in_an_outage_does_not_end_the_history() {
         ring.run_for(3 * HISTORY);
         // The request brings the ring's time to its disk.
         let late = revision + (2 * HISTORY).as_micros() as Revision;
-        Watcher { via: members[4], range: KeyRange::new("k", "l"), after: Timestamp(late as u64) }
+        Watcher { via: members[4], range: KeyRange::new("z", "zz"), after: Timestamp(late as u64) }
             .keep_asking(&mut ring, PROMISE, |_| {});
         ring.kill(members[4]);
         return_in_turn(&mut ring, &[members[4], members[0], members[1], members[2]], World::start);
@@ -146,6 +146,27 @@ impl Watcher {
 
 fn ring_with_groups_apart(seed: u64) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     groups_apart(seed, Tuning { min_segment_bytes: 256, history: HISTORY, ..small_and_forgetful() })
+}
+
+/// One group comes back cut off from the rest of the ring, and serves by a time that is far behind.
+#[test]
+fn a_hold_outranks_a_later_compaction_although_its_side_of_a_partition_has_jumped() {
+    for seed in SEEDS {
+        let (mut ring, [_, side], outsider) = ring_with_groups_apart(seed);
+        side.iter().for_each(|&node| ring.kill(node));
+        ring.run_for(HOLD_LASTS + HISTORY);
+        let group = side.clone();
+        lose(&mut ring, move |envelope| group.contains(&envelope.from) != group.contains(&envelope.to));
+        return_in_turn(&mut ring, &side, World::start);
+        let held = revision_read(&mut ring, side[0], None).expect("its side serves");
+        ring.hold(side[0], held);
+        ring.run_for(3 * SECOND);
+        heal(&mut ring);
+        ring.run_for(2 * PROMISE);
+        let revision = revision_read(&mut ring, outsider, None).expect("the ring serves");
+        lease_call(&mut ring, outsider, leases::Request::Compact { revision });
+        assert!(revision_read(&mut ring, outsider, Some(held)).is_some(), "the jump has ended the hold");
+    }
 }
 
 /// The other segments of its range are busy with other keys, and go on collecting their history.

@@ -56,7 +56,7 @@ async fn skip_into_history(
     oldest: Timestamp,
 ) -> Option<Result<Arc<ChangeBatch>, FollowError>> {
     match skip_unchanged(backend, topic, after, oldest).await {
-        None => skip_lull(backend, note?, after, oldest).await,
+        None => skip_lull(backend, note?, after).await,
         skipped => skipped,
     }
 }

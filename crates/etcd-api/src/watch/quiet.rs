@@ -159,17 +159,16 @@ impl QuietRanges {
     }
 }
 
-/// An empty batch that leads from `after` into the history, which begins at `oldest`.
+/// An empty batch that leads from `after` to the end of its lull. Only the replicas know whether that is far enough.
 pub(super) async fn skip_lull(
     backend: &impl Backend,
     key: &Key,
     after: Timestamp,
-    oldest: Timestamp,
 ) -> Option<Result<Arc<ChangeBatch>, FollowError>> {
     let Ok(rows) = read(backend, Read::of(KeyRange::single(key))).await else {
         return Some(Err(FollowError::Unavailable));
     };
-    let leads_on = |lull: &Lull| lull.after <= after && after < lull.until && oldest <= lull.until;
+    let leads_on = |lull: &Lull| lull.after <= after && after < lull.until;
     let lull = Note::of(rows.first()?).0.into_iter().find(leads_on)?;
     Some(Ok(Arc::new(ChangeBatch::new(after, lull.until, Vec::new()))))
 }

@@ -245,7 +245,7 @@ impl<B: Backend> Session<B> {
                     let probed = match watched {
                         // The answer needs that range anyway, and must not depend on any other.
                         Some(topic) => read_front(&backend, &topic, PROGRESS_TIMEOUT).await,
-                        None => Service(&backend).probe(None, PROGRESS_TIMEOUT).await,
+                        None => Box::pin(Service(&backend).present(PROGRESS_TIMEOUT)).await,
                     };
                     probed.map_or(Prepared::Nothing, Prepared::Progress)
                 }

@@ -16,6 +16,8 @@ use torc_protocol::time::Instant;
 const MAX_WAITING: usize = 1 << 18;
 const LENT_FOR: Duration = Duration::from_secs(1);
 const MAX_LENT_BYTES: usize = 64 << 20;
+/// A batch of no more than this is given for good. Otherwise a quiet watch could starve beside a busy one that is read slowly.
+const GIVEN_BYTES: usize = 1 << 10;
 
 type Followed = Result<Arc<ChangeBatch>, FollowError>;
 
@@ -56,7 +58,10 @@ impl Followers {
 
     pub fn deliver(&mut self, now: Instant, request: RequestId, result: Followed) {
         let reply = self.waiting.remove(&request).expect("each request is answered once");
-        let batch = result.as_ref().ok().cloned();
+        let is_given = |batch: &ChangeBatch| {
+            size_of_val(&batch.changes[..]) <= GIVEN_BYTES && batch.weight() <= GIVEN_BYTES
+        };
+        let batch = result.as_ref().ok().filter(|batch| !is_given(batch)).cloned();
         let loan = Loan(Arc::new(Mutex::new(Some(result))));
         if reply.send(loan.clone()).is_ok()
             && let Some(batch) = batch
@@ -124,6 +129,11 @@ mod tests {
         let value = Value::from(vec![0; MAX_LENT_BYTES / 64]);
         assert_eq!(count_kept((0..1000).map(|_| batch_of(&value)), Duration::ZERO), 64);
         assert_eq!(count_kept((0..1000).map(|_| batch_of(&value)), 2 * LENT_FOR), 0);
+    }
+
+    #[test]
+    fn a_tiny_batch_waits_for_its_follower() {
+        assert_eq!(count_kept((0..10).map(|_| batch_of(&Value::new())), 2 * LENT_FOR), 10);
     }
 
     #[test]

@@ -105,10 +105,13 @@ impl Io {
         // Its side of a partition may have been serving too, by a time that an outage had put behind the other's.
         let has_jumped =
             !self.clock.may_be_behind(self.now) && self.clock.jump_to(self.now, theirs).is_some();
+        let unserved =
+            Duration::from_micros(self.clock.present(self.now).0.saturating_sub(self.served_ts().0));
         self.clock.hear(self.now, theirs);
         self.clock.pass(clock);
         if let Some(served) = served.filter(|_| has_jumped) {
-            self.skip_to(served, false);
+            let never_refused_from = self.compacted_ts.max(compacted_ts);
+            self.skip_to(served, if self.is_outage(unserved) { Timestamp::MAX } else { never_refused_from });
         }
         self.last_served = self.last_served.max(served);
         let now = self.served_ts();
@@ -134,7 +137,7 @@ impl Io {
     pub fn note_service(&mut self) {
         let now = self.clock.present(self.now);
         if self.last_served < Some(now) {
-            self.skip_to(now, true);
+            self.skip_to(now, Timestamp::ZERO);
             self.last_served = Some(now);
             // The next ceiling brings the end of the gap to the disk, and must not get there first.
             self.store_holds();
@@ -147,12 +150,12 @@ impl Io {
     }
 
     /// Takes none of the time from the served timestamp up to `to` to have passed, if that is more than a few ticks.
-    fn skip_to(&mut self, to: Timestamp, was_outage: bool) {
+    fn skip_to(&mut self, to: Timestamp, requested_from: Timestamp) {
         let (before, history) = (self.served_ts(), self.tuning.history);
         let gap = Duration::from_micros(to.0.saturating_sub(before.0));
         if self.is_outage(gap) && self.last_served.is_some() {
             self.holds.add(Hold { at: before - history, until: before + history, is_requested: false });
-            self.holds.prolong(gap, to + history.max(HOLD_LASTS), was_outage.then_some(to + HOLD_LASTS));
+            self.holds.prolong(before..to, history, requested_from);
         }
     }
 

@@ -20,6 +20,8 @@ const WAIT_WHILE_CUT_OFF: Duration = Duration::from_millis(250);
 const FAR_AHEAD: Duration = Duration::from_secs(10);
 /// Such followers all wait in a feed that begins here, and so never reads.
 const END_OF_TIME: Timestamp = Timestamp(1 << 62);
+/// After the year 4000. A follower from there on has chosen its timestamp itself.
+const BEYOND_EVERY_LEAP: Timestamp = Timestamp(1 << 56);
 
 impl Node {
     /// Ends in one [`Output::Changes`](crate::Output::Changes), by its timeout at the latest.
@@ -37,7 +39,9 @@ impl Node {
                 }
             }
             FollowFrom::After(after) | FollowFrom::PromptlyAfter(after)
-                if !self.cx.io.clock.may_be_behind(now) && is_leap_ahead(after, self.cx.io.timestamp()) =>
+                if after < BEYOND_EVERY_LEAP
+                    && !self.cx.io.clock.may_be_behind(now)
+                    && is_leap_ahead(after, self.cx.io.timestamp()) =>
             {
                 self.shared_by_feeds.answer(request, Err(FollowError::LeapAhead))
             }

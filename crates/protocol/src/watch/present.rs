@@ -104,13 +104,15 @@ impl Present {
     }
 
     fn note_stall(&mut self, cx: &Context, shared: &mut SharedByFeeds) {
+        let unknown = |range: &KeyRange| cx.peers.views.gaps(range);
         let silent = match (self.stage, &self.marking) {
             (Stage::Gathering { .. }, _) => return,
             (Stage::SearchingSince(began), _) if cx.io.now < began + PATIENCE => return,
-            (Stage::Arriving, _) => union_of(&self.askers),
+            (Stage::Arriving, _) => unknown(&self.askers[0].range),
             (_, Some((marking, ..))) => marking.unanswered().cloned().collect(),
             (_, None) => {
-                self.calls.iter().map(|(_, call)| &call.view().range).chain(&self.unasked).cloned().collect()
+                let asked = self.calls.iter().map(|(_, call)| call.view().range.clone());
+                asked.chain(self.unasked.iter().flat_map(unknown)).collect()
             }
         };
         self.stalls_at = Instant::NEVER;

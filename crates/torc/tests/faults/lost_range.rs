@@ -65,6 +65,12 @@ async fn a_node_is_healthy_while_the_first_segment_has_no_majority() {
         health.and_then(|health| health.error_for_status()).map_err(|error| error.to_string())
     })
     .await;
+    let client = etcd_client::Client::connect([node.to_string()], None).await.unwrap();
+    eventually(async || {
+        let status = client.clone().status().await.map_err(|error| error.to_string())?;
+        (status.leader() != 0).then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -192,3 +192,14 @@ async fn a_watch_waits_for_a_revision_that_is_a_year_ahead() {
     let response = tokio::time::timeout(Duration::from_secs(60), watcher.next()).await;
     assert!(!response.is_ok_and(|it| it.canceled), "a watch of the far future is cancelled");
 }
+
+#[tokio::test]
+async fn a_watch_waits_for_a_revision_that_no_recovery_can_have_reached() {
+    let fleet = Fleet::found(5).await;
+    let client = Client::new(fleet[1].client);
+    write(&client, put("a/1", "")).await;
+    let request = pb::WatchCreateRequest { start_revision: i64::MAX, ..under("a") };
+    let mut watcher = Watcher::open(fleet[1].client, request).await;
+    let response = tokio::time::timeout(Duration::from_secs(6), watcher.next()).await;
+    assert!(response.is_err(), "{response:?}");
+}

@@ -4,7 +4,9 @@ const assert = require("node:assert/strict");
 const { Etcd3 } = require("etcd3");
 
 async function main() {
-  const client = new Etcd3({ hosts: `http://${process.argv[2]}:${process.argv[3]}` });
+  // By default the library repeats a call whose outcome is unknown, so an add could count twice.
+  const faultHandling = { global: require("cockatiel").noop };
+  const client = new Etcd3({ hosts: `http://${process.argv[2]}:${process.argv[3]}`, faultHandling });
   const site = client.namespace("node/");
   const atomic = (code, key, operand) => site.put(key).value(operand).lease(code).ignoreLease();
 

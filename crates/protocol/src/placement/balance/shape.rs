@@ -112,13 +112,16 @@ impl Scale {
         oldest_kept: Timestamp,
     ) -> Option<ViewProposal> {
         let (replicas, reconciler) = (&server.replicas, reconcilers.get(&replica.range.start)?);
-        // A merged segment's history begins at the later of the two beginnings, and a recovery must not end its neighbour's.
-        let history_start = |half: &Replica| half.view.ancestry.given_up_at.max(oldest_kept);
+        // A merged segment has the gaps of both histories, and a recovery must not end its neighbour's.
+        let gap_in = |half: &Replica| {
+            let gap = half.view.ancestry.gap();
+            [gap.start, gap.end].map(|bound| bound.max(oldest_kept))
+        };
         let is_aligned = |other: &&Replica| {
             other.is_serving(cx.io.me)
                 && !expectations.governs(&cx.io, other)
                 && have_same_full_members(&other.view, &replica.view)
-                && history_start(other) == history_start(replica)
+                && gap_in(other) == gap_in(replica)
         };
         let left = replicas.below(&replica.range.start).filter(is_aligned);
         let right = replica.range.end.key().and_then(|end| replicas.get(end)).filter(is_aligned);

@@ -13,3 +13,14 @@ A sealed node also ignored SIGTERM for ever. It now stops after a minute without
 **The cost.** The pause is longer by one node's restart. If the arbiter dies or restarts together with the command, or a signer dies before its groups have merged, the command must still be run again.
 
 **The tests** are `the_nodes_call_off_or_finish_a_recovery_whose_command_has_died`, `a_plan_that_comes_after_its_seal_was_called_off_is_installed_by_nobody` and `a_sealed_node_that_is_told_to_leave_does_not_wait_for_ever`.
+
+## When the arbiter died with the command
+
+That is the likely case, since the two usually share a machine. A seal now also names a *deputy*, at another site if there is one, which may release it in the same way. The command dismisses the deputy, and waits for that
+very run to say so, before the arbiter gets the plan. So a plan needs both, and a release only one. If the deputy dies or restarts first, the command takes a new seal. The model refutes a plan that does not wait for the deputy,
+and one that believes a later run of it.
+
+The pause is one round trip longer. The command must still be run again if both runs end, as in a power cut, or if it dies with the arbiter between the dismissal and the plan. No rule removes the last such window: a restarted
+node may be on a copy of its disk from before it installed the plan, so only an operator can give up what may have followed.
+
+The tests are `the_nodes_call_off_a_recovery_whose_arbiter_has_died_with_its_command` and `a_recovery_goes_on_if_its_deputy_fails`. `the_nodes_call_off_a_recovery_that_a_power_cut_has_ended` is expected to fail.

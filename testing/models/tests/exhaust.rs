@@ -620,9 +620,17 @@ fn a_plan_that_confuses_the_halves_of_a_split_loses_a_write() {
 #[test]
 fn a_seal_is_either_released_or_installed() {
     use arbiter::Flaw::*;
-    check(&[PlanSkipsTheArbiter, AnySignerReleases, LaterRunReleases, LaterRunCommits], |flaw| {
-        exhaust(Arbiter { flaw })
-    });
+    check(
+        &[
+            PlanSkipsTheArbiter,
+            AnySignerReleases,
+            LaterRunReleases,
+            LaterRunCommits,
+            PlanSkipsTheDeputy,
+            LaterRunIsDismissed,
+        ],
+        |flaw| exhaust(Arbiter { flaw }),
+    );
 }
 
 #[test]

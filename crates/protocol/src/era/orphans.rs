@@ -46,7 +46,7 @@ impl Orphans {
                     all[index].exist = true;
                     // A copy that has resolved the commit's time has it already, or would never pull it.
                     if let Some(note) = known.get(id).filter(|note| note.at > kept_to(&past.sources)) {
-                        all[index].commits.insert(*id, note.clone());
+                        all[index].commits.insert(note.id, note.clone());
                         continue;
                     }
                     // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
@@ -92,8 +92,10 @@ fn known_commits<'a>(
 ) -> BTreeMap<TxnId, Arc<CommitNote>> {
     let notes = || signers.values().flat_map(|it| &it.inventory.outcomes.committed);
     let timestamps = BTreeMap::from_iter(notes().map(|note| (note.id, note.at)));
-    let mut known =
-        BTreeMap::from_iter(notes().filter(|it| it.key_metas.is_some()).map(|it| (it.id, it.clone())));
+    let mut known = BTreeMap::from_iter(notes().filter(|it| it.is_whole()).map(|it| (it.id, it.clone())));
+    for (first, note) in notes().filter_map(|note| Some((note.first_id()?, note))) {
+        known.extend([first, note.id].map(|id| (id, note.clone())));
+    }
     let mut acceptances = BTreeMap::<_, usize>::new();
     for signer in signers.values() {
         for (id, anchor, (ballot, votes)) in &signer.inventory.outcomes.accepted {
@@ -101,8 +103,8 @@ fn known_commits<'a>(
             let count = acceptances.entry((id, ballot, at)).or_default();
             *count += usize::from(has_caught_up(signer, view, anchor));
             if *count >= view.majority() || timestamps.get(id) == Some(&at) {
-                let note = || CommitNote { id: *id, at, key_metas: Some(votes.key_metas()) };
-                known.entry(*id).or_insert_with(|| Arc::new(note()));
+                let note = || CommitNote::of(*id, &votes.commit_at(at)).expect("it commits");
+                known.entry(*id).or_insert_with(note);
             }
         }
     }

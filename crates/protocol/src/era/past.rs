@@ -4,11 +4,13 @@
 //! seat counts for the view before only if its signers have adopted no later one, and a vacant seat only if no signer has
 //! accepted a newcomer.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::descent::{Descent, Line};
 use super::findings::Obstacle;
-use super::signer::{Held, Signers};
+use super::signer::{Held, Signer, Signers};
 use crate::types::{Coverage, Distrust, KeyRange, LossKind, NodeId, Timestamp};
 use crate::wire::{Attendance, Epoch, Member, OldQuorum, Origin, Predecessor, View};
 
@@ -177,6 +179,39 @@ fn have_been_left_behind(sources: &[Held], range: &KeyRange, top: &Held, signers
     let is_replaced = |copy: &Held| later.clone().any(|it| !it.mentions(copy.node()));
     sources.iter().all(|it| it.holding.has_been_away || !view.mentions(it.node()) || is_replaced(it))
         || later.clone().any(|it| it.highest_base() > kept_to(sources))
+        || have_others_run_on(sources, top, signers)
+}
+
+/// Whether enough silent nodes for a majority still ran long after these copies last heard a majority of their view.
+fn have_others_run_on(sources: &[Held], top: &Held, signers: &Signers) -> bool {
+    let (view, inventory) = (&top.holding.view, top.signer.inventory);
+    let is_silent = |node: NodeId| !signers.contains_key(&node);
+    let is_member = |node: NodeId| view.arc_of(node).is_some();
+    let fellows = last_heard(sources.iter().map(|it| &it.signer), |node| is_silent(node) && is_member(node));
+    let lacking = view.majority().saturating_sub(sources.iter().filter(|it| is_member(it.node())).count());
+    let with_group = fellows.into_iter().take(lacking.max(1)).min().unwrap_or_default();
+    let had_room_at =
+        sources.iter().map(|it| it.signer.inventory.hearings.had_room_at).max().unwrap_or_default();
+    let current = with_group.min(had_room_at).max(kept_to(sources)).max(view.ancestry.drawn_at());
+    // The last plan has judged the time before it.
+    let current = signers.values().map(|it| it.inventory.summary.began_at).fold(current, Ord::max);
+    let others = last_heard(signers.values(), is_silent);
+    others.get(view.majority() - 1).is_some_and(|&at| at > current + inventory.hearings.recent)
+}
+
+/// When each node that counts was last heard by any of these, the latest first.
+fn last_heard<'a>(
+    by: impl Iterator<Item = &'a Signer<'a>>,
+    counts: impl Fn(NodeId) -> bool,
+) -> Vec<Timestamp> {
+    let mut latest = BTreeMap::<NodeId, Timestamp>::new();
+    for &(node, clock) in by.flat_map(|it| &it.inventory.hearings.clocks).filter(|it| counts(it.0)) {
+        let known = latest.entry(node).or_default();
+        *known = clock.max(*known);
+    }
+    let mut clocks = Vec::from_iter(latest.into_values());
+    clocks.sort_by_key(|&clock| Reverse(clock));
+    clocks
 }
 
 /// The copies of the nodes that the view names, and any one other that reaches further.

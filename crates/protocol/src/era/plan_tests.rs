@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::findings::Obstacle;
 use super::plan::EraPlan;
@@ -12,8 +13,8 @@ use crate::types::{
     Timestamp,
 };
 use crate::wire::{
-    Ancestor, Ballot, CommitNote, DiskRuns, Epoch, Holding, IntentName, Inventory, Line, Member, Milestone,
-    Origin, Pedigree, PlanSummary, Response, TxnId, View, Vote, Votes,
+    Ancestor, Ballot, CommitNote, DiskRuns, Epoch, Hearings, Holding, IntentName, Inventory, Line, Member,
+    Milestone, Origin, Pedigree, PlanSummary, Response, TxnId, View, Vote, Votes,
 };
 
 const RUN: Incarnation = Incarnation(1);
@@ -88,6 +89,7 @@ impl Disks {
             records,
             intents,
             outcomes: Default::default(),
+            hearings: Default::default(),
             cached_views,
             given_up,
             put_out_by,
@@ -103,6 +105,7 @@ impl Disks {
             era: Era::FIRST,
             seals: vec![seal],
             sealed_in: Some(RUN),
+            deputy_of: Vec::new(),
             promised: seal,
             serving: Vec::new(),
             inventory: Some(inventory),
@@ -329,6 +332,27 @@ fn copies_that_their_group_may_have_left_behind_do_not_pass_for_recent() {
         let loss = |nodes: &[u64]| Disks::of(&first_view(), nodes).with(evidence).loss();
         assert_eq!([loss(&[0]), loss(&[0, 1])], [Some(LossKind::OlderData), Some(LossKind::RecentWrites)]);
     }
+}
+
+#[test]
+fn a_copy_is_old_if_a_majority_of_silent_nodes_ran_on_long_after_it_last_heard_its_own() {
+    let loss_if_full = |had_room_at, by_the_copy: &[(u64, u64)], by_a_spare: &[(u64, u64)]| {
+        let mut disks = Disks::of(&first_view(), &[0]);
+        for (node, heard) in [(0, by_the_copy), (SPARES[0], by_a_spare)] {
+            let clocks = heard.iter().map(|&(node, at)| (NodeId(node), Timestamp(at))).collect();
+            disks.inventory(node).hearings =
+                Hearings { clocks, had_room_at, recent: Duration::from_micros(100) };
+        }
+        disks.loss().unwrap()
+    };
+    let loss = |by_the_copy: &[_], by_a_spare: &[_]| loss_if_full(NOW, by_the_copy, by_a_spare);
+    assert_eq!(loss_if_full(Timestamp(200), &[(1, 900), (2, 900), (3, 900)], &[]), LossKind::OlderData);
+    let early = [(1, 200), (2, 200), (3, 200), (4, 200)];
+    let later_group = [(7, 900), (8, 900), (9, 900)];
+    assert_eq!(loss(&early, &later_group), LossKind::OlderData);
+    assert_eq!(loss(&[(1, 900), (2, 200), (3, 200)], &later_group), LossKind::OlderData);
+    assert_eq!(loss(&[(1, 850), (2, 850), (3, 200)], &later_group), LossKind::RecentWrites);
+    assert_eq!(loss(&early, &[(7, 900), (8, 900), (SPARES[1], 900)]), LossKind::RecentWrites);
 }
 
 /// As a recovery of disk format 10 has left it, which gave up the first three members. It names no ancestor of the first view's time.
@@ -561,14 +585,13 @@ fn with_orphan(managers: &[u64]) -> (Disks, TxnId) {
 fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
     let at = NOW.next();
     let votes = Arc::new(Votes(vec![Vote { scope: KeyRange::ALL, at, key_metas: Vec::new() }]));
-    let is_committed = |rounds: &[u32], note: Option<Option<Vec<_>>>| {
+    let is_committed = |rounds: &[u32], note: Option<Arc<CommitNote>>| {
         let (mut disks, id) = with_orphan(&[0, 1, 2]);
         disks.copy(2).coverage = Coverage::Nothing;
         for (node, &round) in (0..).zip(rounds) {
             let proposal = (Ballot { round, ..Ballot::default() }, votes.clone());
             disks.inventory(node).outcomes.accepted.push((id, "a".into(), proposal));
         }
-        let note = note.map(|key_metas| Arc::new(CommitNote { id, at, key_metas }));
         disks.inventory(SPARES[0]).outcomes.committed.extend(note);
         let healthy = disks.plan().assignments.remove(1);
         assert_eq!(healthy.view.ancestry.gap().contains(&at), healthy.commits.is_empty());
@@ -579,7 +602,9 @@ fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
     assert!(
         is_committed(&[0, 0, 0], None) && !is_committed(&[0, 0], None) && !is_committed(&[0, 0, 1], None)
     );
-    assert!(is_committed(&[], Some(Some(Vec::new()))) && is_committed(&[0], Some(None)));
+    let (_, id) = with_orphan(&[]);
+    assert!(is_committed(&[], CommitNote::of(id, &votes.decision())));
+    assert!(is_committed(&[0], Some(CommitNote::bare(id, at))));
 }
 
 #[test]

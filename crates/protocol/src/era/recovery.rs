@@ -4,7 +4,8 @@
 //! whether an earlier round was this command's, a dead one's or a rival's. Timers decide only who is left out.
 //!
 //! A plan goes to one run of one signer first, the seal's *arbiter*. If the command dies before that, the arbiter releases the
-//! seal. If it dies afterwards, the arbiter hands the plan out.
+//! seal. If it dies afterwards, the arbiter hands the plan out. Since the two often share a machine, a *deputy* elsewhere may
+//! release the seal too, until the command dismisses it just before it sends the plan.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -90,6 +91,7 @@ enum State {
     },
     TryingLinks(Links),
     Sealing(Era),
+    Dismissing(EraPlan),
     Installing(Installation),
     Releasing(Era, RecoveryOutcome),
     Done,
@@ -149,6 +151,8 @@ pub struct Recovery {
     open_seal: Option<Era>,
     /// That of the latest seal. Before the first it is the operator's own node.
     arbiter: Option<Sender>,
+    /// That of the latest seal, until it has been dismissed.
+    deputy: Option<Sender>,
     /// Earlier seals of which no plan will be installed. They are released if no later plan is either.
     unused_seals: Vec<Era>,
     /// The era of each plan that it has issued.
@@ -175,6 +179,7 @@ impl Recovery {
             responses: BTreeMap::new(),
             open_seal: None,
             arbiter: None,
+            deputy: None,
             unused_seals: Vec::new(),
             issued: Vec::new(),
             losses: Vec::new(),
@@ -204,6 +209,7 @@ impl Recovery {
                     self.finish(now, RecoveryOutcome::Refused(Obstacle::BrokenLinks(broken)));
                 }
             }
+            State::Dismissing(_) if now - self.entered_at > self.long_wait() => self.survey(now),
             State::Installing(_) => self.watch_merge(now),
             State::Releasing(_, outcome) if self.has_heard_enough(now) => self.finish(now, outcome.clone()),
             _ => {}
@@ -255,6 +261,7 @@ impl Recovery {
                     || response.seals.last() == Some(&plan.summary.era)
                         && plan.summary.share_of(response.peer.id, response.sealed_in).is_some()
             }
+            State::Dismissing(_) => return self.hear_deputy(now, &response),
             State::Releasing(seal, _) => response.promised >= *seal && !response.seals.contains(seal),
             State::Confirming { .. } | State::TryingLinks(_) | State::Done => false,
         };
@@ -318,16 +325,36 @@ impl Recovery {
         has_released || self.arbiter != Some(response.sender())
     }
 
+    /// Another run of the deputy cannot tell whether the one that was named has released the seal.
+    fn hear_deputy(&mut self, now: Instant, response: &Response) {
+        let Some((seal, deputy)) = self.open_seal.zip(self.deputy) else { return };
+        if response.peer.id != deputy.peer.id
+            || response.promised < seal
+            || response.deputy_of.contains(&seal)
+        {
+            return;
+        }
+        match std::mem::replace(&mut self.state, State::Done) {
+            State::Dismissing(plan) if response.sender() == deputy && response.seals.contains(&seal) => {
+                self.deputy = None;
+                self.install(now, plan);
+            }
+            _ => self.survey(now),
+        }
+    }
+
     fn has_committed(&self, seal: Era) -> bool {
         self.responses.values().any(|(it, _)| it.era == seal)
     }
 
-    /// Whether the arbiter of the open seal has answered in this stage, and can still install its plan.
-    fn has_arbiter(&self) -> bool {
+    /// Whether the arbiter and the deputy of the open seal have answered in this stage, and neither has released it.
+    fn has_usable_seal(&self) -> bool {
         let Some((seal, arbiter)) = self.open_seal.zip(self.arbiter) else { return false };
-        self.responses
-            .get(&arbiter.peer.id)
-            .is_some_and(|(it, _)| it.sender() == arbiter && self.is_admitted(it) && it.seals.contains(&seal))
+        [arbiter].into_iter().chain(self.deputy).all(|run| {
+            self.responses
+                .get(&run.peer.id)
+                .is_some_and(|(it, _)| it.sender() == run && self.is_admitted(it) && it.seals.contains(&seal))
+        })
     }
 
     fn long_wait(&self) -> Duration {
@@ -405,17 +432,23 @@ impl Recovery {
     fn try_links(&mut self, now: Instant, plan: &EraPlan) {
         let signers =
             self.responses.values().map(|(it, _)| it.peer).filter(|it| plan.summary.has_signer(it.id));
-        (self.state, self.entered_at) = (State::TryingLinks(Links::of(plan, signers)), now);
+        self.go_on_with_responses(now, State::TryingLinks(Links::of(plan, signers)));
+    }
+
+    fn go_on_with_responses(&mut self, now: Instant, state: State) {
+        (self.state, self.entered_at) = (state, now);
         self.targets.values_mut().for_each(|target| target.next_order = now);
     }
 
     fn seal(&mut self, now: Instant) {
         let highest = self.responses.values().map(|(it, _)| it.promised.number).max().unwrap_or_default();
-        if !self.has_arbiter() {
+        if !self.has_usable_seal() {
             self.unused_seals.extend(self.open_seal.take());
             let signers = self.responses.values().map(|(it, _)| it).filter(|it| self.is_admitted(it));
             let former = self.arbiter.map(|it| it.peer.id);
-            self.arbiter = signers.max_by_key(|it| Some(it.peer.id) == former).map(Response::sender);
+            let arbiter = signers.clone().max_by_key(|it| Some(it.peer.id) == former);
+            let deputy = arbiter.and_then(|arbiter| furthest_from(arbiter, signers));
+            (self.arbiter, self.deputy) = (arbiter.map(Response::sender), deputy.map(Response::sender));
         }
         let number = self.unused_seals.iter().map(|it| it.number).fold(highest, Ord::max) + 1;
         let seal = *self.open_seal.get_or_insert(Era { number, nonce: self.rng.u64(..) });
@@ -423,6 +456,9 @@ impl Recovery {
     }
 
     fn install(&mut self, now: Instant, plan: EraPlan) {
+        if self.deputy.is_some() {
+            return self.go_on_with_responses(now, State::Dismissing(plan));
+        }
         // The last round was given up although nobody had died, so these nodes need more time to restart.
         if !self.issued.is_empty() && self.last.signatures.iter().all(|it| plan.summary.has_signer(it.node)) {
             self.options.patience *= 2;
@@ -461,7 +497,7 @@ impl Recovery {
         if own.is_some_and(|own| responses.iter().any(|it| it.promised > own)) {
             return self.finish(now, RecoveryOutcome::Overtaken);
         }
-        if is_sealed && !self.has_arbiter() {
+        if is_sealed && !self.has_usable_seal() {
             return self.survey(now);
         }
         let stuck = unserved(responses.iter().copied().filter(|it| it.era == self.last.era), self.replicas());
@@ -597,13 +633,16 @@ impl Recovery {
             matches!(&self.state, State::Installing(it) if !self.has_committed(it.plan.summary.era));
         for (&peer, target) in self.targets.iter_mut().filter(|(_, target)| target.next_order <= now) {
             let response = self.responses.get(&peer.id).map(|(it, _)| it);
+            let is_deputy = self.deputy.is_some_and(|it| it.peer == peer);
             let action = match (&self.state, response) {
                 (_, Some(response)) if response.peer != peer => continue,
                 (State::Surveying, None) => Action::Survey(self.detailed.clone()),
                 (&State::Sealing(seal), None) => {
-                    Action::Seal { seal, ring, era: self.last.era, detailed: self.detailed.clone(), arbiter }
+                    let (era, detailed, deputy) = (self.last.era, self.detailed.clone(), self.deputy);
+                    Action::Seal { seal, ring, era, detailed, arbiter, deputy }
                 }
-                (State::Sealing(_), Some(_)) if peer == arbiter.peer => Action::Poll,
+                (State::Sealing(_), Some(_)) if peer == arbiter.peer || is_deputy => Action::Poll,
+                (State::Dismissing(plan), _) if is_deputy => Action::Dismiss(plan.summary.era),
                 (State::TryingLinks(links), _) => match links.unreached_by(peer.id) {
                     Some(peers) => Action::Reach(peers),
                     None => continue,
@@ -630,7 +669,7 @@ impl Recovery {
                 + match &action {
                     Action::Poll if awaits_commit && peer.id == arbiter.peer.id => interval / 10,
                     Action::Reach(peers) if !peers.is_empty() => interval / 5,
-                    Action::Poll => interval / 2,
+                    Action::Poll | Action::Dismiss(_) => interval / 2,
                     _ => interval,
                 };
             self.steps.push(Step::Send {
@@ -640,6 +679,14 @@ impl Recovery {
             });
         }
     }
+}
+
+/// The other signer that is least likely to fail together with this one.
+fn furthest_from<'a>(signer: &Response, all: impl Iterator<Item = &'a Response>) -> Option<&'a Response> {
+    let here = &signer.inventory.as_ref()?.location;
+    all.filter(|it| it.peer.id != signer.peer.id).max_by_key(|it| {
+        it.inventory.as_ref().map(|it| (it.location.site != here.site, it.location.host != here.host))
+    })
 }
 
 /// What the plan of `era` has given up, if some signer has yet to install it, or some group to merge. Its command may have died.

@@ -68,6 +68,8 @@ pub(super) struct Eras {
     pub(super) released: Vec<Era>,
     /// Of the seals that it has been ordered to sign in this run.
     pub(super) arbiters: BTreeMap<Era, Sender>,
+    /// Likewise. A deputy forgets itself when it is dismissed.
+    pub(super) deputies: BTreeMap<Era, Sender>,
     pub(super) last_order_at: Instant,
     /// When each peer last answered a ping.
     pub(super) reached_at: BTreeMap<NodeId, Instant>,

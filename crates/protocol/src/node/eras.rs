@@ -146,9 +146,12 @@ impl Node {
     fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
         let detailed = match &action {
             Action::Survey(detailed) | Action::Seal { detailed, .. } => Some(detailed.clone()),
-            Action::Reach(_) | Action::Release(_) | Action::Commit(_) | Action::Install(_) | Action::Poll => {
-                None
-            }
+            Action::Reach(_)
+            | Action::Dismiss(_)
+            | Action::Release(_)
+            | Action::Commit(_)
+            | Action::Install(_)
+            | Action::Poll => None,
         };
         // Its replicas in memory may no longer be those on its disk.
         if self.eras.has_ended {
@@ -160,14 +163,16 @@ impl Node {
         match action {
             // It has no disk to speak for, and follows the ring once it hears of the next era.
             _ if io.is_gateway => {}
-            Action::Seal { seal, ring, era, arbiter, .. }
+            Action::Seal { seal, ring, era, arbiter, deputy, .. }
                 if self.identity.ring_config == Some(ring)
                     && seal > row.promised
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
                 self.sign(seal);
                 self.eras.arbiters.insert(seal, arbiter);
+                self.eras.deputies.extend(deputy.map(|deputy| (seal, deputy)));
             }
+            Action::Dismiss(seal) => _ = self.eras.deputies.remove(&seal),
             Action::Reach(peers) => unreached = Some(self.try_links(peers)),
             Action::Release(seal) if row.seals.contains(&seal) => self.release(seal),
             // The order to sign may yet arrive.
@@ -197,6 +202,7 @@ impl Node {
             era: self.eras.present(),
             seals: self.eras.row.seals.clone(),
             sealed_in: self.eras.row.sealed_in,
+            deputy_of: self.eras.deputies.iter().filter(|it| *it.1 == io.me).map(|it| *it.0).collect(),
             promised: self.eras.row.promised,
             serving: serving.map(|replica| replica.range.clone()).collect(),
             inventory: detailed.map(|detailed| self.inventory(&detailed)),
@@ -233,6 +239,7 @@ impl Node {
         io.disk.end_batch();
         self.eras.collected.clear();
         self.eras.arbiters.remove(&seal);
+        self.eras.deputies.remove(&seal);
         io.log(Transition::SealReleased { era: seal });
         if self.eras.row.seals.is_empty() {
             self.end_run(Stop::Restart);
@@ -257,7 +264,16 @@ impl Node {
         if !self.is_sealed() {
             let (now, peers) = (self.cx.io.now, self.ring.contacts.all().map(|it| it.peer.id));
             let was_heard_within = |node, span| self.cx.peers.detector.heard_within(now, node, span);
-            self.server.absence.look(&mut self.cx.io, &mut self.server.replicas, peers, was_heard_within);
+            let known =
+                self.ring.contacts.all().map(|it| it.peer.id).chain(self.ring.partners.keys().copied());
+            let heard = known.map(|node| (node, self.cx.peers.detector.last_clock_of(node)));
+            self.server.absence.look(
+                &mut self.cx.io,
+                &mut self.server.replicas,
+                peers,
+                heard,
+                was_heard_within,
+            );
         }
     }
 
@@ -286,6 +302,11 @@ impl Node {
             records: self.server.records(io),
             intents: self.server.intent_names(),
             outcomes: if detailed.is_empty() { Default::default() } else { self.server.outcomes() },
+            hearings: if detailed.is_empty() {
+                Default::default()
+            } else {
+                self.server.absence.last_heard.hearings(io)
+            },
             cached_views: detailed
                 .iter()
                 .flat_map(|range| self.cx.peers.views.later_than(range, Default::default()))
@@ -418,7 +439,7 @@ impl Node {
             return;
         }
         let (me, unordered_for) = (self.cx.io.me, self.cx.io.now - self.eras.last_order_at);
-        let own = self.eras.arbiters.iter().find(|&(_, &arbiter)| arbiter == me);
+        let own = self.eras.arbiters.iter().chain(&self.eras.deputies).find(|&(_, &run)| run == me);
         match own {
             Some((&seal, _)) if unordered_for > ABANDONED_AFTER => self.release(seal),
             // It can hand nothing over while it is sealed.
@@ -440,7 +461,8 @@ impl Node {
             .chain(contacts)
             .map(|peer| peer.address)
             .chain(self.ring.seeds().iter().copied());
-        let arbiters = self.eras.arbiters.values().filter(|&&it| is_command_silent && it != io.me);
+        let arbiters = self.eras.arbiters.values().chain(self.eras.deputies.values());
+        let arbiters = arbiters.filter(|&&it| is_command_silent && it != io.me);
         let mut asked = Vec::from_iter(arbiters.map(|it| it.peer.address));
         asked.extend(io.rng.choice(BTreeSet::from_iter(addresses)));
         for address in asked {

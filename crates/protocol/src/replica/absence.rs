@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::last_heard::LastHeard;
 use super::replicas::Replicas;
 use crate::io::Io;
 use crate::types::{Change, Instant, NodeId, Table, Timestamp};
@@ -22,12 +23,16 @@ pub(crate) struct Absence {
     company: (Vec<NodeId>, Instant),
     /// Zero if it has never been away.
     pub(super) returned_at: Timestamp,
+    pub last_heard: LastHeard,
 }
 
 impl Absence {
     pub(super) fn load(io: &mut Io) -> Self {
+        let last_heard = LastHeard::load(io);
         Self {
-            present_at: io.clock.present(io.now),
+            // An idle node logs no ceiling.
+            present_at: io.clock.present(io.now).max(last_heard.latest()),
+            last_heard,
             looked_at: io.now,
             company: (Vec::new(), io.now),
             returned_at: io.disk.load(Table::Meta, KEY).unwrap_or_default(),
@@ -40,14 +45,16 @@ impl Absence {
         io: &mut Io,
         replicas: &mut Replicas,
         peers: impl Iterator<Item = NodeId>,
+        heard: impl Iterator<Item = (NodeId, Timestamp)>,
         was_heard_within: impl Fn(NodeId, Duration) -> bool,
     ) {
+        self.last_heard.note(io, heard);
         let now = io.clock.present(io.now);
         let long = io.tuning.history + 2 * io.tuning.probe_interval;
         let was_paused = io.now - std::mem::replace(&mut self.looked_at, io.now) > long;
         // The ring's time may also jump for a voter, which has missed nothing.
-        let was_stopped = now > std::mem::replace(&mut self.present_at, now) + long
-            && !replicas.iter().any(|it| it.is_voter(io.me));
+        let was_stopped = now > self.present_at + long && !replicas.iter().any(|it| it.is_voter(io.me));
+        self.present_at = now.max(self.present_at);
         let (known, heard_at) = &self.company;
         let has_company =
             known.iter().any(|&it| was_heard_within(it, PROBES_TO_HEAR * io.tuning.probe_interval));

@@ -45,11 +45,7 @@ impl CommitNotes {
     }
 
     pub(super) fn add(&mut self, io: &mut Io, note: Arc<CommitNote>) {
-        if self
-            .notes
-            .get(&note.id)
-            .is_some_and(|(old, _)| old.key_metas.is_some() || note.key_metas.is_none())
-        {
+        if self.notes.get(&note.id).is_some_and(|(old, _)| old.rank() >= note.rank()) {
             return;
         }
         self.unindex(note.id);

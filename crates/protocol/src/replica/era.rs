@@ -44,6 +44,21 @@ impl Participant {
         self.apply_decision(io, replicas, id, &KeyRange::ALL, decision);
     }
 
+    /// Stores a commit's versions from the intents of the attempt that it has replaced.
+    fn apply_first_attempt(&mut self, io: &mut Io, replicas: &mut Replicas, note: &CommitNote) {
+        let Some(id) = note.first_id() else { return };
+        let completed = |it: &Intent| Some((it.part.scope.clone(), note.completed_writes(&it.part)?));
+        for (scope, writes) in Vec::from_iter(self.intents.of(id).filter_map(completed)) {
+            self.apply_writes(
+                io,
+                replicas,
+                &writes,
+                &Decision::Commit { at: note.at, key_metas: Vec::new() },
+            );
+            io.disk.write(self.intents.take(id, &scope).1);
+        }
+    }
+
     /// Names the keys whose writes are lost with an intent from before a recovery. Any that some signer had applied are here by now.
     pub(super) fn log_if_orphan(&self, io: &mut Io, replicas: &Replicas, intent: &Intent) {
         let Intent { id, part, .. } = intent;
@@ -148,6 +163,7 @@ impl Server {
             let decision = note.decision().expect("a plan has whole decisions");
             self.participant.commit_notes.add(io, note.clone());
             self.participant.apply_decision(io, &mut self.replicas, note.id, &view.range, &decision);
+            self.participant.apply_first_attempt(io, &mut self.replicas, note);
         }
         io.disk.write(Vec::from_iter(
             self.replicas.iter().map(Replica::deletion).chain([deletion_of_pedigrees()]),

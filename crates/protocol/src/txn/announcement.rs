@@ -10,12 +10,16 @@ use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
 use crate::types::{Bug, Key, KeyRange, Peer, encoded_size};
-use crate::wire::{CommitNote, Decision, Prepare, Reply, Request, Retained, Row, TxnId, View, Write};
+use crate::wire::{
+    CommitNote, Decision, FirstAttempt, Prepare, Reply, Request, Retained, Row, TxnId, View, Write,
+};
 
 /// So many parts get the whole decision in their notes, or as many as fit into the bytes. To send it to all would grow with the square
 /// of a wide transaction's size.
 const WHOLE_NOTES: usize = 4;
 const WHOLE_NOTES_BYTES: usize = 64 << 10;
+/// A note that exceeds those bytes by itself goes to just enough parts to outlast the loss of one.
+const LARGE_NOTES: usize = 2;
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
@@ -106,18 +110,27 @@ pub(crate) struct Announcement {
 }
 
 impl Announcement {
-    pub(super) fn new(id: TxnId, decision: Decision, mut parts: Vec<Unconfirmed>) -> Self {
+    pub(super) fn new(id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
+        let mut new = Self { id, decision, parts, straddled: false, stragglers: Stragglers::default() };
+        new.attach_notes(None);
+        new
+    }
+
+    /// It must not have begun.
+    pub(super) fn attach_notes(&mut self, first: Option<FirstAttempt>) {
+        let Self { id, decision, parts, .. } = self;
         // Only the coordinator knows for sure that there is no other part.
         let is_alone = parts.iter().filter(|it| it.may_write()).count() < 2
             && parts.iter().all(|it| it.prepare.is_some());
-        if !is_alone && let Some(whole) = CommitNote::of(id, &decision) {
-            let stride = parts.len().div_ceil(WHOLE_NOTES.max(WHOLE_NOTES_BYTES / encoded_size(&whole)));
-            let bare = || Arc::new(CommitNote { id, at: whole.at, key_metas: None });
+        if !is_alone && let Some(whole) = CommitNote::after(first, *id, decision) {
+            let fitting = WHOLE_NOTES_BYTES / encoded_size(&whole);
+            let is_large = fitting == 0 && whole.first_id().is_some();
+            let stride = parts.len().div_ceil(if is_large { LARGE_NOTES } else { WHOLE_NOTES.max(fitting) });
             for (index, part) in parts.iter_mut().enumerate() {
-                part.note = Some(if index % stride == 0 { whole.clone() } else { bare() });
+                part.note =
+                    Some(if index % stride == 0 { whole.clone() } else { CommitNote::bare(*id, whole.at) });
             }
         }
-        Self { id, decision, parts, straddled: false, stragglers: Stragglers::default() }
     }
 
     /// It has none to wait for if some segment has yet to confirm, since the notes must then stay.

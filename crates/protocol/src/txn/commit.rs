@@ -17,7 +17,9 @@ use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Key, Sender, Timestamp};
-use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
+use crate::wire::{
+    Decision, FirstAttempt, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes,
+};
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -41,6 +43,7 @@ pub(crate) struct Commit {
     locked: Locked,
     votes: Arc<Votes>,
     read_locks: Option<Box<ReadLocks>>,
+    first_attempt: Option<FirstAttempt>,
     stage: Stage,
 }
 
@@ -64,7 +67,12 @@ impl Commit {
             None => proposing(id, &anchor, &locked, &votes),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
-        Self { id, anchor, locked, votes, read_locks, stage }
+        Self { id, anchor, locked, votes, read_locks, first_attempt: None, stage }
+    }
+
+    /// Has its notes name the attempt that it replaces.
+    pub fn after(self, first_attempt: Option<FirstAttempt>) -> Self {
+        Self { first_attempt, ..self }
     }
 
     /// Returns the outcome, and whatever is left to do about it.
@@ -93,7 +101,7 @@ impl Commit {
             Vec::new()
         };
         let finisher = Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts);
-        Poll::Ready((outcome, Some(finisher)))
+        Poll::Ready((outcome, Some(finisher.after(self.first_attempt.take()))))
     }
 
     /// Gives up because the client has stopped waiting. The transaction may still commit.
@@ -143,6 +151,12 @@ impl Commit {
             }
             self.stage = Stage::Recovering(Box::new(TxnRecovery::new(self.id, self.anchor.clone())));
         }
+    }
+}
+
+impl From<&Locked> for FirstAttempt {
+    fn from(locked: &Locked) -> Self {
+        Self::new(locked.id(), locked.parts.iter().map(|it| it.prepare.part.scope.clone()))
     }
 }
 

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::commit_note::CommitNote;
 use super::epoch::Epoch;
 use super::pedigree::Pedigree;
 use super::txn::{Proposal, TxnId};
-use super::txn_state::CommitNote;
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::{
@@ -115,7 +116,11 @@ pub(crate) enum Action {
         detailed: Vec<KeyRange>,
         /// The run that installs the plan before anybody else is sent it. So it may release the seal if the command dies first.
         arbiter: Sender,
+        /// A run that may release the seal too, until it is dismissed.
+        deputy: Option<Sender>,
     },
+    /// Ends the right of this seal's deputy. Its arbiter gets no plan before that.
+    Dismiss(Era),
     /// Asks which of these peers have not answered it lately, and has it ask them.
     Reach(Vec<Peer>),
     /// No plan will ever be installed under this seal.
@@ -141,6 +146,8 @@ pub struct Response {
     pub(crate) seals: Vec<Era>,
     /// The run in which it stopped working, if it is sealed.
     pub(crate) sealed_in: Option<Incarnation>,
+    /// The seals that it may release as their deputy.
+    pub(crate) deputy_of: Vec<Era>,
     /// It signs only higher seals.
     pub(crate) promised: Era,
     /// The segments in which it votes, or did when it signed.
@@ -173,6 +180,8 @@ pub(crate) struct Inventory {
     pub intents: Vec<IntentName>,
     /// Only if details were asked for.
     pub outcomes: Outcomes,
+    /// Likewise.
+    pub hearings: Hearings,
     /// The views that it has used as a coordinator, in the ranges whose details were asked for.
     pub cached_views: Vec<Arc<View>>,
     /// From the share with which it began its era.
@@ -187,6 +196,16 @@ pub(crate) struct Outcomes {
     pub committed: Vec<Arc<CommitNote>>,
     /// What its open records have accepted, each with its anchor.
     pub accepted: Vec<(TxnId, Key, Proposal)>,
+}
+
+/// When a node last heard its peers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Hearings {
+    pub clocks: Vec<(NodeId, Timestamp)>,
+    /// Since then it has stored no values, whomever it has heard.
+    pub had_room_at: Timestamp,
+    /// Its history, and as much as the clocks may be out of date.
+    pub recent: Duration,
 }
 
 /// The runs for which a disk speaks.

@@ -8,6 +8,7 @@ use strum::EnumDiscriminants;
 
 use super::call::{Ballot, CallId};
 use super::changes::ChangeQuery;
+use super::commit_note::CommitNote;
 use super::count::CountQuery;
 use super::direct::DirectVote;
 use super::load::Expected;
@@ -16,7 +17,7 @@ use super::row::Row;
 use super::sequencer::Stamp;
 use super::transfer::{PullCursor, TxnStateCursor};
 use super::txn::{Decision, Prepare, TxnId, UploadId, Votes, Write};
-use super::txn_state::{CommitNote, Retained};
+use super::txn_state::Retained;
 use super::view::View;
 use crate::types::{KeyRange, LeaseId, Read, Timestamp, Value, encoded_size};
 

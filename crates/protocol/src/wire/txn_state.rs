@@ -1,12 +1,10 @@
 //! What replicas log about transactions. It travels when a learner catches up.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
 use super::epoch::Epoch;
-use super::txn::{Decision, KeyMeta, Proposal, Stamper, TxnId, TxnPart};
+use super::txn::{Decision, Proposal, Stamper, TxnId, TxnPart};
 use crate::types::transitions::TxnName;
 use crate::types::{Instant, Key, KeyRange, Peer, Timestamp};
 
@@ -80,27 +78,6 @@ pub(crate) struct Retained {
     pub decision: Decision,
     /// The ranges in which no majority has confirmed the writes yet.
     pub unconfirmed: Vec<KeyRange>,
-}
-
-/// Says that a transaction has committed, which its versions do not.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CommitNote {
-    pub id: TxnId,
-    pub at: Timestamp,
-    /// Those of all its parts. If they are many, only some of the parts are sent them.
-    pub key_metas: Option<Vec<KeyMeta>>,
-}
-
-impl CommitNote {
-    /// The decision must be that of the whole transaction.
-    pub fn of(id: TxnId, decision: &Decision) -> Option<Arc<Self>> {
-        let Decision::Commit { at, key_metas } = decision else { return None };
-        Some(Arc::new(Self { id, at: *at, key_metas: Some(key_metas.clone()) }))
-    }
-
-    pub fn decision(&self) -> Option<Decision> {
-        Some(Decision::Commit { at: self.at, key_metas: self.key_metas.clone()? })
-    }
 }
 
 impl TxnId {

@@ -1,6 +1,6 @@
-//! A seal's arbiter may release it at any time, and yet no signer goes back to work once another has installed the plan.
+//! A seal's arbiter may release it at any time, and its deputy until it is dismissed. Yet no signer goes back to work once another has installed the plan.
 //!
-//! The command may die at any step, since it need take none. Orders stay in the network for ever. The arbiter may start again from
+//! The command may die at any step, since it need take none. Orders stay in the network for ever. Either may start again from
 //! any earlier state of its disk.
 
 use stateright::{Model, Property};
@@ -9,6 +9,7 @@ use crate::demand;
 
 const NODES: usize = 3;
 const ARBITER: usize = 0;
+const DEPUTY: usize = 1;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Arbiter {
@@ -26,6 +27,10 @@ pub enum Flaw {
     LaterRunReleases,
     /// A later run of the arbiter may be the first to install the plan.
     LaterRunCommits,
+    /// The command sends the plan without waiting for the deputy's answer.
+    PlanSkipsTheDeputy,
+    /// A later run of the deputy may answer for the one that was named.
+    LaterRunIsDismissed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,7 +45,8 @@ pub enum Disk {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     disks: [Disk; NODES],
-    has_restarted: bool,
+    has_restarted: [bool; NODES],
+    is_dismissed: bool,
     /// Whether any run has ever done so, and may have told the others.
     was_released: bool,
     was_installed: bool,
@@ -51,13 +57,14 @@ pub enum Step {
     Sign(usize),
     Release(usize),
     Install(usize),
-    RestartArbiter(Disk),
+    Dismiss,
+    Restart(usize, Disk),
 }
 
 impl Arbiter {
     /// Whether the node may be the first to leave the seal, given the flaws that would let a later run or another node do so.
     fn decides(&self, state: &State, node: usize, [later_run, other_node]: [Flaw; 2]) -> bool {
-        node == ARBITER && (!state.has_restarted || self.flaw == Some(later_run))
+        node == ARBITER && (!state.has_restarted[node] || self.flaw == Some(later_run))
             || self.flaw == Some(other_node)
     }
 }
@@ -74,7 +81,10 @@ impl Model for Arbiter {
         steps.extend(
             (0..NODES).flat_map(|node| [Step::Sign, Step::Release, Step::Install].map(|step| step(node))),
         );
-        steps.extend([Disk::Working, Disk::Sealed].map(Step::RestartArbiter));
+        steps.push(Step::Dismiss);
+        for node in [ARBITER, DEPUTY] {
+            steps.extend([Disk::Working, Disk::Sealed].map(|disk| Step::Restart(node, disk)));
+        }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -87,19 +97,28 @@ impl Model for Arbiter {
             }
             Step::Release(node) => {
                 demand(state.disks[node] == Disk::Sealed)?;
+                let is_deputy = node == DEPUTY && !state.has_restarted[node] && !state.is_dismissed;
                 demand(
-                    state.was_released || self.decides(state, node, [LaterRunReleases, AnySignerReleases]),
+                    state.was_released
+                        || is_deputy
+                        || self.decides(state, node, [LaterRunReleases, AnySignerReleases]),
                 )?;
                 (next.disks[node], next.was_released) = (Disk::Released, true);
             }
             Step::Install(node) => {
                 demand(state.disks[node] == Disk::Sealed)?;
+                demand(state.is_dismissed || self.flaw == Some(PlanSkipsTheDeputy))?;
                 demand(
                     state.was_installed || self.decides(state, node, [LaterRunCommits, PlanSkipsTheArbiter]),
                 )?;
                 (next.disks[node], next.was_installed) = (Disk::Installed, true);
             }
-            Step::RestartArbiter(disk) => (next.disks[ARBITER], next.has_restarted) = (disk, true),
+            Step::Dismiss => {
+                demand(state.disks[DEPUTY] == Disk::Sealed)?;
+                demand(!state.has_restarted[DEPUTY] || self.flaw == Some(LaterRunIsDismissed))?;
+                next.is_dismissed = true;
+            }
+            Step::Restart(node, disk) => (next.disks[node], next.has_restarted[node]) = (disk, true),
         }
         Some(next)
     }

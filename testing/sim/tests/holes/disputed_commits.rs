@@ -432,14 +432,16 @@ fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_s
         let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, is_apart) = (healthy[3], crosses(survivors));
-        // The old side's time leaps too, so that the commit does not seem older than the recovery.
+        // The old side's time leaps too, so that the commit does not seem older than the recovery. The survivors hear of
+        // that, or their copies would be a year old.
+        ring.force_clock(*coordinator, LEAP + PROMISE);
+        ring.run_for(PROMISE);
         ring.intercept(move |it| match it {
             it if is_always_lost(it) || is_apart(it) => Fate::Drop,
             it if it.carries(RequestKind::Decide) && it.to == told => Fate::Hold,
             it if tells_outcome(it) => Fate::Drop,
             _ => Fate::Deliver,
         });
-        ring.force_clock(*coordinator, LEAP + PROMISE);
         ring.run_for(PROMISE);
         write_both(ring, *coordinator);
         ring.run_for(SECOND);

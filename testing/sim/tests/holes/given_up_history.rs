@@ -4,6 +4,7 @@ use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
 use torc_protocol::api::LEAP;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
+use torc_protocol::era::RecoveryOutcome;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::*;
@@ -202,4 +203,15 @@ fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {
         ring.force_clock(MAJORITY, LEAP);
         ring.run_for(SECOND);
     });
+}
+
+#[test]
+fn a_later_recovery_does_not_list_the_losses_of_a_finished_one() {
+    let (mut ring, _) = write_to_majority(cut_off);
+    give_up(&mut ring, 2, |_| {});
+    let outcome = ring.try_to_recover(SURVIVOR, Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    assert!(
+        matches!(&outcome, Some(RecoveryOutcome::Recovered { losses, .. }) if losses.is_empty()),
+        "{outcome:?}"
+    );
 }

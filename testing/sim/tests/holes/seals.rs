@@ -123,9 +123,8 @@ fn a_spare_does_not_stay_in_an_era_that_has_come_to_nothing() {
     let spare = ring.add_machine();
     ring.run_for(PROMISE);
     let command = ring.begin_recovery(spare, FORCED);
-    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
-    lose(&mut ring, move |it| it.from == spare);
     run_to(&mut ring, command, Stage::Installing);
+    lose(&mut ring, move |it| it.from == spare);
     assert!(ring.step_until(PROMISE, |ring| ring.era_of(spare) > Some(Era::FIRST)));
     ring.kill_command(command);
     assert!(ring.report(spare).is_none_or(|report| report.seats.is_empty()));
@@ -199,9 +198,9 @@ fn recover_again_beside_an_old_disk(seed: u64, heals: bool) -> Option<era::Recov
     let spare = ring.running().into_iter().rfind(|node| !members.contains(node)).expect("there are spares");
     let command = ring.begin_recovery(spare, TRUSTING_OLD_DISKS);
     assert!(ring.step_until(2 * PROMISE, |ring| ring.running().into_iter().all(|it| is_sealed(ring, it))));
+    run_to(&mut ring, command, Stage::Installing);
     let spreads_plan = |it: &Envelope| carries_any(it, &[MessageKind::EraOrder, MessageKind::EraShare]);
     lose(&mut ring, move |it| is_held_up(it) || members.contains(&it.to) && spreads_plan(it));
-    run_to(&mut ring, command, Stage::Installing);
     ring.run_for(2 * SECOND);
     ring.kill_command(command);
     let has_new_seat = |&node: &MachineId| {
@@ -313,13 +312,20 @@ fn a_plan_that_comes_after_its_seal_was_called_off_is_installed_by_nobody() {
 
 #[test]
 fn a_sealed_node_that_is_told_to_leave_does_not_wait_for_ever() {
-    let mut ring = ring_of_five();
-    let command = ring.begin_recovery(ENTRANCE, FORCED);
-    assert!(ring.step_until(PROMISE, |ring| is_sealed(ring, LAST)));
-    ring.kill_command(command);
-    ring.destroy(ENTRANCE);
-    ring.leave(LAST);
-    assert!(ring.step_until(7 * PROMISE, |ring| !ring.running().contains(&LAST)));
+    for loses_deputy in [false, true] {
+        let mut ring = ring_of_five();
+        let command = ring.begin_recovery(ENTRANCE, FORCED);
+        assert!(ring.step_until(PROMISE, |ring| is_sealed(ring, LAST)));
+        ring.kill_command(command);
+        ring.destroy(ENTRANCE);
+        for node in ring.running().into_iter().filter(|_| loses_deputy) {
+            ring.run_for(SECOND / 10);
+            ring.kill(node);
+            ring.start(node);
+        }
+        ring.leave(LAST);
+        assert!(ring.step_until(7 * PROMISE, |ring| !ring.running().contains(&LAST)));
+    }
 }
 
 fn break_link(ring: &mut Scenario) {
@@ -340,8 +346,41 @@ fn nothing_is_sealed_while_two_signers_do_not_reach_each_other() {
     assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
 }
 
+/// Whichever of the others is the deputy, it is killed or destroyed at some step before the plan is out.
+#[test]
+fn a_recovery_goes_on_if_its_deputy_fails() {
+    for (victim, turns) in (1..5).flat_map(|node| (0..60).step_by(5).map(move |it| (MachineId(node), it))) {
+        let mut ring = ring_of_five();
+        let command = ring.begin_recovery(ENTRANCE, FORCED);
+        run_to(&mut ring, command, Stage::Sealing);
+        let until = ring.now() + PROMISE;
+        (0..turns).for_each(|_| _ = ring.step(until));
+        if turns % 2 == 0 {
+            ring.kill(victim)
+        } else {
+            ring.wipe(victim)
+        }
+        ring.start(victim);
+        assert!(ring.step_until(3 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
+        assert!(matches!(ring.transcript(command).outcome, Some(era::RecoveryOutcome::Recovered { .. })));
+        assert_whole(ring);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the ring stays paused")]
+fn the_nodes_call_off_a_recovery_that_a_power_cut_has_ended() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    ring.kill_command(command);
+    ring.run_for(SECOND);
+    ring.machines().into_iter().for_each(|node| ring.crash(node));
+    ring.machines().into_iter().for_each(|node| ring.start(node));
+    assert!(ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, LAST)), "the ring stays paused");
+}
+
+#[test]
 fn the_nodes_call_off_a_recovery_whose_arbiter_has_died_with_its_command() {
     let mut ring = ring_of_five();
     let command = ring.begin_recovery(ENTRANCE, FORCED);

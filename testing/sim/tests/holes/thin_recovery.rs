@@ -5,7 +5,6 @@ mod wrecks;
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{RecoveryOutcome, Stage};
-use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::scenes::scenes;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -208,20 +207,17 @@ fn a_member_that_was_replaced_while_it_was_cut_off_does_not_either() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery has ended with Some(Recovered")]
 fn nor_does_one_that_was_cut_off_together_with_a_spare() {
     let cut_off_both = |ring: &mut Scenario, former| {
         let has_no_seat = |&it: &MachineId| ring.report(it).is_some_and(|report| report.seats.is_empty());
         let side = [former, ring.running().into_iter().find(has_no_seat).expect("there are spares")];
         lose(ring, move |it| side.contains(&it.from) != side.contains(&it.to));
     };
-    UNTIL_IT_SHOWS.for_each(|seed| recover_from_a_former_member(seed, false, cut_off_both));
+    (1..=12).for_each(|seed| recover_from_a_former_member(seed, false, cut_off_both));
 }
 
 /// Spares log no time, so the ring's falls back to the former member's.
 #[test]
-#[should_panic(expected = "the recovery has ended with Some(Recovered")]
 fn nor_does_one_that_meets_only_spares_which_have_all_restarted_at_once() {
-    UNTIL_IT_SHOWS
-        .for_each(|seed| recover_from_a_former_member(seed, false, |ring, former| ring.kill(former)));
+    (1..=12).for_each(|seed| recover_from_a_former_member(seed, false, |ring, former| ring.kill(former)));
 }

@@ -71,6 +71,31 @@ fn a_commit_that_any_signer_has_applied_is_kept_whole() {
     assert_eq!(applied_by_a_survivor(note_bytes), [2, 2]);
 }
 
+/// With room for no metadata in the votes, every blind overwrite locks twice. The survivors hear only of the first time.
+#[test]
+fn an_overwrite_that_has_locked_twice_is_kept_whole_by_its_first_intents() {
+    for mut dispute in scenes(6, |seed| Dispute::cast(seed, None)) {
+        let Dispute { ring, survivors, coordinator, .. } = &mut dispute;
+        write_both(ring, *coordinator);
+        ring.run_for(PROMISE);
+        ring.retune(|tuning| (tuning.max_direct_writes, tuning.upload_bytes) = (0, 80));
+        let (is_cut, prepared) = (crosses(survivors), std::cell::RefCell::new(BTreeSet::new()));
+        let from = *coordinator;
+        lose(ring, move |it| {
+            let is_early = it.from == from && !tells_outcome(it) && !prepared.borrow().contains(&it.to);
+            prepared.borrow_mut().extend(it.carries(RequestKind::Prepare).then_some(it.to));
+            is_always_lost(it) || is_cut(it) && !is_early
+        });
+        write(ring, from, |attempt| {
+            Request::of(["a", "z"].map(|key| put(key, format!("new {key} {attempt}"))))
+        });
+        ring.run_for(2 * PROMISE);
+        assert!(survivors.iter().all(|&node| has_lock(ring, node)));
+        dispute.lose_and_recover();
+        assert_eq!(dispute.versions(), [2, 2]);
+    }
+}
+
 #[test]
 fn without_notes_it_would_be_torn() {
     assert_eq!(applied_in_the_healthy_range("a", 0), [1, 2]);
@@ -95,8 +120,7 @@ fn a_commit_that_all_have_confirmed_leaves_no_note() {
     }
 }
 
-#[test]
-fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
+fn keeps_held_revision(afterwards: impl FnOnce(&mut Scenario)) {
     let (mut dispute, is_lost) = before_the_commit(Tuning::default().commit_note_bytes);
     let via = dispute.healthy[0];
     let held = version_of_z(&dispute.ring, via).expect("it is written").0.cast_signed();
@@ -105,6 +129,7 @@ fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
     dispute.lose_and_recover();
     dispute.ring.run_for(PROMISE);
     assert_eq!(value_of_z(&mut dispute.ring, via).as_deref(), Some("z 0"));
+    afterwards(&mut dispute.ring);
     for (span, count_only) in
         [(Span::key("z"), false), (Span::new("y", "zz"), false), (Span::new("y", "zz"), true)]
     {
@@ -113,4 +138,18 @@ fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
         assert!(matches!(outcome, Outcome::Answered(_)), "the held revision is gone");
     }
     dispute.ring.judge().unwrap();
+}
+
+#[test]
+fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
+    keeps_held_revision(|_| {});
+}
+
+#[test]
+fn no_merge_with_the_lossy_range_takes_that_revision_away() {
+    keeps_held_revision(|ring| {
+        heal(ring);
+        ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+        ring.run_for(12 * PROMISE);
+    });
 }

@@ -151,7 +151,7 @@ fn a_majority_that_loses_power_right_after_its_first_write() {
 }
 
 /// The survivors' time leaps, and the majority does not hear of that.
-fn write_beyond_a_recovery_after(leap: impl Fn(&mut Scenario, [MachineId; 3])) {
+fn write_beyond_a_recovery_after(operator: Operator, leap: impl Fn(&mut Scenario, [MachineId; 3])) {
     for seed in SEEDS {
         let mut ring = Scenario::calm(seed, Layout::even(6, 5), Tuning::default());
         let group = ring.settle().group_of("k").machines();
@@ -160,8 +160,7 @@ fn write_beyond_a_recovery_after(leap: impl Fn(&mut Scenario, [MachineId; 3])) {
         let Divided { mut ring, outside, .. } = Divided::cut(ring, inside.to_vec());
         ring.run_for(PROMISE);
         leap(&mut ring, inside);
-        // Survivors that were down during a leap seem to have been away for hours.
-        ring.recover_via(spare, LOSING_OLDER_DATA);
+        ring.recover_via(spare, operator);
         ring.run_for(PROMISE);
         write_key(&mut ring, outside[0], "outside");
         assert_later_write_is_kept(Divided { ring, inside: inside.to_vec(), outside });
@@ -176,18 +175,20 @@ fn leap_to(ring: &mut Scenario, node: MachineId, hours: u32) {
 
 #[test]
 fn a_leap_of_the_survivors_time_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [.., spare]| leap_to(ring, spare, 1));
+    write_beyond_a_recovery_after(LOSING_RECENT_WRITES, |ring, [.., spare]| leap_to(ring, spare, 1));
 }
 
 /// The proposers of two recoveries may know different wall clocks.
 #[test]
 fn two_leaps_do_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [.., spare]| (1..=2).for_each(|hours| leap_to(ring, spare, hours)));
+    write_beyond_a_recovery_after(LOSING_RECENT_WRITES, |ring, [.., spare]| {
+        (1..=2).for_each(|hours| leap_to(ring, spare, hours))
+    });
 }
 
 #[test]
 fn a_leap_before_a_restart_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, inside| {
+    write_beyond_a_recovery_after(LOSING_RECENT_WRITES, |ring, inside| {
         leap_to(ring, inside[2], 1);
         inside.iter().for_each(|&node| ring.kill(node));
         inside.iter().for_each(|&node| ring.start(node));
@@ -195,13 +196,18 @@ fn a_leap_before_a_restart_does_not_hide_a_later_write_of_the_majority() {
     });
 }
 
+/// By the ring's time they were down for an hour, through which their group has served. So they are no recent copies.
 #[test]
 fn a_leap_while_the_survivors_were_down_does_not_hide_a_later_write_of_the_majority() {
-    write_beyond_a_recovery_after(|ring, [first, second, spare]| {
+    write_beyond_a_recovery_after(LOSING_OLDER_DATA, |ring, [first, second, spare]| {
         [first, second].into_iter().for_each(|node| ring.kill(node));
         leap_to(ring, spare, 1);
         [first, second].into_iter().for_each(|node| ring.start(node));
         ring.run_for(PROMISE);
+        assert_eq!(
+            ring.try_to_recover(spare, LOSING_RECENT_WRITES),
+            Some(torc_protocol::era::RecoveryOutcome::Declined)
+        );
     });
 }
 

@@ -1,0 +1,17 @@
+# A recovery tore a large overwrite, because it had locked twice
+
+**Who found it.** A model testing the fixes to `torc recover`, shortly before 9c0982de.
+
+**How it showed.** An acknowledged overwrite of 200 keys of 400 bytes was new in the healthy range and old in the lossy one, although both survivors had its values. Smaller ones beside it were kept whole.
+
+**The cause.** A blind write that finds over 64 KiB of metadata aborts, and locks again under a new id with that metadata in its intents. Survivors that missed this had only the first intent, which no note of a commit named.
+
+**The fix.** The note names the first attempt, and lists what each of its writes inherits. The plan stores the commit's versions from those intents. The list goes by position and is run-length encoded, since with the keys it could
+be as large as the request, in every message that announces the commit.
+
+**Rejected.** To read first would make one attempt, but the survivors would then have had nothing, and loads of new keys would pay a round. With one id for both attempts, a member that missed the second would apply wrong versions in
+plain use. Survivors cannot work the metadata out themselves, since they may lack the versions before.
+
+**The cost.** Disk format 13. Such a note has up to 12 more bytes a key, and goes to only two parts if it exceeds 64 KiB. Only the coordinator's notes have the list. It is of no use for an intent that has been split since.
+
+**The tests** are `an_overwrite_that_has_locked_twice_is_kept_whole_by_its_first_intents` and `a_part_of_the_first_attempt_gets_the_rows_of_the_commit`.

@@ -10,7 +10,7 @@ use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
 use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status};
 use torc_etcd_api::{REQUEST_ID, pb};
 use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::keys::KeyRange;
 use torc_tls::Forbidden;
 use torc_topology::Topology;
 
@@ -59,13 +60,22 @@ pub struct Store {
     ring: OnceCell<u64>,
     /// The term of the latest era that has answered. It passes only to a descendant.
     term: Cell<u64>,
+    /// The highest revision that the first era has named, and whether another era has followed.
+    first_era: Cell<(i64, bool)>,
     before_new_era: Box<dyn Fn(u64) -> io::Result<()>>,
 }
 
 impl Store {
     fn new(nodes: Nodes, time_limit: Duration) -> Self {
-        let (ring, term) = Default::default();
-        Self { nodes, time_limit: Cell::new(time_limit), ring, term, before_new_era: Box::new(|_| Ok(())) }
+        let (ring, term, first_era) = Default::default();
+        Self {
+            nodes,
+            time_limit: Cell::new(time_limit),
+            ring,
+            term,
+            first_era,
+            before_new_era: Box::new(|_| Ok(())),
+        }
     }
 
     /// Takes at least one of etcd's members, as its address and a way to it.
@@ -239,7 +249,8 @@ impl Store {
     /// In a long run an address may pass to a node of another ring, whose pages must not end up in a backup. The other side
     /// of a recovery is such a ring, although it has the same id.
     pub async fn check_ring(&self, node: &Node, header: Option<pb::ResponseHeader>) -> Result<(), Status> {
-        let pb::ResponseHeader { cluster_id: ring, raft_term: term, .. } = header.unwrap_or_default();
+        let pb::ResponseHeader { cluster_id: ring, raft_term: term, revision, .. } =
+            header.unwrap_or_default();
         if ring != 0 && *self.ring.get_or_init(|| ring) == ring && self.term() == 0 {
             self.term.set(term);
         }
@@ -255,9 +266,37 @@ impl Store {
             if present == self.term() {
                 (self.before_new_era)(term)?;
                 self.term.set(term);
+                self.first_era.update(|(highest, _)| (highest, true));
             }
         }
+        if let (highest, false) = self.first_era.get() {
+            self.first_era.set((highest.max(revision), false));
+        }
         Ok(())
+    }
+
+    /// Fails if a recovery may have lost some of what has been written to `range` through this store.
+    pub async fn ensure_writes_are_kept(&self, range: &KeyRange) -> Result<()> {
+        let ((highest, true), Some(caller)) = (self.first_era.get(), self.nodes.caller()) else {
+            return Ok(());
+        };
+        ensure!(
+            self.given_up_at(&caller, range).await? <= highest,
+            "a recovery has given up writes to these keys while the command ran, so run it again; \
+             a restore or import that had no flag needs --missing-only"
+        );
+        Ok(())
+    }
+
+    /// When a recovery last gave up writes to `range`, or zero.
+    pub async fn given_up_at(&self, caller: &Caller, range: &KeyRange) -> Result<i64> {
+        let ask = async |node: &str| {
+            let answer = caller.given_up_at(node, self.in_era(), range).await;
+            answer.map_err(|error| Status::from_error(error.into()))
+        };
+        self.at_any_node(ask)
+            .await
+            .map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))
     }
 
     /// All of etcd's terms have one history.

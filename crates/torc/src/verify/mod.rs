@@ -85,6 +85,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let mut findings = comparison.findings.take();
+    if args.repair {
+        // A copy may have passed a key before its repair, and can be compared only once it has its seat.
+        let copying = topology.nodes.iter().filter(|node| !node.copies.is_empty());
+        findings.left_out.extend(copying.map(|node| node.peer));
+    }
     for listed in [&mut findings.differences, &mut findings.repairs] {
         listed.sort_by(|one, other| one.key.cmp(&other.key));
     }

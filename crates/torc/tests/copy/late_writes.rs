@@ -154,3 +154,18 @@ async fn a_restore_that_loses_its_lease_goes_on() {
     said.unwrap();
     assert_eq!(contents(fleet.endpoint(), 0).await.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_fails_if_a_recovery_gives_up_writes_meanwhile() {
+    let (mut fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet[0].client;
+    taps.lock().unwrap().parks = Some("bluestem");
+    let (said, ()) = tokio::join!(run(proxy, &["restore", THREE_KEYS]), async {
+        await_parked(&taps, 1).await;
+        eventually(async || (contents(node, 0).await.len() == 2).then_some(()).ok_or("no page is in".into()))
+            .await;
+        fleet.give_up(2..5, "").await;
+        taps.lock().unwrap().released = usize::MAX;
+    });
+    assert!(said.as_ref().is_err_and(|said| said.contains("a recovery has given up writes")), "{said:?}");
+}

@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
+use nix::sys::signal::Signal;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::assert_kept_its_store;
-use crate::support::client::{Client, Request, Transport, entries_of, everything};
+use crate::support::client::{Client, Request, Transport, entries_of, everything, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -65,4 +66,24 @@ async fn verify_finds_and_repairs_the_bulk_files_that_replicas_of_format_11_have
             entries_of(&answer).into_iter().map(|it| (text(&it.key), (text(&it.value), it.mod_revision)));
         assert!(BTreeMap::from_iter(found) == notes.keys);
     }
+}
+
+#[tokio::test]
+async fn a_repair_says_that_it_has_left_out_a_node_that_is_copying() {
+    let mut fleet = Fleet::found_with(5, &["--copy-mib-per-second=1"]).await;
+    let client = Client::new(fleet.endpoint());
+    for number in 0..60 {
+        let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(256 << 10));
+        let write = put(format!("k{number}"), noise);
+        eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
+    }
+    fleet.add();
+    fleet[4].signal(Signal::SIGTERM);
+    eventually(async || {
+        let line = ["verify", "--repair", "--json", &format!("--endpoint={}", fleet[0].client)];
+        let said = String::from_utf8(torc().args(line).output().unwrap().stdout).unwrap();
+        let result: Value = serde_json::from_str(&said).map_err(|error| error.to_string())?;
+        (result["nodes_left_out"] == serde_json::json!([fleet[5].client])).then_some(()).ok_or(said)
+    })
+    .await;
 }

@@ -2,11 +2,9 @@
 //!
 //! Changes go on from that backup only while the answer stays the same, however far the revisions have got.
 
-use std::cell::Cell;
 use std::path::Path;
 
-use anyhow::{Result, anyhow};
-use tonic::Status;
+use anyhow::Result;
 use torc_protocol::keys::KeyRange;
 
 use super::notes;
@@ -23,15 +21,7 @@ pub async fn note(
     folder: &Path,
     revision: i64,
 ) -> Result<()> {
-    let at = Cell::new(0);
-    let ask = async |node: &str| {
-        let answer = caller.given_up_at(node, ring.in_era(), range).await;
-        answer.map(|answer| at.set(answer)).map_err(|error| Status::from_error(error.into()))
-    };
-    ring.at_any_node(ask)
-        .await
-        .map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))?;
-    Ok(notes::add(&folder.join(FILE), revision, at.get())?)
+    Ok(notes::add(&folder.join(FILE), revision, ring.given_up_at(caller, range).await?)?)
 }
 
 /// Earlier releases made no notes.

@@ -277,6 +277,12 @@ impl Store {
 
     /// Fails if a recovery may have lost some of what has been written to `range` through this store.
     pub async fn ensure_writes_are_kept(&self, range: &KeyRange) -> Result<()> {
+        // An answer tells of any recovery since the last write.
+        let read =
+            pb::RangeRequest { key: range.start.clone().into(), count_only: true, ..Default::default() };
+        self.range(&read)
+            .await
+            .map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))?;
         let ((highest, true), Some(caller)) = (self.first_era.get(), self.nodes.caller()) else {
             return Ok(());
         };

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::copy::plumbing::signal;
 use crate::copy::taps::{await_parked, tapped_ring};
 use crate::copy::{command, contents, run};
-use crate::support::fleet::eventually;
+use crate::support::fleet::{Fleet, eventually};
 
 const TIME_TO_RUN: Duration = Duration::from_secs(2);
 const THREE_KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/copy/archive/format-2.torc");
@@ -157,15 +157,17 @@ async fn a_restore_that_loses_its_lease_goes_on() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_fails_if_a_recovery_gives_up_writes_meanwhile() {
-    let (mut fleet, proxy, taps) = tapped_ring(&[]).await;
-    let node = fleet[0].client;
-    taps.lock().unwrap().parks = Some("bluestem");
-    let (said, ()) = tokio::join!(run(proxy, &["restore", THREE_KEYS]), async {
-        await_parked(&taps, 1).await;
-        eventually(async || (contents(node, 0).await.len() == 2).then_some(()).ok_or("no page is in".into()))
-            .await;
-        fleet.give_up(2..5, "").await;
-        taps.lock().unwrap().released = usize::MAX;
-    });
-    assert!(said.as_ref().is_err_and(|said| said.contains("a recovery has given up writes")), "{said:?}");
+    let mut fleet = Fleet::found(5).await;
+    let (node, backup) = (fleet[0].client, std::fs::read(THREE_KEYS).unwrap());
+    let mut restore = command(node, &["restore", "-", "--streaming"]);
+    let mut restore = restore.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut pipe, (pages, last_byte)) = (restore.stdin.take().unwrap(), backup.split_at(backup.len() - 1));
+    pipe.write_all(pages).await.unwrap();
+    eventually(async || (!contents(node, 0).await.is_empty()).then_some(()).ok_or("no page is in".into()))
+        .await;
+    fleet.give_up(2..5, "").await;
+    pipe.write_all(last_byte).await.unwrap();
+    drop(pipe);
+    let said = String::from_utf8(restore.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(said.contains("a recovery has given up writes"), "{said}");
 }

@@ -139,6 +139,23 @@ fn whoever_is_cut_off_refuses_at_once_but_only_a_lone_node_sends_its_clients_awa
     }
 }
 
+/// They can still read stale values there.
+#[test]
+fn a_site_that_is_cut_off_keeps_its_clients_although_it_has_one_node_or_that_has_restarted() {
+    for (nodes, site) in [(5, &[2][..]), (9, &[2, 5, 8])] {
+        let (mut ring, _) = ring_with_gateway(nodes, Tuning::default());
+        let node = MachineId(site[0]);
+        cut_off(&mut ring, site.iter().copied().map(MachineId).collect());
+        for _ in 0..2 {
+            ring.run_for(2 * PROMISE);
+            assert!(matches!(ring.call(node, Request::of([get("k")]), PROMISE), Outcome::Refused));
+            assert_eq!(ring.node(node).unwrap().reason_to_send_clients_away(), None, "{site:?}");
+            ring.kill(node);
+            ring.start(node);
+        }
+    }
+}
+
 #[test]
 fn a_node_that_waits_out_a_stall_with_a_peer_does_not_give_up_for_a_pause_of_its_own() {
     let (mut ring, _) = ring_with_gateway(5, Tuning::default());

@@ -32,7 +32,7 @@ pub(crate) struct Reach {
     silent_rounds: u32,
     /// In the segment whose majority was last heard.
     last_reached: Option<Key>,
-    /// Some nodes of this site that were alive when the doubt began.
+    /// Some nodes of this site that were alive when the doubt began, or have been heard since.
     neighbours: Vec<Peer>,
     /// Whether it is cut off from most of its own site too. If not, the site's clients would fare no better elsewhere.
     pub is_alone: bool,
@@ -72,7 +72,12 @@ impl Reach {
         let is_cut_off = self.failed_rounds > patience;
         let near =
             self.neighbours.iter().filter(|it| cx.peers.detector.answers(cx.io.now, it.id, ROUND * ROUNDS));
-        self.is_alone = is_cut_off && 2 * near.count() <= self.neighbours.len();
+        self.is_alone = is_cut_off
+            && if self.neighbours.is_empty() {
+                !is_whole_site(cx)
+            } else {
+                2 * near.count() <= self.neighbours.len()
+            };
         if std::mem::replace(&mut cx.flow.is_cut_off, is_cut_off) != is_cut_off {
             cx.io.log(if is_cut_off { Transition::CutOff } else { Transition::NoLongerCutOff });
         }
@@ -98,11 +103,15 @@ impl Reach {
     fn ask_around(&mut self, cx: &mut Context, ring: &Ring) {
         let mut peers = Vec::from_iter(self.last_view(cx).into_iter().flat_map(View::peers));
         if self.failed_rounds == 1 {
-            let live = ring.contacts.live(cx).into_iter();
-            let mut near =
-                Vec::from_iter(live.filter(|it| it.location.site == cx.io.location.site && !it.leaving));
+            self.neighbours.clear();
+        }
+        if self.neighbours.len() < NEIGHBOURS {
+            let mut near = ring.contacts.live(cx);
+            near.retain(|it| {
+                it.location.site == cx.io.location.site && !it.leaving && !self.neighbours.contains(&it.peer)
+            });
             near.sort_by_key(|it| std::cmp::Reverse(it.issued));
-            self.neighbours = near.iter().take(NEIGHBOURS).map(|it| it.peer).collect();
+            self.neighbours.extend(near.iter().take(NEIGHBOURS - self.neighbours.len()).map(|it| it.peer));
         }
         if self.failed_rounds > 1 || peers.is_empty() {
             peers.extend(&self.neighbours);
@@ -119,4 +128,12 @@ impl Reach {
         peers.retain(|peer| peer.id != cx.io.me.peer.id);
         peers.into_iter().for_each(|peer| ring.ping(cx, peer));
     }
+}
+
+/// Whether it knows some members, and none but itself at its own site.
+fn is_whole_site(cx: &Context) -> bool {
+    let mut members = cx.peers.views.views_in(&ALL_KEYS).flat_map(|view| &view.members).peekable();
+    members.peek().is_some()
+        && members
+            .all(|member| member.peer.id == cx.io.me.peer.id || member.location.site != cx.io.location.site)
 }

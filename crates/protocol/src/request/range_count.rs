@@ -2,7 +2,7 @@
 //!
 //! In each segment, a majority marks the timestamp and names the keys that have been locked or written lately. Those are read
 //! as usual. No other key has a write that an up-to-date replica could lack, so the nearest of those counts them alone.
-//! If there are too many recent keys, all of the majority count, and must agree on a digest of what they have counted.
+//! If there are too many recent keys, or an undecided write keeps all replicas behind, all of the majority count, and must agree on a digest of what they have counted.
 //! Wherever both fail, a page is read as usual, so a count gets on whenever a scan would.
 
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use crate::types::{Bug, Detail, Direction, Event, Instant, Key, KeyRange, Refusa
 use crate::wire::{CountQuery, Counted, Reply, Request, Tally, View};
 
 const SEGMENTS_AT_ONCE: usize = 16;
+/// So many pages are read before replicas that have not counted in time are asked again.
+const PAGES_PER_TIMEOUT: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct RangeCount {
@@ -34,6 +36,7 @@ struct Piece {
     left_out: Vec<Key>,
     /// It keeps the count with one replica, which has loaded the next rows already.
     rotation: usize,
+    pages_before_count: usize,
     step: Step,
 }
 
@@ -77,6 +80,7 @@ impl RangeCount {
                 uncounted: tile.range,
                 left_out: Vec::new(),
                 rotation,
+                pages_before_count: 0,
                 step: Step::Starting,
             });
         }
@@ -98,6 +102,10 @@ impl Piece {
                     read(cx, at, self.left_out.drain(..).map(|key| KeyRange::single(&key)))
                 }
                 Step::Starting if self.uncounted.is_empty() => return Poll::Ready(Ok(())),
+                Step::Starting if self.pages_before_count > 0 => {
+                    self.pages_before_count -= 1;
+                    read(cx, at, [self.uncounted.clone()])
+                }
                 Step::Starting => {
                     let view = ready!(cx.view_of(&self.uncounted.start));
                     let range = self.uncounted.intersect(&view.range);
@@ -125,7 +133,8 @@ impl Piece {
                         Poll::Ready(Err(_)) => Step::Starting,
                         Poll::Pending => {
                             ready!(cx.io.sleep_until(*gives_up));
-                            read(cx, at, [self.uncounted.clone()])
+                            self.pages_before_count = PAGES_PER_TIMEOUT;
+                            Step::Starting
                         }
                     }
                 }
@@ -202,13 +211,17 @@ fn counters(view: &View, query: &CountQuery) -> usize {
 /// What may be asked after a majority has listed its recent keys.
 fn query_after(cx: &Context, listing: &Call, range: &KeyRange, at: Timestamp) -> CountQuery {
     let for_majority = CountQuery { range: range.clone(), at, resolved_ts: None, except: Vec::new() };
-    let (mut resolved_ts, mut except) = (None, Vec::new());
+    let (mut resolved_ts, mut furthest, mut except) = (None, None, Vec::new());
     for reply in listing.replies() {
         let Reply::RecentKeys(Some(recent)) = reply else { return for_majority };
         resolved_ts = resolved_ts.max(Some(recent.above.min(at)));
+        furthest = furthest.max(Some(recent.resolved_ts));
         if !cx.io.planted(Bug::CountFromOneReplica) {
             except.extend_from_slice(&recent.keys);
         }
+    }
+    if furthest < resolved_ts {
+        return for_majority;
     }
     except.sort_unstable();
     except.dedup();

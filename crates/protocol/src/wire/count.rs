@@ -11,6 +11,8 @@ use crate::types::{Key, KeyRange, Timestamp};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecentKeys {
     pub above: Timestamp,
+    /// The sender has every write up to this.
+    pub resolved_ts: Timestamp,
     pub keys: Vec<Key>,
 }
 

@@ -188,6 +188,37 @@ fn direct_votes_that_need_a_lost_range_do_not_keep_a_healthy_key_locked() {
     write_beside_transactions_that_need_a_lost_range(true);
 }
 
+/// The lock holds the healthy segment's resolved timestamp back, while its history passes.
+#[test]
+fn replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history() {
+    let stuck = [0, 1].into_iter().filter_map(|healthy| {
+        let (mut ring, groups, coordinator) = ring_with_groups_apart(false);
+        read(&mut ring, coordinator, Span::new("a", "zz"));
+        ring.retune(|tuning| {
+            (tuning.max_segment_bytes, tuning.min_segment_bytes, tuning.count_rows) = (1 << 32, 1 << 30, 256)
+        });
+        lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+        ring.submit(coordinator, 1, Request::of([put("a", "one half"), put("z", "the other")]), PROMISE);
+        ring.run_for(SECOND / 3);
+        groups[1 - healthy][..2].iter().for_each(|&member| ring.kill(member));
+        heal(&mut ring);
+        let prefix = ["a", "z"][healthy];
+        write(&mut ring, coordinator, |attempt| {
+            Request::of((0..9).map(|key| put(&format!("{prefix}{key}"), format!("{key} {attempt}"))))
+        });
+        ring.run_for(3 * PROMISE);
+        let is_locked = groups[healthy].iter().any(|&member| ring.report(member).unwrap().intents > 0);
+        is_locked.then(|| (ring, coordinator, Span::new(format!("{prefix}0"), format!("{prefix}9"))))
+    });
+    let (mut ring, coordinator, span) = stuck.last().expect("one of the two is the anchor");
+    let count = Request::of([Step::Read(Read { count_only: true, ..Read::of(span) })]);
+    assert!(matches!(ring.call(coordinator, count, PROMISE), torc_checker::Outcome::Answered(_)));
+    assert!(
+        ring.events().get(Event::CountedByReplica) > 0,
+        "the count has waited in vain, and then read pages"
+    );
+}
+
 /// A plain put of a key that has a lease removes the row that attaches it, which it has no reason to read.
 #[test]
 fn puts_that_need_a_lost_row_of_a_lease_wait_without_locks() {

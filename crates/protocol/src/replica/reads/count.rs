@@ -48,7 +48,7 @@ impl Participant {
             return None;
         }
         keys.extend(applied.into_iter().flat_map(|page| page.listed).map(|(key, _)| key));
-        Some(RecentKeys { above, keys })
+        Some(RecentKeys { above, resolved_ts: replica.watermarks.resolved_ts, keys })
     }
 
     /// A timestamp up to which the other members are likely to have everything, and any writes from there up to `at`.

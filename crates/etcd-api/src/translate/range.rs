@@ -1,10 +1,8 @@
-//! `Range`. The ring orders and limits by key; any other order, and any filter, is applied here to the
-//! whole range.
+//! `Range`. Replicas order and limit by key. For any other order, and any filter, the whole range is read.
 
-use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
-use torc_protocol::api::{Detail, Operation, Page, Pinning, Read};
+use torc_protocol::api::{Detail, Operation, Page, Pinning, Read, Selection, SortField};
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::time::Timestamp;
 
@@ -33,23 +31,18 @@ impl Step for pb::RangeRequest {
             limit: self.read_limit(),
             detail: self.detail(),
             at,
+            selection: self.selection().map(Box::new),
         }));
         Ok(())
     }
 
     fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> pb::RangeResponse {
-        let Page { entries, mut more, count } = effects.page();
+        let mut page = effects.page();
+        if let Some(selection) = self.selection() {
+            selection.apply(&mut page);
+        }
+        let Page { entries, more, count } = page;
         let mut kvs = key_values(entries);
-        if self.has_filter() {
-            kvs.retain(|kv| self.admits(kv));
-        }
-        if self.sort_target() != SortTarget::Key {
-            kvs.sort_by(|a, b| self.order(a, b));
-        }
-        if let Some(limit) = self.page_size() {
-            more |= kvs.len() > limit;
-            kvs.truncate(limit);
-        }
         if self.keys_only {
             kvs.iter_mut().for_each(|kv| kv.value.clear());
         }
@@ -107,10 +100,6 @@ impl pb::RangeRequest {
             != [0; 4]
     }
 
-    fn admits(&self, kv: &pb::KeyValue) -> bool {
-        self.modified().contains(&kv.mod_revision) && self.created().contains(&kv.create_revision)
-    }
-
     fn created(&self) -> RangeInclusive<i64> {
         bounds(self.min_create_revision, self.max_create_revision)
     }
@@ -119,15 +108,22 @@ impl pb::RangeRequest {
         bounds(self.min_mod_revision, self.max_mod_revision)
     }
 
-    fn order(&self, a: &pb::KeyValue, b: &pb::KeyValue) -> Ordering {
-        let ascending = match self.sort_target() {
-            SortTarget::Key => a.key.cmp(&b.key),
-            SortTarget::Version => a.version.cmp(&b.version),
-            SortTarget::Create => a.create_revision.cmp(&b.create_revision),
-            SortTarget::Mod => a.mod_revision.cmp(&b.mod_revision),
-            SortTarget::Value => a.value.cmp(&b.value),
+    fn selection(&self) -> Option<Selection> {
+        let field = match self.sort_target() {
+            SortTarget::Key if !self.has_filter() => return None,
+            SortTarget::Key => None,
+            SortTarget::Version => Some(SortField::Generation),
+            SortTarget::Create => Some(SortField::Created),
+            SortTarget::Mod => Some(SortField::Modified),
+            SortTarget::Value => Some(SortField::Value),
         };
-        if self.sort_order() == SortOrder::Descend { ascending.reverse() } else { ascending }
+        let direction = if self.sort_order() == SortOrder::Descend {
+            Direction::Descending
+        } else {
+            Direction::Ascending
+        };
+        let order = field.map(|field| (field, direction));
+        Some(Selection { created: self.created(), modified: self.modified(), order, limit: self.page_size() })
     }
 }
 

@@ -17,6 +17,7 @@ mod draft;
 mod evaluate;
 mod given_up;
 mod packed_values;
+mod past_readings;
 mod permit;
 #[cfg(test)]
 mod plain_model_tests;

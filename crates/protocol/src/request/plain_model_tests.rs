@@ -61,6 +61,7 @@ fn any_transaction(rng: &mut fastrand::Rng, depth: usize) -> Transaction {
             limit: rng.bool().then(|| rng.usize(1..6)),
             detail: rng.choice([Detail::Count, Detail::Keys, Detail::Values]).unwrap(),
             at: (rng.u8(0..8) == 0).then_some(PAST),
+            selection: None,
         }),
     };
     Transaction {

@@ -1,6 +1,6 @@
 //! Lets a transaction that cannot be combined get past a stream of other writers.
 //!
-//! Its reads would always be out of date by the time that it locks. So it first takes read locks on the keys at which it has lost,
+//! Its reads would always be out of date by the time that it locks. So it first takes read locks on the keys and ranges at which it has lost,
 //! reads under them, and exchanges them for its real locks. They belong to an attempt that never commits, so no answer rests on them.
 
 use std::collections::BTreeSet;
@@ -9,27 +9,37 @@ use std::task::{Poll, ready};
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::txn::{Attempt, Locked, Locking, Uploads};
-use crate::types::{Instant, Key, Timestamp};
+use crate::types::{Instant, KeyRange, Timestamp};
+
+/// A range that takes too long to read is not locked again and again.
+const MAX_LAPSES: u32 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Reservation {
-    keys: BTreeSet<Key>,
+    ranges: BTreeSet<KeyRange>,
+    /// How often it has kept the others waiting in vain.
+    lapses: u32,
     locking: Option<Locking>,
     /// With the instant at which it stops keeping the others waiting.
     held: Option<(Locked, Instant)>,
 }
 
 impl Reservation {
-    pub fn add(&mut self, key: Key) {
-        self.keys.insert(key);
+    /// Returns whether there is anything to lock.
+    pub fn add(&mut self, ranges: impl IntoIterator<Item = KeyRange>) -> bool {
+        self.ranges.extend(ranges);
+        self.ranges
+            .retain(|range| range.only_key().is_some() || self.lapses < MAX_LAPSES && !range.is_empty());
+        !self.ranges.is_empty()
     }
 
     /// Returns whether it has got the locks.
     pub fn obtain(&mut self, cx: &mut Context, first_tried: Timestamp) -> Poll<bool> {
         let locking = match &mut self.locking {
             Some(locking) => locking,
+            None if self.ranges.is_empty() => return Poll::Ready(true),
             None => {
-                let attempt = ready!(Attempt::of_reads(cx, &self.keys, first_tried));
+                let attempt = ready!(Attempt::of_reads(cx, &self.ranges, first_tried));
                 self.locking.insert(Locking::begin(cx, attempt, &Uploads::default()))
             }
         };
@@ -44,6 +54,8 @@ impl Reservation {
     pub fn release_if_overdue(&mut self, io: &mut Io) {
         if let Some((locked, _)) = self.held.take_if(|(_, until)| io.sleep_until(*until).is_ready()) {
             locked.abort(io);
+            self.lapses += 1;
+            self.add([]);
         }
     }
 

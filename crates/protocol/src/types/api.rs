@@ -11,6 +11,7 @@ use super::bulk_file::BulkFile;
 use super::keys::{Direction, Key, KeyRange, Value};
 pub use super::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use super::reserved::LeaseId;
+pub use super::selection::{Selection, SortField};
 use super::time::Timestamp;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -268,6 +269,8 @@ pub struct Read {
     pub detail: Detail,
     /// Reads the past instead of the present. Zero is before every history, and is always refused as collected.
     pub at: Option<Timestamp>,
+    /// The ring leaves out what this is sure to, and the caller has to [apply](Selection::apply) it to the answer.
+    pub selection: Option<Box<Selection>>,
 }
 
 impl Read {
@@ -286,7 +289,14 @@ impl Read {
 
     /// Every entry in `range` as it is now, in ascending order.
     pub fn of(range: KeyRange) -> Self {
-        Self { range, direction: Direction::Ascending, limit: None, detail: Detail::Values, at: None }
+        Self {
+            range,
+            direction: Direction::Ascending,
+            limit: None,
+            detail: Detail::Values,
+            at: None,
+            selection: None,
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 mod atomics;
 mod etcdctl;
 mod example;
+mod large_reads;
 mod late_writes;
 mod leases;
 mod packed_values;

@@ -73,6 +73,7 @@ fn operations(step: &Step) -> Vec<Operation> {
             limit: read.limit,
             detail: if read.count_only { Detail::Count } else { Detail::Values },
             at: read.revision.map(|revision| Timestamp(revision as u64)),
+            selection: None,
         })],
         Step::Put { key, value, previous } => {
             let put = Operation::Put { key: key.clone().into(), value: value.clone().into() };

@@ -27,13 +27,14 @@ pub struct Adders {
     pub ring: Scenario,
     /// The nodes that are asked, in turn.
     pub via: Vec<MachineId>,
+    pub deadline: Duration,
     pub ended: Vec<Call>,
     pub open: BTreeMap<CallId, (&'static str, Duration)>,
 }
 
 impl Adders {
     pub fn new(ring: Scenario) -> Self {
-        Self { via: ring.running(), ring, ended: Vec::new(), open: BTreeMap::new() }
+        Self { via: ring.running(), ring, deadline: PROMISE, ended: Vec::new(), open: BTreeMap::new() }
     }
 
     pub fn send(&mut self, kind: &'static str, then: impl Into<Vec<Operation>>) {
@@ -41,7 +42,7 @@ impl Adders {
         let call = self.ring.submit_unrecorded(
             via,
             Transaction { then: then.into(), ..Transaction::default() },
-            PROMISE,
+            self.deadline,
         );
         self.open.insert(call, (kind, self.ring.now()));
     }

@@ -62,6 +62,34 @@ fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
     adders.check_sum("a").unwrap();
 }
 
+/// Writes that are too near their deadlines for a batch lock by themselves, and must not defeat the batches.
+#[test]
+fn a_busy_key_is_written_again_after_a_pause_that_was_longer_than_the_deadlines() {
+    let unserved = (1..=9).into_par_iter().map(|seed| {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
+        ring.settle();
+        let mut adders = Adders { deadline: 2 * SECOND, ..Adders::new(ring) };
+        let paused =
+            Vec::from_iter(adders.via.iter().copied().filter(|node| node.0 % 3 == seed as usize % 3));
+        adders.via.clone().into_iter().for_each(|node| adders.ring.cap_disk(node, 100.0));
+        let put_for = |adders: &mut Adders, seconds, kind| {
+            for _ in 0..300 * seconds {
+                adders.send(kind, [put("a")]);
+                adders.run_for(SECOND / 300);
+            }
+        };
+        put_for(&mut adders, 2, "put");
+        paused.iter().for_each(|&node| adders.ring.pause(node));
+        put_for(&mut adders, 3, "put");
+        paused.iter().for_each(|&node| adders.ring.resume(node));
+        put_for(&mut adders, 8, "put");
+        put_for(&mut adders, 2, "later");
+        adders.finish();
+        adders.ended.iter().filter(|call| call.kind == "later" && call.result.is_err()).count()
+    });
+    assert_eq!(unserved.collect::<Vec<_>>(), [0; 9]);
+}
+
 /// At one site a packet arrives before its sender has paid back the readings that a batch took.
 #[test]
 fn batches_do_not_hurry_the_rings_time() {
@@ -362,6 +390,20 @@ fn so_does_an_add_that_reads_a_range_and_cannot_be_combined() {
     let slowest = ["add", "scan"].map(|kind| adders.slowest(kind));
     assert!(slowest.iter().all(|&it| it < 2 * SECOND), "{slowest:?}");
     adders.check_sum("a").unwrap();
+}
+
+#[test]
+fn so_do_writes_that_read_or_delete_the_range_of_a_busy_counter() {
+    for mut adders in scenes(warm_up).take(4) {
+        let range = || KeyRange::new("a", "b");
+        adders.add_for(2 * PROMISE, 200, |adders, number| match number {
+            200 | 600 => adders.send("ranged", [Operation::Read(Read::of(range())), put("z")]),
+            1000 | 1400 => adders.send("ranged", [Operation::Delete { range: range() }]),
+            _ => {}
+        });
+        let slowest = ["add", "ranged"].map(|kind| adders.slowest(kind));
+        assert!(slowest.iter().all(|&it| it < 4 * SECOND), "{slowest:?}");
+    }
 }
 
 #[test]

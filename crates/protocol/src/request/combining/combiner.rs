@@ -50,6 +50,8 @@ pub(crate) struct Combiner {
     /// It stays the same while a batch is evaluated again, or that would not fit its locks.
     max_bytes: usize,
     exchanges: u32,
+    /// How long the last batch waited for its locks.
+    lock_time: Duration,
     stage: Stage,
     stage_began: Instant,
 }
@@ -66,6 +68,7 @@ impl Combiner {
             batch: Batch::default(),
             max_bytes: 0,
             exchanges: 0,
+            lock_time: Duration::ZERO,
             stage: Stage::Pausing(now),
             stage_began: now,
         }
@@ -139,6 +142,7 @@ impl Combiner {
                 if self.members.is_empty() && !self.queue.is_empty() {
                     return Poll::Pending;
                 }
+                self.give_back_ageing(&mut cx.io);
                 self.members.iter().for_each(|writer| self.rows.guess_from(&writer.request.transaction));
                 (self.exchanges, self.max_bytes) = (0, self.queue.batch_bytes());
                 self.batch = self.evaluate(&mut cx.io);
@@ -218,6 +222,14 @@ impl Combiner {
         })
     }
 
+    /// A member that turns out too old under the locks has all the others lock again, by when more of them are.
+    fn give_back_ageing(&mut self, io: &mut Io) {
+        let oldest = io.timestamp() - (oldest_age(io) - (2 * self.lock_time).min(oldest_age(io) / 3));
+        for writer in self.members.extract_if(.., |writer| writer.request.ticket.at <= oldest) {
+            writer.answer(io, Combined::GivenBack);
+        }
+    }
+
     /// Evaluates the members anew. Those that do not suit a batch, or do not fit into this one, are members no more.
     fn evaluate(&mut self, io: &mut Io) -> Batch {
         let mut batch = Batch::default();
@@ -245,7 +257,8 @@ impl Combiner {
     }
 
     fn after_locking(&mut self, cx: &mut Context, locked: Locked) -> Stage {
-        self.queue.note_pace(cx, cx.io.now - self.stage_began);
+        self.lock_time = cx.io.now - self.stage_began;
+        self.queue.note_pace(cx, self.lock_time);
         self.queue.note_locked(|key| self.batch.has_key(key));
         let (mut has_news, mut newest) = (false, Timestamp::ZERO);
         for (key, found) in locked.found() {
@@ -254,7 +267,7 @@ impl Combiner {
         }
         // A dead coordinator revokes nothing, and the managers go by the batch's age. So a write's own age is limited here, by
         // the replicas' clocks, since this node's stands still in a pause.
-        let oldest = locked.proposal() - cx.io.tuning.max_lateness.mul_f64(WAIT_PER_LATENESS);
+        let oldest = locked.proposal() - oldest_age(&cx.io);
         let may_not_run = |writer: &mut Writer| {
             let (ticket, key) = (writer.request.ticket, writer.request.ticket.key());
             self.rows.get(&key).is_some() || ticket.at <= locked.tombstone_gc_ts(&key).max(oldest)
@@ -380,6 +393,10 @@ impl Combiner {
         self.members.drain(..).for_each(|writer| writer.answer(io, Combined::GivenBack));
         Stage::Pausing(io.now)
     }
+}
+
+fn oldest_age(io: &Io) -> Duration {
+    io.tuning.max_lateness.mul_f64(WAIT_PER_LATENESS)
 }
 
 /// What its coordinator should remember of a write that has met another at `key`.

@@ -66,9 +66,10 @@ impl Forwarding {
         first_tried: &mut Option<Timestamp>,
     ) -> Option<Self> {
         let (now, Route { combiner, epoch, .. }) = (cx.io.now, &route);
-        let one_batch =
-            cx.io.tuning.commit_timeout + 4 * (cx.peers.detector.slow_round_trip() + cx.io.disk.last_wait);
-        let stay = (deadline - now).checked_sub(one_batch)?.min(2 * one_batch);
+        let quickest = cx.io.tuning.commit_timeout + 4 * cx.peers.detector.slow_round_trip();
+        // Its own disk is a hint at the others', but if it is the only slow one, that is no reason to stay out of the batches.
+        let one_batch = quickest + 4 * cx.io.disk.last_wait;
+        let stay = (deadline - now).checked_sub(quickest)?.min(2 * one_batch);
         let ticket =
             Ticket { at: cx.io.timestamp(), nonce: cx.io.rng.u64(..), combiner: combiner.incarnation };
         let request = Box::new(CombineRequest {

@@ -191,7 +191,7 @@ fn direct_votes_that_need_a_lost_range_do_not_keep_a_healthy_key_locked() {
 /// The lock holds the healthy segment's resolved timestamp back, while its history passes.
 #[test]
 fn replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history() {
-    let stuck = [0, 1].into_iter().filter_map(|healthy| {
+    let stuck = [1, 0].into_iter().find_map(|healthy| {
         let (mut ring, groups, coordinator) = ring_with_groups_apart(false);
         read(&mut ring, coordinator, Span::new("a", "zz"));
         ring.retune(|tuning| {
@@ -210,7 +210,7 @@ fn replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history() {
         let is_locked = groups[healthy].iter().any(|&member| ring.report(member).unwrap().intents > 0);
         is_locked.then(|| (ring, coordinator, Span::new(format!("{prefix}0"), format!("{prefix}9"))))
     });
-    let (mut ring, coordinator, span) = stuck.last().expect("one of the two is the anchor");
+    let (mut ring, coordinator, span) = stuck.expect("one of the two is the anchor");
     let count = Request::of([Step::Read(Read { count_only: true, ..Read::of(span) })]);
     assert!(matches!(ring.call(coordinator, count, PROMISE), torc_checker::Outcome::Answered(_)));
     assert!(

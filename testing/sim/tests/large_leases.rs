@@ -94,19 +94,29 @@ fn the_keys_that_a_drop_has_left_go_at_one_revision() {
     assert_eq!(BTreeSet::from_iter(counts), [0, 4].into(), "the keys have gone in parts");
 }
 
+/// Clients take so many keys from the lease, at all nodes in turn, from just before it is due.
+fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
+    let long_keys = |ring: &mut Scenario| match ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE) {
+        Reply::Entries { entries, .. } => Vec::from_iter(entries.into_iter().map(|entry| entry.key)),
+        other => panic!("a scan gets {other:?}"),
+    };
+    let (keys, mut puts) = (long_keys(&mut ring), Vec::new());
+    ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
+    ring.run_for(TTL - SECOND / 4);
+    for (number, key) in keys[..count].iter().enumerate() {
+        let put = Request::Put { key: key.clone(), value: String::new(), lease: 0 };
+        puts.push((key, ring.submit_lease_call(MachineId(number % 5), put, 2 * SECOND)));
+        ring.run_for(gap);
+    }
+    assert_eq!(short_keys(&mut ring), Some(0), "the lease does not end");
+    ring.run_for(2 * SECOND);
+    let left = long_keys(&mut ring);
+    for (key, mut reply) in puts {
+        assert!(left.contains(key) || !matches!(reply.try_recv(), Ok(Some(Reply::Done { .. }))), "a put is lost");
+    }
+}
+
 #[test]
 fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
-    let mut ring = ring_with_lease(1000, 10_000);
-    let Reply::Entries { entries, .. } = ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE)
-    else {
-        panic!("the keys cannot be listed");
-    };
-    ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
-    ring.run_for(TTL - SECOND);
-    for entry in &entries[..200] {
-        let put = Request::Put { key: entry.key.clone(), value: String::new(), lease: 0 };
-        drop(ring.submit_lease_call(VIA, put, 2 * SECOND));
-        ring.run_for(SECOND / 10);
-    }
-    assert_ne!(short_keys(&mut ring), Some(2), "the lease does not end");
+    overwrite_as_it_ends(ring_with_lease(1000, 10_000), 200, SECOND / 10);
 }

@@ -136,6 +136,13 @@ fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
     assert!(!stuck.into_iter().any(|(_, key)| exists(&mut ring, via, &key)));
 }
 
+fn take_three_keys_for_many(ring: &mut Scenario) {
+        ring.lease_settings.keys_per_commit = 2;
+        ring.machines().into_iter().for_each(|id| ring.kill(id));
+        ring.machines().into_iter().for_each(|id| ring.start(id));
+        ring.settle();
+}
+
 #[test]
 fn large_leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_other_large_ones() {
     let grant_large = |ring: &mut Scenario, via, lease, seconds, first: &str| {
@@ -145,10 +152,7 @@ fn large_leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_other_larg
         }
     };
     let prepare = |ring: &mut Scenario| {
-        ring.lease_settings.keys_per_commit = 2;
-        ring.machines().into_iter().for_each(|id| ring.kill(id));
-        ring.machines().into_iter().for_each(|id| ring.start(id));
-        ring.settle();
+        take_three_keys_for_many(ring);
         (1..=60).for_each(|lease| grant_large(ring, MachineId(0), lease, 60, &format!("m31/{lease}")));
         ring.run_for(30 * SECOND);
     };
@@ -162,4 +166,37 @@ fn large_leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_other_larg
     assert!(ends_in_time(&mut ring), "it is late even before the others are due");
     ring.run_for(25 * SECOND);
     assert!((0..8).all(|_| ends_in_time(&mut ring)), "an unrelated large lease has not ended");
+}
+
+#[test]
+fn renewals_that_were_not_read_keep_the_leases_of_every_segment() {
+    let (mut ring, via) = (divided_ring(1), MachineId(0));
+    let leases = [(1, "a"), (60 << 8 | 1, "b"), (1 << 16, "c")];
+    leases.iter().for_each(|&(lease, key)| grant_with_key(&mut ring, via, lease, 5, key));
+    for _ in 0..10 {
+        ring.lease_call(via, Request::Renew { lease: 0 }, SECOND);
+        ring.run_for(SECOND);
+    }
+    assert_eq!(leases.map(|(_, key)| exists(&mut ring, via, key)), [true; 3]);
+    ring.run_for(6 * SECOND);
+    assert_eq!(leases.map(|(_, key)| exists(&mut ring, via, key)), [false; 3]);
+}
+
+#[test]
+fn a_healthy_key_of_a_large_lease_is_written_while_another_is_out_of_reach() {
+    let prepare = |ring: &mut Scenario| {
+        take_three_keys_for_many(ring);
+        grant_with_key(ring, MachineId(0), 1, 10, "m31/1");
+        for key in ["a", "aa", "ab"] {
+            lease_call(ring, MachineId(0), Request::Put { key: key.into(), value: String::new(), lease: 1 });
+        }
+    };
+    let spared = ["\0\0attached/", &row_of(1), "\0\0receipt/", "\0\0renewal/", "a", "ab"];
+    let (mut ring, paused, via) = ring_in_outage(prepare, "m31/1", &spared);
+    ring.run_for(20 * SECOND);
+    let put = Request::Put { key: "ab".into(), value: String::new(), lease: 0 };
+    assert!(matches!(ring.lease_call(via, put, SECOND), Reply::Done { .. }), "the shield has stayed");
+    paused.into_iter().for_each(|id| ring.resume(id));
+    ring.run_for(PROMISE);
+    assert_eq!(["a", "ab", "m31/1"].map(|key| exists(&mut ring, via, key)), [false, true, false]);
 }

@@ -69,6 +69,11 @@ async fn serve(host: &LeaseHost, request: Request, timeout: Duration) -> Result<
         Request::Grant { lease, seconds } => {
             call.grant(LeaseId(lease), Duration::from_secs(seconds), &[]).await?.granted
         }
+        // It stands for the requests that a stream had no room to read before it broke.
+        Request::Renew { lease: 0 } => {
+            drop(host.backlog.renewer(&[]).ask_for_any(host.now(), 0));
+            return Ok(Reply::Refused);
+        }
         Request::Renew { lease } => {
             let waiting = host.backlog.renewer(&[]).ask(host.now(), LeaseId(lease), 0);
             let revision = call.renew(&call.find(LeaseId(lease)).await?).await?;

@@ -47,6 +47,7 @@ const FIRST_RESPONSE_WITHIN: Duration = Duration::from_secs(10);
 const TREE_BYTES_PER_PART: usize = 1500;
 /// The fields of requests that are written in base64.
 const BYTES_FIELDS: [&str; 5] = ["key", "name", "range_end", "rangeEnd", "value"];
+const KEEP_ALIVE: &str = "/lease/keepalive";
 /// These calls may wait without end.
 const LOCK: &str = "/lock/lock";
 const CAMPAIGN: &str = "/election/campaign";
@@ -92,7 +93,7 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             "/lease/grant",
             endpoint(async |node: B, call, timeout| Service(&node).grant(call, timeout).await),
         )
-        .route("/lease/keepalive", streaming_endpoint(keep_alive::<B>))
+        .route(KEEP_ALIVE, streaming_endpoint(keep_alive::<B>))
         .route(
             LOCK,
             endpoint_with_headers(|node: B, call, headers| {
@@ -177,6 +178,7 @@ pub async fn serve<Routed: Future<Output = Response>>(
     request: Request,
     route: impl FnOnce(Request) -> Routed,
 ) -> Response<AnswerBody> {
+    let account = if request.uri().path().ends_with(KEEP_ALIVE) { account.for_renewals() } else { account };
     let answer = async {
         let (mut head, body) = request.into_parts();
         let mut charge = account.begin_call(&head)?;

@@ -190,3 +190,21 @@ async fn a_transaction_that_only_read_and_has_no_room_for_its_answer_is_plainly_
     let response = call(&mut sender, "/etcdserverpb.KV/Txn", request, true).0.await.unwrap();
     assert_eq!(response.headers()["grpc-status"], "8");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_is_taken_although_its_connection_holds_too_many_unread_answers() {
+    let budget = Budget::of(BUDGET_BYTES);
+    let mut sender = connect(&budget, 1000).await;
+    let read = message::encode(&pb::RangeRequest { key: "k/1".into(), ..Default::default() });
+    let mut reads = Vec::new();
+    for _ in 0..BUDGET_BYTES / VALUE_BYTES {
+        reads.push(call(&mut sender, "/etcdserverpb.KV/Range", read.clone(), true));
+        settle().await;
+    }
+    assert!(budget.held() >= BUDGET_BYTES / 2, "the connection is not full");
+    // The id is a part of the lease's row, which this ring never reads. So a renewal that is taken gets no answer.
+    let renewal = message::encode(&pb::LeaseKeepAliveRequest { id: i64::from_be_bytes(*b"is stuck") });
+    let (response, _requests) = call(&mut sender, "/etcdserverpb.Lease/LeaseKeepAlive", renewal, false);
+    let mut answers = response.await.unwrap().into_body();
+    tokio::time::timeout(Duration::from_secs(1), answers.data()).await.expect_err("the renewal is refused");
+}

@@ -23,3 +23,8 @@ Others there show that outages, lasting overloads and unknown outcomes are still
 After two seconds without a successful join, the calls that are lined up go ahead together, and some of a large crowd were then refused as before, until [a later change](stuck-seats-and-timeouts.md).
 
 A client library's own mutex sends plain transactions, which take no turns.
+
+## The libraries' mutexes
+
+These now take the same turns. They are known by their shape: a put of a waiter's key, on the sole condition that it is absent. A put without that condition takes no turn, since it may be an update, and those need not wait for each other.
+The test is `a_crowd_joins_by_the_transactions_of_its_library`.

@@ -8,13 +8,16 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tonic::Code;
-use torc_protocol::api::{Answer, LeaseId, Operation, Outcome, Refusal, Transaction};
+use torc_protocol::api::{Answer, Effect, LeaseId, Operation, Outcome, Refusal, Transaction};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
+use crate::pb::compare::{CompareTarget, TargetUnion};
+use crate::pb::request_op::Request;
+use crate::queue::{compare, only_if};
 use crate::rights::Rights;
-use crate::service::Reply;
+use crate::service::{Reply, Service};
 use crate::{lock, pb};
 
 const COMMIT: Duration = Duration::from_millis(50);
@@ -69,10 +72,20 @@ impl Ring {
 
 impl Backend for Ring {
     async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
-        let Some(&Operation::Update { lease: Some(lease), .. }) = transaction.then.first() else {
+        // A library's transaction comes after its pins.
+        let join =
+            if let Some(Operation::Nested(own)) = transaction.then.last() { own } else { &transaction };
+        let Some(&Operation::Update { lease: Some(lease), .. }) = join.then.first() else {
             return std::future::pending().await;
         };
-        Executed::untraced(self.join(lease, timeout).await)
+        let mut result = self.join(lease, timeout).await;
+        if let Ok(Answer { outcome, .. }) = &mut result {
+            outcome.effects.push(Effect::Written);
+            if !std::ptr::eq(join, &transaction) {
+                outcome.effects = vec![Effect::Nested(outcome.clone())];
+            }
+        }
+        Executed::untraced(result)
     }
 
     async fn follow(&self, _: Follow, _: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
@@ -178,5 +191,20 @@ async fn a_crowd_joins_although_its_line_stands_still() {
     for call in calls.into_iter().skip(1).filter(Call::is_finished) {
         let status = call.await.unwrap().unwrap_err();
         assert_ne!(status.code(), Code::ResourceExhausted, "a crowd is refused after a standstill");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_joins_by_the_transactions_of_its_library() {
+    for (folder, suffix) in [("mutex", ""), ("shared/write", ".")] {
+        let ring = Ring::new(|_, _| None);
+        let join = async |lease: i64| {
+            let key = bytes::Bytes::from(format!("{folder}/{lease:x}{suffix}"));
+            let is_absent = compare(&key, CompareTarget::Create, TargetUnion::CreateRevision(0));
+            let recipe =
+                only_if(is_absent, Request::RequestPut(pb::PutRequest { key, lease, ..Default::default() }));
+            Service(&ring).transact(recipe, &Default::default(), &mut Default::default()).await
+        };
+        futures_util::future::try_join_all((1..=80).map(join)).await.expect("a join is refused");
     }
 }

@@ -22,7 +22,7 @@ use crate::host::OnRuntime;
 use crate::load::check_rows;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
-use crate::queue::{Adoptions, Lookups, pin_fronts};
+use crate::queue::{Adoptions, Lookups, execute_in_turn, pin_fronts, queue_joined_by};
 use crate::stale::relax;
 use crate::timing::ServerTiming;
 use crate::translate::Call;
@@ -55,6 +55,7 @@ impl<B: Backend> Service<'_, B> {
         relax::<C>(&mut transaction, headers, remarks)?;
         let is_stale = transaction.is_stale_read();
         let only_reads = !transaction.may_write();
+        let queue = queue_joined_by(&transaction);
         let (adoptions, lookups) = (Adoptions::of(&transaction), Lookups::of(&transaction));
         let transaction = pin_fronts(&call, transaction, self.0.rights());
         let transaction = adoptions.pin_before(lookups.pin_before(transaction, self.0.rights()));
@@ -66,7 +67,10 @@ impl<B: Backend> Service<'_, B> {
                 Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, headers)).await?
             }
             _ => {
-                let Executed { result, trace } = self.0.execute(transaction, timeout).await;
+                let Executed { result, trace } = match queue {
+                    Some(queue) => Box::pin(execute_in_turn(self.0, queue, transaction, deadline)).await,
+                    None => self.0.execute(transaction, timeout).await,
+                };
                 if let Some(trace) = &trace {
                     ServerTiming::of(trace).write(remarks);
                 }

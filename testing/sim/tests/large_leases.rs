@@ -96,10 +96,11 @@ fn the_keys_that_a_drop_has_left_go_at_one_revision() {
 
 /// Clients take so many keys from the lease, at all nodes in turn, from just before it is due.
 fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
-    let long_keys = |ring: &mut Scenario| match ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE) {
-        Reply::Entries { entries, .. } => Vec::from_iter(entries.into_iter().map(|entry| entry.key)),
-        other => panic!("a scan gets {other:?}"),
-    };
+    let long_keys =
+        |ring: &mut Scenario| match ring.lease_call(VIA, Request::Scan(Span::new("m", "n")), PROMISE) {
+            Reply::Entries { entries, .. } => Vec::from_iter(entries.into_iter().map(|entry| entry.key)),
+            other => panic!("a scan gets {other:?}"),
+        };
     let (keys, mut puts) = (long_keys(&mut ring), Vec::new());
     ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
     ring.run_for(TTL - SECOND / 4);
@@ -112,7 +113,10 @@ fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
     ring.run_for(2 * SECOND);
     let left = long_keys(&mut ring);
     for (key, mut reply) in puts {
-        assert!(left.contains(key) || !matches!(reply.try_recv(), Ok(Some(Reply::Done { .. }))), "a put is lost");
+        assert!(
+            left.contains(key) || !matches!(reply.try_recv(), Ok(Some(Reply::Done { .. }))),
+            "a put is lost"
+        );
     }
 }
 

@@ -137,10 +137,10 @@ fn leases_whose_keys_are_out_of_reach_do_not_hold_up_the_end_of_others() {
 }
 
 fn take_three_keys_for_many(ring: &mut Scenario) {
-        ring.lease_settings.keys_per_commit = 2;
-        ring.machines().into_iter().for_each(|id| ring.kill(id));
-        ring.machines().into_iter().for_each(|id| ring.start(id));
-        ring.settle();
+    ring.lease_settings.keys_per_commit = 2;
+    ring.machines().into_iter().for_each(|id| ring.kill(id));
+    ring.machines().into_iter().for_each(|id| ring.start(id));
+    ring.settle();
 }
 
 #[test]

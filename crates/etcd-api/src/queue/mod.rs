@@ -7,6 +7,7 @@
 mod adoption;
 mod claims;
 mod lookups;
+mod recipes;
 mod sighting;
 mod turns;
 mod waiter;
@@ -25,6 +26,7 @@ use torc_protocol::time::Timestamp;
 
 pub use self::adoption::Adoptions;
 pub use self::lookups::{Lookups, pin_fronts};
+pub use self::recipes::{execute_in_turn, queue_joined_by};
 use self::turns::Ticket;
 use self::waiter::Waiter;
 use crate::backend::Backend;

@@ -74,7 +74,7 @@ pub fn unescaped(key: &[u8]) -> [&[u8]; 2] {
 
 /// Those who wait for one of etcd's read-write locks create their keys in the folders `NAME/read` and `NAME/write`.
 /// If `key` is in such a folder, this gives a row that stands for both.
-pub(crate) fn read_write_queue_of(key: &[u8]) -> Option<Key> {
+pub fn read_write_queue_of(key: &[u8]) -> Option<Key> {
     let folder = &key[..key.iter().rposition(|&byte| byte == b'/')?];
     let name = folder.strip_suffix(b"/read").or(folder.strip_suffix(b"/write"))?;
     Some([QUEUES, name, b"/"].concat().into())

@@ -1,23 +1,35 @@
 # One fault leaves a ring of small segments dead
 
-**Who found it.** A model testing overloads at 363cd6d6. **It is still open.**
+**Who found it.** A model testing overloads at 363cd6d6.
 
-**How it showed.** Thirty idle processes on one core, with `--segment-kib 32`, answer next to no read after a site has been paused for ten seconds.
+**How it showed.** Thirty idle processes on one core, with `--segment-kib 32`, answered next to no read after a site had been paused for ten seconds.
 
-**The causes.** Five nodes hold nearly all of some 700 segments, since the balancer moves no slight seat. Nothing bounds the jobs that they begin at once, or
-repeat after a timeout, so their queues stay longer than the timeouts.
+**What was measured.** Five nodes held all of 710 segments, and each needed 6% of the core while idle. After the fault twenty processes were busy, and none got more than 10%.
+The ring began 3,000 lookups a second, 9 to 38 MiB waited in its sockets, and for a minute it chose no view. The profile was flat. Printing each node's jobs at every tick told more, and so did
+the simulator, once a message cost time there: it could count the messages by kind, and the jobs by how they ended.
 
-**What was tried in vain.** Three changes were built together, and none was kept.
+**The causes.** All of maintenance ran on fixed timers, so a late answer only ever caused more work.
 
-- A window for catch-ups and changes of view that had failed once: 16, plus one for each success, halved at a failure.
-- At most 16 invitations a tick to thin seats that had been offered for three seconds.
-- Seats of a quarter of the largest segment counted as worth moving.
+| the loop | the change |
+|---|---|
+| Calls were repeated, and jobs timed out and began again, before an answer could come. | Each node measures the standing round trip to each peer, and says in its packets how late its own turns are. Repeats, timeouts, invitations and the lives of heartbeats allow for both. |
+| Each repeat began a lookup, and so did each group without a majority at every tick. | A repair looks nothing up while its members are heard. A tick looks for about 16 lost groups. |
+| A node that had been paused asked about every queued heartbeat, and got 32 views each time. | It asks once in a round trip, and gets three. |
+| A source serves eight long walks in a turn. A learner's pings queued behind those, so it gave the source up after 5 s, and queued anew behind its own walks. | Such a ping is answered at once, without a marker. |
+| Ticks could take all of a node's time, and each late reply passed all jobs. Each new view, and each repeated invitation, added up all seats. | Ticks are left out, so that they take a sixth. Replies make no pass, and the sums are gone. |
+| Members that were only late were evicted, hundreds of seats at a time. | An eviction waits for as long as the other members are late, or up to 4 s if the member itself has said that it is. Thin offers begin with 128 in a tick, and only 16 are out behind a queue. |
+| Gossip and repairs counted as load, so the nodes shut their windows and declined the few reads. | Only work for clients counts. |
+| Jobs that failed in a healthy group began again within 0.6 s, however many they were. | They are spaced out, and each success wakes two. |
 
-Both stories below passed with them. The real ring still answered only 2 or 3 of 20 reads after two minutes, against none without them, and none after a kill of all.
-That was one run each, of a build with assertions on a crowded machine. The moves alone filled the core before any fault, and had shifted about 5% of the seats
-when it came. With 16 KiB segments they stopped the idle ring in one run of two.
+The balancer moved no seat under 4% of a share. It now moves any that has a quarter of the largest size, but none to a node behind a queue.
 
-A profile of the five full nodes was flat. Its largest named parts were the tick, `load_of_seats`, `on_heartbeat` and `next_job`, which grow with the seats and not with the jobs.
-So the next attempt should spread the seats while the data comes in, and let the tick slow down under a standing queue.
+**What each gained.** These are single runs of a build with assertions, on a crowded machine. With the measured round trips, the short answers and the cheaper passes, the paused ring answered 0 to 20 of 20 reads, and had mended a sixth of
+its thin seats after 100 s. With the pings, the paced ticks and the windows too, it answered all, and was whole after about 100 s. Without the limit on first offers it answered 2 of 20 for the first 25 s.
+In the simulator, at 7 ms a message, 7,576 transfers still failed, since a node that serves in bursts echoes only its freshest packet. Once it announced its late turns, 34 did.
 
-**The tests.** `a_node_tries_only_a_few_failed_catch_ups_again_at_a_time` and `small_segments_are_spread_over_the_nodes` are expected to fail. They show the two causes, not the collapse.
+**What was tried in vain.** An earlier attempt only limited retries and offers, and moved small seats. The real ring still answered 2 or 3 of 20 reads, since most of the work grows with the seats and not with the jobs.
+
+**The tests.** `slow_nodes_get_over_a_pause`, `slow_nodes_get_over_a_death`, `slow_nodes_get_over_a_kill_of_all`, `a_node_tries_only_a_few_failed_catch_ups_again_at_a_time` and `small_segments_are_spread_over_the_nodes` fail at 363cd6d6.
+
+**The cost.** A packet has one more byte. A member that dies in an overloaded group is replaced later. A steward needs two ticks to offer 384 thin seats, and four for 1,920.
+Spreading 3,500 tiny seats keeps one core busy for minutes.

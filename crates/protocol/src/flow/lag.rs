@@ -10,8 +10,8 @@ use crate::types::Instant;
 /// So many messages and requests make a timer of its own worth the extra turn that it may cost.
 const INPUTS_FOR_A_SAMPLE: usize = 32;
 const SAMPLE_AFTER: Duration = Duration::from_millis(1);
-/// An idle node gets about a third of this many in a tick.
-const INPUTS_WHEN_BUSY: usize = 64;
+/// In a tick. Only those for clients count, since to refuse requests ends no gossip and no repair.
+const INPUTS_WHEN_BUSY: usize = 44;
 
 #[derive(Debug, Default)]
 pub(crate) struct LagMeter {
@@ -24,9 +24,9 @@ pub(crate) struct LagMeter {
 }
 
 impl LagMeter {
-    pub fn note_inputs(&mut self, count: usize) {
+    pub fn note_inputs(&mut self, count: usize, for_clients: usize) {
         self.inputs += count;
-        self.inputs_by_tick[1] += count;
+        self.inputs_by_tick[1] += for_clients;
     }
 
     pub fn tick(&mut self) {

@@ -69,6 +69,12 @@ pub(crate) struct Lateness {
     longest_turn: (Duration, Instant),
 }
 
+/// How long a packet and the one that it answers have taken together, and how much of that they have queued.
+pub(crate) struct Echo {
+    pub round_trip: Duration,
+    pub queueing: Duration,
+}
+
 impl OneWay {
     fn end_tick(&mut self, kept: f32) {
         let Count { packets, late } = std::mem::take(&mut self.this_tick);
@@ -102,8 +108,7 @@ impl Lateness {
         if now - at < 2 * WINDOW { LATE + 2 * longest } else { LATE }
     }
 
-    /// Returns how long this packet and the one that it answers have queued, if it shows that.
-    pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) -> Option<Duration> {
+    pub fn note_arrival(&mut self, now: Instant, from: Sender, pulse: &Pulse) -> Option<Echo> {
         let tolerance = self.tolerance(now);
         let transit = now.0.wrapping_sub(pulse.sent_at.0) as i64;
         let link = self.links.entry(from.peer.id).or_default();
@@ -125,7 +130,8 @@ impl Lateness {
         link.symptoms = pulse.symptoms;
         link.last_transit = transit;
         let round_trip = u64::try_from(transit.wrapping_add(pulse.last_transit?)).ok()?;
-        Some(link.distance.queueing_in(now, Duration::from_micros(round_trip)))
+        let round_trip = Duration::from_micros(round_trip);
+        Some(Echo { round_trip, queueing: link.distance.queueing_in(now, round_trip) })
     }
 
     /// How much longer than the fastest the peer's last packet has taken.

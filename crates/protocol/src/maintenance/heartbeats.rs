@@ -5,6 +5,7 @@
 //! Their heartbeats would be most of its packets, so such segments quiesce, and send one only every few ticks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::state::Maintenance;
 use crate::io::{Io, Urgency};
@@ -12,7 +13,7 @@ use crate::membership::Shortfall;
 use crate::quorum::Context;
 use crate::replica::{Contents, GroupStatus, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
-use crate::types::{Bug, Key, KeyRange, NodeId, Peer, Sender};
+use crate::types::{Bug, Instant, Key, KeyRange, NodeId, Peer, Sender};
 use crate::wire::{Attendance, Heartbeat, Lookup, Message};
 
 /// In probe intervals: how long data that nobody counts on is kept, in case an offer is renewed.
@@ -21,6 +22,8 @@ const KEEP_UNNEEDED: u32 = 10;
 const GC_WHILE_QUIESCENT: u64 = 20;
 /// With no more partners than this, a packet to each at every tick costs little, and nothing quiesces.
 const FEW_PARTNERS: usize = 8;
+/// About so many lost groups are looked for at each tick. An answer brings the views of their neighbours too.
+const LOOKUPS_PER_TICK: usize = 16;
 
 impl Maintenance {
     /// The nodes with which this one shares a group.
@@ -78,7 +81,7 @@ impl Maintenance {
                 && reconciler.is_uneventful(cx, &replica.view);
             let stays_quiescent = reconciler.is_quiescent && heartbeat.is_quiescent;
             reconciler.is_quiescent = heartbeat.is_quiescent;
-            if !stays_quiescent || self.ticks.is_multiple_of(QUIESCENT_TICKS.into()) {
+            if !stays_quiescent || self.tick_pace.has_passed_multiple_of(QUIESCENT_TICKS.into()) {
                 for peer in replica.view.peers() {
                     by_peer.entry(peer).or_default().push(heartbeat.clone());
                 }
@@ -97,6 +100,8 @@ impl Maintenance {
         from: Sender,
         heartbeat: Heartbeat,
     ) {
+        // A node that lags has many old heartbeats to read, and must not get more to read for each of them.
+        let pause = cx.io.tuning.probe_interval / 2 + 2 * cx.backlog_of(from.peer.id);
         let io = &mut cx.io;
         let key = heartbeat.segment.key.clone();
         let epoch = server.replicas.epoch_at(&key);
@@ -108,11 +113,20 @@ impl Maintenance {
             {
                 reconciler.note_moved_on(from.peer.id);
             }
-            return io.send(from.peer, Message::Lookup(Lookup::direct(io.me.peer, key, epoch)));
+            let reconciler =
+                server.replicas.get(&key).and_then(|it| self.reconcilers.get_mut(&it.range.start));
+            if reconciler.is_none_or(|it| is_due(&mut it.asked_for_view, key.clone(), io.now, pause)) {
+                io.send(from.peer, Message::Lookup(Lookup::direct(io.me.peer, key, epoch)));
+            }
+            return;
         }
         let Some(replica) = server.replicas.get(&key) else { return };
         if replica.view.id() != heartbeat.segment.id() {
-            return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
+            let reconciler = self.reconcilers.get_mut(&replica.range.start);
+            if reconciler.is_none_or(|it| is_due(&mut it.sent_view, from.peer.id, io.now, pause)) {
+                io.send(from.peer, Message::Views(vec![replica.view.clone()]));
+            }
+            return;
         }
         if !replica.is_intact() {
             return;
@@ -130,9 +144,9 @@ impl Maintenance {
                 }
             }
             server.note_heartbeat(io, &heartbeat);
-            reconciler.hear(io.now, &view, from, heartbeat);
+            reconciler.hear(cx, &view, from, heartbeat);
         } else if view.is_holder(from.peer.id) {
-            reconciler.hear(io.now, &view, from, heartbeat);
+            reconciler.hear(cx, &view, from, heartbeat);
         } else if view.relievers_of(from.peer.id).any(|arc| view.members[arc].peer.id == io.me.peer.id) {
             // This node's predecessor keeps its copy until it hears that this node has caught up.
             let answer = server.heartbeat(io, replica);
@@ -150,6 +164,7 @@ impl Maintenance {
         let is_deserted = reconciler.healthy(cx).len() < view.majority()
             && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
         if is_deserted {
+            reconciler.stop_resting(cx.io.now);
             reconciler.failed_catch_ups.excuse_all();
         } else if !view.has_thin_seat() && reconciler.all_healthy(cx, &view) {
             reconciler.failed_catch_ups.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
@@ -162,7 +177,9 @@ impl Maintenance {
         let is_urgent = view.peers().filter(is_heard).count() < view.slack();
         let is_concerned =
             view.mentions(me) || self.leave_advanced_at.is_some() && replica.candidate_in.is_some();
-        if is_deserted && is_concerned && (is_urgent || cx.io.rng.u8(..8) == 0) {
+        self.deserted[1] += usize::from(is_deserted && is_concerned);
+        let one_in = (self.deserted[0] / LOOKUPS_PER_TICK).max(if is_urgent { 1 } else { 8 });
+        if is_deserted && is_concerned && cx.io.rng.usize(..one_in) == 0 {
             // The group may have moved on, and all who knew this node may be gone.
             cx.peers.views.look_up(cx.io.now, key);
         }
@@ -191,4 +208,13 @@ impl Maintenance {
             server.advance_watermarks(&mut cx.io, key, GroupStatus { healthy, everyone, keeps_history });
         }
     }
+}
+
+/// Whether `pause` has passed since it was last due for `what`.
+fn is_due<T: Ord>(last: &mut BTreeMap<T, Instant>, what: T, now: Instant, pause: Duration) -> bool {
+    let is_due = last.get(&what).is_none_or(|&at| now - at >= pause);
+    if is_due {
+        last.insert(what, now);
+    }
+    is_due
 }

@@ -16,11 +16,13 @@ mod invitations;
 mod leave;
 mod offers;
 mod position;
+mod retries;
 mod scheduling;
 mod stalled_repairs;
 mod state;
 mod status;
 mod thin_offers;
 mod tick;
+mod tick_pace;
 
 pub(crate) use state::Maintenance;

@@ -17,15 +17,16 @@ const NEWS_FOR: u32 = 2;
 
 impl Maintenance {
     /// A node keeps its position for as long as it can, since other nodes' pointers count on it.
-    pub(super) fn update_descriptor(&self, io: &mut Io, replicas: &Replicas, ring: &mut Ring) {
+    pub(super) fn update_position(&self, io: &mut Io, replicas: &Replicas, ring: &mut Ring) {
         let kept = ring.descriptor.position.as_ref().and_then(|position| replicas.seat_at(io, &position.key));
         let seat = kept.or_else(|| replicas.seats(io).max_by_key(|(seat, _)| seat.stats.bytes));
         let position = seat.map(|(seat, arc)| position_of(seat, arc));
+        ring.update_descriptor(io, |descriptor| descriptor.position = position);
+    }
+
+    pub(super) fn update_load(&self, io: &mut Io, replicas: &Replicas, ring: &mut Ring) {
         let load = replicas.load_of_seats(io);
-        ring.update_descriptor(io, |descriptor| {
-            descriptor.position = position;
-            descriptor.load = load;
-        });
+        ring.update_descriptor(io, |descriptor| descriptor.load = load);
     }
 
     pub(super) fn announce_seats(&self, cx: &mut Context, replicas: &Replicas, ring: &Ring) {

@@ -12,6 +12,10 @@ use crate::wire::{Invitation, Message};
 
 /// In probe intervals: how long a silent candidate for a thin seat is waited for.
 const TIMEOUT: u32 = 3;
+/// So many offers are begun at one tick, and twice as many at each that follows.
+const FIRST_OFFERS: usize = 128;
+/// No more than so many are out while queues stand before their nodes.
+const BEHIND_BACKLOGS: usize = 16;
 
 impl Maintenance {
     /// When a site goes or returns, nearly every group wants a change of view. All at once would disturb the clients, so
@@ -23,11 +27,8 @@ impl Maintenance {
         ring: &mut Ring,
         offers: Vec<(&Replica, ThinOffer)>,
     ) {
-        let can_wait = |(replica, offer): &(&Replica, ThinOffer)| {
-            let reconciler = &self.reconcilers[&replica.range.start];
-            let last = if offer.base.is_some() { &reconciler.thin_offer } else { &reconciler.return_offer };
-            offer.can_wait && last.is_none()
-        };
+        let can_wait =
+            |(replica, offer): &(&Replica, ThinOffer)| offer.can_wait && !self.is_out(replica, offer);
         let (mut waiting, due): (Vec<_>, Vec<_>) = offers.into_iter().partition(can_wait);
         let allowed = self.offer_pace.tick(waiting.len());
         if cx.flow.open_requests.has_clients(cx.io.now) {
@@ -36,10 +37,28 @@ impl Maintenance {
                 .sort_by_cached_key(|(replica, _)| self.reconcilers[&replica.range.start].healthy(cx).len());
             waiting.truncate(allowed);
         }
-        for (replica, offer) in due.into_iter().chain(waiting) {
+        let is_out = |(replica, offer): &(&Replica, ThinOffer)| self.is_out(replica, offer);
+        let (out, mut new): (Vec<_>, Vec<_>) = due.into_iter().chain(waiting).partition(is_out);
+        let is_held_up = |(replica, offer): &(&Replica, ThinOffer)| {
+            !cx.backlog_in(&replica.view).is_zero() || !cx.backlog_of(offer.to.id).is_zero()
+        };
+        let mut held_up = out.iter().filter(|it| is_held_up(it)).count();
+        new.retain(|it| {
+            held_up += usize::from(is_held_up(it));
+            !is_held_up(it) || held_up <= BEHIND_BACKLOGS
+        });
+        // A backlog takes a moment to show.
+        new.truncate(FIRST_OFFERS.max(2 * self.new_thin_offers));
+        self.new_thin_offers = new.len();
+        for (replica, offer) in out.into_iter().chain(new) {
             ring.watch(offer.to);
             self.invite_without_bulk(cx, replica, offer);
         }
+    }
+
+    fn is_out(&self, replica: &Replica, offer: &ThinOffer) -> bool {
+        let reconciler = &self.reconcilers[&replica.range.start];
+        if offer.base.is_some() { reconciler.thin_offer } else { reconciler.return_offer }.is_some()
     }
 
     fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer) {
@@ -57,7 +76,9 @@ impl Maintenance {
                 *last = Some((offer, cx.io.now));
             }
             Some((_, since))
-                if base.is_some() && cx.io.now - since > cx.io.tuning.probe_interval * TIMEOUT =>
+                if base.is_some()
+                    && cx.io.now - since
+                        > cx.io.tuning.probe_interval * TIMEOUT + cx.lateness_of(candidate.id) =>
             {
                 *last = None;
                 return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);

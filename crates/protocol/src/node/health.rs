@@ -65,8 +65,9 @@ impl Node {
         if was_relayed || packet.messages.first().is_some_and(Message::is_bulk) {
             return;
         }
-        if let Some(queueing) = checkup.lateness.note_arrival(now, packet.from, &packet.pulse) {
-            self.cx.flow.link_delay.note(now, packet.from.peer.id, queueing);
+        if let Some(echo) = checkup.lateness.note_arrival(now, packet.from, &packet.pulse) {
+            self.cx.flow.link_delay.note(now, packet.from.peer.id, echo.queueing);
+            self.cx.peers.detector.note_echo(now, packet.from.peer.id, echo.round_trip);
         }
         if self.cx.flow.windows.pressure() > Pressure::default()
             && checkup.lateness.of_last_packet(packet.from.peer.id) > GIVEN_UP_AFTER
@@ -94,6 +95,7 @@ impl Node {
 
     /// Must run before the next tick is scheduled.
     pub(super) fn check_own_health(&mut self) {
+        self.cx.peers.detector.measure_own_backlog(self.cx.io.now);
         self.cx.flow.checkup.shares_an_overload =
             self.cx.health().is_overloaded() && self.cx.peers.detector.are_most_overloaded(self.cx.io.now);
         let io = &mut self.cx.io;

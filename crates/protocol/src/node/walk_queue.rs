@@ -9,7 +9,7 @@ use super::load_queue::Incoming;
 use crate::flow::WalkBudget;
 use crate::replica::{count_buckets, is_long_walk};
 use crate::types::encoded_size;
-use crate::wire::{PullPosition, Request, TxnStateCursor};
+use crate::wire::{Caller, PullPosition, Request, TxnStateCursor};
 
 /// Any more long walks are lost, and will be repeated. So are short ones beyond these bytes.
 const MAX_QUEUED: usize = 4096;
@@ -30,7 +30,15 @@ pub(super) struct WalkQueue {
 impl WalkQueue {
     /// Keeps a request that has to wait, and gives any other back.
     pub fn hold(&mut self, incoming: Incoming) -> Option<Incoming> {
+        // A learner that heard nothing would begin again, and queue up behind its own walks.
+        if matches!(incoming.request, Request::Ping { marker: Some(_), .. }) {
+            return Some(incoming);
+        }
         self.long.hold(self.short.hold(incoming)?)
+    }
+
+    pub fn holds(&self, caller: Caller) -> bool {
+        self.short.waiting.iter().chain(&self.long.waiting).any(|waiting| waiting.caller == caller)
     }
 
     /// The next request that this turn has room for.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::backlog::Backlog;
 use super::silences::Silences;
 use super::unresponsive::Unresponsive;
 use crate::types::{Incarnation, Instant, NodeId, Peer, Sender, Timestamp};
@@ -52,6 +53,7 @@ struct Observations {
     connected_at: Instant,
     clock: (Incarnation, Timestamp),
     round_trip: Option<RoundTrip>,
+    backlog: Backlog,
     unanswered: u32,
     suspected_since: Option<Instant>,
     /// When it last answered after so many probes had gone unanswered that it was suspected.
@@ -91,6 +93,7 @@ pub(crate) struct Detector {
     /// take too many packets.
     sites: BTreeMap<Arc<str>, Duration>,
     slow_round_trip: Duration,
+    own_backlog: Duration,
     /// Until then, some peer has recently reported that it is overloaded.
     overloads_until: Instant,
     /// Those of all peers at once.
@@ -192,6 +195,30 @@ impl Detector {
                 Some(RoundTrip { floor, shortest, peak: follow_peak(peak), measured_at: now, samples });
             self.slow_round_trip = follow_peak(self.slow_round_trip);
         }
+    }
+
+    /// Takes in the round trip that a packet shows, however long it is.
+    pub fn note_echo(&mut self, now: Instant, node: NodeId, round_trip: Duration) {
+        self.peers.entry(node).or_default().backlog.note_round_trip(now, round_trip);
+    }
+
+    /// The round trip to the peer while a queue stands at either end, and otherwise zero.
+    pub fn backlog_of(&self, now: Instant, node: NodeId) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.backlog.length(now))
+    }
+
+    /// The backlog towards most peers at the last tick. The queue is then this node's own, or everybody's.
+    pub fn own_backlog(&self) -> Duration {
+        self.own_backlog
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "a median is the same in any order")]
+    pub fn measure_own_backlog(&mut self, now: Instant) {
+        let heard =
+            self.peers.values().filter(|peer| peer.heard_at.is_some_and(|at| now - at < 2 * LATE_FOR));
+        let mut backlogs = Vec::from_iter(heard.map(|peer| peer.backlog.length(now)));
+        backlogs.sort_unstable();
+        self.own_backlog = backlogs.get(backlogs.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     }
 
     /// Updates the distance of `site` from the round trips of `node`, which is at that site.
@@ -385,6 +412,10 @@ impl Detector {
     /// As last heard, since a peer whose replies wait for its disk is rarely heard.
     pub fn sync_overrun_of(&self, node: NodeId) -> Duration {
         Duration::from_millis(100) * self.peers.get(&node).map_or(0, |peer| peer.health.sync_overrun.into())
+    }
+
+    pub fn tick_overrun_of(&self, node: NodeId) -> Duration {
+        Duration::from_millis(100) * self.peers.get(&node).map_or(0, |peer| peer.health.tick_overrun.into())
     }
 
     /// A reading that the member's clock is known to have passed already. It may be too old, but is never too new.

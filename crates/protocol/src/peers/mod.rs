@@ -1,5 +1,6 @@
 //! What a node has learned about others: who seems alive and near, and which view holds which keys.
 
+mod backlog;
 mod contended;
 mod detector;
 mod knowledge;

@@ -79,22 +79,30 @@ impl<'a, 'b> Group<'a, 'b> {
             return Some((Absence::Lost, Duration::MAX));
         }
         if let Some(since) = self.cx.peers.detector.suspected_since(member.peer.id)
-            && io.now - since >= io.tuning.repair_after
+            && io.now - since >= io.tuning.repair_after + self.allowance_for(arc)
             && (self.is_settled_without(member.peer) || self.has_stopped_talking(member.peer))
         {
             return Some((Absence::Suspected, io.now - since));
         }
         // A member that answers probes but sends no heartbeats has a disk that no longer syncs.
         let unheard_for = io.now - self.reconciler.last_heard(member.peer.id);
-        let is_mute =
-            unheard_for >= 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval + io.disk.overrun_of(2);
+        let patience = 2 * io.tuning.repair_after + 6 * io.tuning.probe_interval + io.disk.overrun_of(2);
+        let is_mute = unheard_for >= patience && unheard_for >= patience + self.allowance_for(arc);
         is_mute.then_some((Absence::Silent, unheard_for))
+    }
+
+    /// How much longer a member may be silent. If others lag too, the cause is an overload, to which an eviction would add.
+    fn allowance_for(&self, arc: usize) -> Duration {
+        let others = self.arcs().filter(|&other| other != arc);
+        let announced = self.cx.peers.detector.tick_overrun_of(self.member(arc).peer.id);
+        let lateness = others.map(|other| self.cx.lateness_of(self.member(other).peer.id));
+        lateness.fold(announced.min(self.cx.io.tuning.repair_after), Duration::max)
     }
 
     /// In a new view, a member first gets the time for a heartbeat that waits for two slow syncs.
     fn has_stopped_talking(&self, member: Peer) -> bool {
         let io = &self.cx.io;
-        !self.reconciler.is_talking(io, member.id)
+        !self.reconciler.is_talking(self.cx, member.id)
             && io.now - self.reconciler.last_heard(member.id)
                 >= io.tuning.probe_interval * NEXT_HEARTBEAT_WITHIN + io.disk.overrun_of(2)
     }
@@ -112,7 +120,8 @@ impl<'a, 'b> Group<'a, 'b> {
         let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
         match self.failure(arc) {
             Some((absence, _)) => Some(absence),
-            None => (silence >= Some(io.tuning.repair_after / 4)).then_some(Absence::Suspected),
+            None => (silence? >= io.tuning.repair_after / 4 + self.allowance_for(arc))
+                .then_some(Absence::Suspected),
         }
     }
 

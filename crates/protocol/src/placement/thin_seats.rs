@@ -87,7 +87,7 @@ impl<'a, 'b> Group<'a, 'b> {
     /// The holder of a thin seat, if it is running and has a copy.
     fn returned_holder(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
         let holder = self.member(arc).thin.as_ref()?.holder.id;
-        if !self.reconciler.is_talking(&self.cx.io, holder) {
+        if !self.reconciler.is_talking(self.cx, holder) {
             return None;
         }
         self.candidates.present.iter().copied().find(|descriptor| descriptor.peer.id == holder)

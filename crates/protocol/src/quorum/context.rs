@@ -38,6 +38,7 @@ impl Context {
             has_slow_disk: self.io.disk.is_slow(self.io.now),
             is_slow: self.flow.checkup.ailment().is_some(),
             sync_overrun: (self.io.disk.overrun_of(1).as_millis() / 100) as u8,
+            tick_overrun: (self.flow.tick_overrun.as_millis() / 100) as u8,
         }
     }
 
@@ -74,10 +75,28 @@ impl Context {
         }
     }
 
-    /// What a timeout must add if it waits for so many syncs in a row, on this node's disk or on those of `view`.
+    /// What a timeout must add if it waits for so many syncs in a row, on this node's disk or on those of `view`, and
+    /// for the queues on the way.
     pub fn overrun_in(&self, view: &View, syncs: u32) -> Duration {
         let overruns = view.peers().map(|peer| syncs * self.peers.detector.sync_overrun_of(peer.id));
-        overruns.fold(self.io.disk.overrun_of(syncs), Duration::max)
+        overruns.fold(self.io.disk.overrun_of(syncs), Duration::max) + self.lateness_in(view)
+    }
+
+    pub fn backlog_of(&self, node: NodeId) -> Duration {
+        self.peers.detector.backlog_of(self.io.now, node).max(self.peers.detector.own_backlog())
+    }
+
+    /// How much later than usual anything may be heard from `node`, because it or this one is overloaded.
+    pub fn lateness_of(&self, node: NodeId) -> Duration {
+        3 * self.backlog_of(node) + self.peers.detector.tick_overrun_of(node).max(self.flow.tick_overrun)
+    }
+
+    pub fn lateness_in(&self, view: &View) -> Duration {
+        view.peers().map(|peer| self.lateness_of(peer.id)).max().unwrap_or_default()
+    }
+
+    pub fn backlog_in(&self, view: &View) -> Duration {
+        view.peers().map(|peer| self.backlog_of(peer.id)).max().unwrap_or_default()
     }
 
     /// A gateway must be given no job. Views and contacts never name one, so only a caller may be one.

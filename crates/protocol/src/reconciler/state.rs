@@ -18,7 +18,9 @@ use crate::replica::{GarbageCollector, Replica};
 use crate::ring::QUIESCENT_TICKS;
 use crate::transfer::{Handoff, is_still_on_offer};
 use crate::types::transitions::{Absence, OfferCause, Transition};
-use crate::types::{Bug, Incarnation, Instant, NodeId, Peer, ReplicaId, Sender, Timestamp, WitnessVerdict};
+use crate::types::{
+    Bug, Incarnation, Instant, Key, NodeId, Peer, ReplicaId, Sender, Timestamp, WitnessVerdict,
+};
 use crate::wire::{Attendance, Ballot, Heartbeat, Member, Merging, NodeDescriptor, View};
 
 /// In probe intervals: how long a heartbeat says something about its sender's health.
@@ -32,7 +34,8 @@ const PROPOSAL_DROPPED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 struct Heard {
-    at: Instant,
+    /// Until then it says something about its sender's health.
+    expires: Instant,
     from: Sender,
     heartbeat: Heartbeat,
 }
@@ -63,6 +66,8 @@ pub(crate) struct Reconciler {
     pub job: Option<Job>,
     /// The earliest start of the next job.
     pub not_before: Instant,
+    /// How many jobs in a row have timed out or lost their sources, although a majority was heard.
+    pub failures: u32,
     /// The highest ballot that has beaten one of this node's.
     pub rival: Ballot,
     /// How often it has been outbid in this epoch.
@@ -84,6 +89,10 @@ pub(crate) struct Reconciler {
     pub comparison: Option<Comparison>,
     /// When this node first put off a later view, because a majority still seemed to stand in this one.
     pub surprised_at: Option<Instant>,
+    /// When this node last asked for a later view that a heartbeat had named, and for which key.
+    pub asked_for_view: BTreeMap<Key, Instant>,
+    /// When it last sent the view to each node whose heartbeat had named an earlier one.
+    pub sent_view: BTreeMap<NodeId, Instant>,
     /// The members that have sent what they have of the view's pedigree.
     pub pedigrees_from: Vec<NodeId>,
     /// Whether this node's last heartbeat said that the segment is quiescent.
@@ -172,6 +181,13 @@ impl Reconciler {
         self.not_before = io.now + io.tuning.probe_interval / 8 + io.jitter(io.tuning.probe_interval);
     }
 
+    /// A group without a majority may be waiting for this very job.
+    pub fn stop_resting(&mut self, now: Instant) {
+        if std::mem::take(&mut self.failures) > 1 {
+            self.not_before = now;
+        }
+    }
+
     /// Leaves a rival proposer the time for its two phases, each of which may wait for two syncs. The other members' disks
     /// may be slower than this node's, so further defeats spread the attempts more widely.
     pub fn give_way(&mut self, io: &mut Io, rival: Ballot) {
@@ -219,7 +235,8 @@ impl Reconciler {
         }
     }
 
-    pub fn hear(&mut self, now: Instant, view: &View, from: Sender, heartbeat: Heartbeat) {
+    pub fn hear(&mut self, cx: &Context, view: &View, from: Sender, heartbeat: Heartbeat) {
+        let now = cx.io.now;
         if let Some(member) = view.member(from.peer.id)
             && heartbeat.voting
             && member.thin.is_none()
@@ -233,7 +250,11 @@ impl Reconciler {
             heartbeat.is_stalled && view.member(from.peer.id).is_some(),
         );
         self.last_heard.insert(from.peer.id, now);
-        self.heard.insert(from.peer.id, Heard { at: now, from, heartbeat });
+        let ticks = if heartbeat.is_quiescent { QUIESCENT_TICKS } else { 0 };
+        let expires = now
+            + cx.io.tuning.probe_interval * (HEARTBEAT_LIFETIME + ticks)
+            + cx.peers.detector.tick_overrun_of(from.peer.id);
+        self.heard.insert(from.peer.id, Heard { expires, from, heartbeat });
     }
 
     /// The member has been heard from in a later view.
@@ -269,16 +290,16 @@ impl Reconciler {
 
     /// Whether the member has lately said that it votes, and is not known to be silent. It may be suspected.
     pub fn is_voting(&self, cx: &Context, node: NodeId) -> bool {
-        self.is_talking(&cx.io, node)
+        self.is_talking(cx, node)
             && self.has_voted(node)
             && cx.peers.detector.silent_for(cx.io.now, node).is_none()
     }
 
-    pub fn is_talking(&self, io: &Io, node: NodeId) -> bool {
+    pub fn is_talking(&self, cx: &Context, node: NodeId) -> bool {
+        let io = &cx.io;
         self.heard.get(&node).is_some_and(|heard| {
-            let lifetime =
-                HEARTBEAT_LIFETIME + if heard.heartbeat.is_quiescent { QUIESCENT_TICKS } else { 0 };
-            io.now - heard.at < io.tuning.probe_interval * lifetime + io.disk.overrun_of(2)
+            let due = heard.expires + io.disk.overrun_of(2);
+            io.now < due || io.now < due + cx.lateness_of(node)
         })
     }
 

@@ -60,7 +60,9 @@ impl Ring {
         if self.partners.contains_key(&node) || self.is_neighbour(node) {
             self.ping(cx, inquiry.peer);
             inquiry.probes += 1;
-            inquiry.due = now + cx.peers.detector.timeout(now, node).max(cx.io.tuning.probe_interval / 4);
+            inquiry.due = now
+                + cx.peers.detector.timeout(now, node).max(cx.io.tuning.probe_interval / 4)
+                + cx.backlog_of(node);
             self.inquiries.resume(inquiry);
         }
     }

@@ -47,7 +47,10 @@ impl Ring {
             if let Some(count) = self.lookups_by_hops.get_mut(usize::from(lookup.hops)) {
                 *count += 1;
             }
-            let views = cx.peers.views.views_around(&lookup.target.key, VIEWS_BELOW, VIEWS_PER_ANSWER);
+            // A member that has been away asks for each of its segments by itself.
+            let (below, onward) =
+                if lookup.hops > MAX_HOPS { (1, 2) } else { (VIEWS_BELOW, VIEWS_PER_ANSWER) };
+            let views = cx.peers.views.views_around(&lookup.target.key, below, onward);
             cx.io.send(lookup.origin, Message::Views(views));
         } else if let Some(next) = next {
             self.pass_on(&mut cx.io, next, lookup);

@@ -125,7 +125,8 @@ impl Download {
     fn keep_pinging(&mut self, cx: &mut Context) -> Result<(), Failed> {
         loop {
             let Some(ping) = &mut self.ping else {
-                if cx.io.sleep_until(self.ping_at).is_pending() {
+                let backlog = cx.backlog_of(self.source.peer.id);
+                if cx.io.sleep_until(self.ping_at + 2 * backlog).is_pending() {
                     return Ok(());
                 }
                 let is_background = matches!(&self.request, Request::Pull(cursor) if cursor.is_background);
@@ -141,7 +142,7 @@ impl Download {
                 continue;
             };
             let Poll::Ready(polled) = ping.poll_count(cx, 1) else {
-                let patience = self.patience(cx);
+                let patience = self.patience(cx) + cx.lateness_of(self.source.peer.id);
                 return if cx.io.sleep_until(self.ping_at + patience).is_ready() {
                     Err(Failed)
                 } else {

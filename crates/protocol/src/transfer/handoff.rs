@@ -114,11 +114,11 @@ impl Handoff {
     }
 
     /// Ready once the invitation has lapsed, which it cannot while the change of view is under way.
-    pub fn poll_lapse(&self, io: &mut Io) -> Poll<()> {
+    pub fn poll_lapse(&self, cx: &mut Context) -> Poll<()> {
         if self.change.is_some() {
             return Poll::Pending;
         }
-        io.sleep_until(self.renewed + invitation_lifetime(io))
+        cx.io.sleep_until(self.renewed + invitation_lifetime(&cx.io) + cx.lateness_in(&self.invitation.view))
     }
 
     pub fn is_copying(&self) -> bool {

@@ -153,6 +153,8 @@ pub(crate) struct Health {
     pub write_pressure: Pressure,
     /// By how many tenths of a second its syncs take longer than the fixed timeouts allow for.
     pub sync_overrun: u8,
+    /// The same for its ticks and turns, while it is short of processor.
+    pub tick_overrun: u8,
 }
 
 impl Health {

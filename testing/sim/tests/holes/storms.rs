@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use torc_checker::Request;
 use torc_protocol::RequestKind;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Topology};
+use torc_sim::{Layout, MachineId, Processor, Scenario, Topology};
 
 fn ring_of_small_segments(nodes: usize) -> Scenario {
     let mut ring = Scenario::calm(0, Layout::even(3, 3), small_and_forgetful());
@@ -23,7 +24,6 @@ fn ring_of_small_segments(nodes: usize) -> Scenario {
 }
 
 #[test]
-#[should_panic(expected = "times in ten seconds")]
 fn a_node_tries_only_a_few_failed_catch_ups_again_at_a_time() {
     let mut ring = ring_of_small_segments(3);
     let questions = Rc::new(Cell::new(0));
@@ -48,7 +48,6 @@ fn a_node_tries_only_a_few_failed_catch_ups_again_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes have")]
 fn small_segments_are_spread_over_the_nodes() {
     let mut ring = ring_of_small_segments(6);
     ring.run_for(12 * PROMISE);
@@ -56,4 +55,44 @@ fn small_segments_are_spread_over_the_nodes() {
     let seats = |node| groups.iter().filter(|group| group.machines().contains(&node)).count();
     let seats = Vec::from_iter(ring.running().into_iter().map(seats));
     assert!(seats.iter().all(|&it| it > groups.len() / 4), "the nodes have {seats:?} seats");
+}
+
+/// Each node gets a small part of a core, which is plenty for the idle ring.
+fn comes_back_on_slow_processors(fault: impl Fn(&mut Scenario)) {
+    let mut ring = ring_of_small_segments(6);
+    ring.run_for(SECOND);
+    let cost = Duration::from_millis(3);
+    ring.processor =
+        Some(Processor { packet: cost / 4, message: cost, client_request: cost, kilobyte: cost });
+    ring.run_for(PROMISE / 2);
+    fault(&mut ring);
+    let whole = ring.await_that(30 * PROMISE, |world| {
+        let topology = Topology::of(world);
+        topology.groups.iter().try_for_each(|group| topology.demand_replicas(group, 3))
+    });
+    whole.unwrap();
+    write(&mut ring, MachineId(4), |attempt| Request::of([put("m0500", attempt.to_string())]));
+}
+
+#[test]
+fn slow_nodes_get_over_a_pause() {
+    comes_back_on_slow_processors(|ring| {
+        ring.pause(MachineId(0));
+        ring.run_for(PROMISE);
+        ring.resume(MachineId(0));
+    });
+}
+
+#[test]
+fn slow_nodes_get_over_a_death() {
+    comes_back_on_slow_processors(|ring| ring.destroy(MachineId(0)));
+}
+
+#[test]
+fn slow_nodes_get_over_a_kill_of_all() {
+    comes_back_on_slow_processors(|ring| {
+        let nodes = ring.running();
+        nodes.iter().for_each(|&node| ring.kill(node));
+        nodes.iter().for_each(|&node| ring.start(node));
+    });
 }

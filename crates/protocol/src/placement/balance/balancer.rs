@@ -20,7 +20,7 @@ use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::{Replica, Replicas};
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
-use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
+use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space, Tuning};
 use crate::wire::{BalanceHints, Expected, Invitation, Load, Merging, NodeDescriptor, Reason, Reply};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
@@ -36,7 +36,7 @@ const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
 /// In probe intervals.
 const STAMPING_MEMORY: f64 = 8.0;
-/// In units of the smallest segment: such a seat is worth moving, however large a share is.
+/// In units of the smallest segment: such a seat is worth moving, however large a share is. So is a quarter of the largest.
 const LARGE_SEAT: u64 = 32;
 /// How many empty seats may be on their way from one node before a bulk load.
 const SPREAD_AT_ONCE: usize = 64;
@@ -143,6 +143,8 @@ impl Balancer {
         if me.terms.bytes_to_come > 0 {
             self.spread(cx, replicas, reconcilers, me, &recipients);
         }
+        // Balance can wait for a queue to drain.
+        recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
         while self.may_move_more(&cx.io)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
@@ -332,6 +334,7 @@ impl Balancer {
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
+        let Tuning { min_segment_bytes, max_segment_bytes, .. } = cx.io.tuning;
         let giver = Giver {
             scale: own_scale,
             full_scale: *scale,
@@ -340,7 +343,7 @@ impl Balancer {
             seats,
             is_disk_crowded,
             sheds_all,
-            large_seat_bytes: cx.io.tuning.min_segment_bytes.saturating_mul(LARGE_SEAT),
+            large_seat_bytes: min_segment_bytes.saturating_mul(LARGE_SEAT).min(max_segment_bytes / 4),
         };
         let heading_for = |descriptor: &NodeDescriptor| {
             let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);
@@ -364,6 +367,10 @@ impl Balancer {
 
     /// Whether to take a seat, or go on taking it. Only an offer for balance has a `ceiling`.
     pub fn welcomes(&self, io: &Io, replicas: &Replicas, key: &Key, invitation: &Invitation) -> bool {
+        let has_space = io.disk.space() == Space::Enough;
+        if self.incoming.contains_key(key) {
+            return has_space;
+        }
         let Invitation { load, ceiling, reason, .. } = *invitation;
         // A seat that only improves the spread would soon have to go again, if it took the room for growth.
         let share = if reason == Reason::Placement { DISK_FILLED } else { 1.0 };
@@ -381,7 +388,7 @@ impl Balancer {
                     None => after.is_within(ceiling) && load.bytes < self.room(io, replicas),
                 }
             });
-        io.disk.space() == Space::Enough && (self.incoming.contains_key(key) || fits)
+        has_space && fits
     }
 
     /// Notes that a seat which was welcomed is on its way.

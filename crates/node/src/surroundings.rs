@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::task::spawn_blocking;
 use torc_protocol::identity::RingId;
 use torc_tls::Invitation;
@@ -31,6 +31,13 @@ pub(crate) struct Known {
     pub revocations: Option<String>,
     pub ring: Option<RingId>,
     pub peers: Vec<SocketAddr>,
+    #[serde(deserialize_with = "unless_ended")]
+    pub site: Option<String>,
+}
+
+/// The file of disk format 12 ends before this field.
+fn unless_ended<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 pub struct Surroundings {
@@ -48,6 +55,10 @@ impl Surroundings {
         let known: Known = known.unwrap_or_default();
         let is_restart = restart::has_restarted().into();
         Arc::new(Self { file, saved: known.clone().into(), known: known.into(), is_restart })
+    }
+
+    pub fn last_site(&self) -> Option<String> {
+        self.known.lock().site.clone()
     }
 
     /// Whether the node has started this run by itself, so that nobody is there to read an error.

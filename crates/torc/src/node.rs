@@ -254,6 +254,10 @@ impl CommonArgs {
             return Ok(site.clone());
         }
         let Role::Member { data } = role else { return Ok(DEFAULT_SITE.into()) };
+        // A renewed invitation need not name it again.
+        if let Some(site) = Surroundings::recall(Some(data)).last_site() {
+            return Ok(site);
+        }
         // One that has data is let in all the same, since the ring may need its vote.
         ensure!(invitation.is_none() || torc_node::has_data(data), flags::NO_SITE);
         if !founds {

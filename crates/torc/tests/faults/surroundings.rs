@@ -64,3 +64,17 @@ async fn a_member_says_that_its_number_of_replicas_has_no_effect() {
     fleet[4].start(&["--replicas=7".into()]);
     fleet[4].await_log("replicas = 7 has no effect: this ring was founded with 5").await;
 }
+
+#[tokio::test]
+async fn a_node_stays_at_its_site_if_its_renewed_invitation_names_none() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    for (flags, site) in [("--site north", "north"), ("", "north"), ("--site south", "south")] {
+        fleet.kill([4]).await;
+        fleet.authority(format!("invite node4 {flags}").trim());
+        fleet.start(4);
+        fleet.await_whole().await;
+        let status = fleet.status();
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        assert!(nodes.any(|node| node["site"] == site), "{status:#}");
+    }
+}

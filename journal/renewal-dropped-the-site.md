@@ -1,0 +1,13 @@
+# A renewed invitation took a node out of its site
+
+**Found** by a model testing the operator's tools at 9c0982de.
+
+**How it showed.** Two nodes were renewed by `torc authority invite NAME`, as the manual says, and restarted. They came up in the site `default`. Their real site then held a majority of 4 of 31 segments, while status said that each site could be lost.
+
+**Cause.** The site came only from `--site` or the invitation. A node with data that had neither was given the default one.
+
+**Fix.** A node keeps its site with its other surroundings, and stays there until a flag or an invitation names another. That also covers a forgotten `--site`. To have the authority copy the site from the last invitation would not.
+
+**Test.** `a_node_stays_at_its_site_if_its_renewed_invitation_names_none`.
+
+**Cost.** Going back to the default site takes `--site default`.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until};
+use torc_protocol::formats::WIRE;
 use torc_protocol::identity::NodeId;
 use torc_protocol::report::Report;
 use torc_topology::{ReplicaStatus, Topology, abridge};
@@ -104,6 +105,12 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
     ensure!(!topology.segments.is_empty(), "the node has not reached its ring");
     let has_answered = |id: &NodeId| topology.nodes_and_gateways().any(|node| node.peer.id == *id);
     ensure!(stopping.iter().all(has_answered), "these nodes are not all in touch with one ring");
+    // Whoever has just installed this release is about to restart the node with it.
+    ensure!(
+        topology.nodes.iter().all(|node| WIRE.agree_with(node.speaks).is_ok()),
+        "the ring runs a release that cannot talk with this one, so a node that restarts with this one would be cut off. \
+         All nodes must be stopped together, and then started, as the changelog says"
+    );
     let mut silent_secs = 0;
     for segment in &topology.segments {
         let peers = segment
@@ -148,6 +155,7 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
 
 #[cfg(test)]
 mod tests {
+    use torc_protocol::formats::Versions;
     use torc_protocol::report::SeatReport;
     use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
@@ -171,6 +179,14 @@ mod tests {
         let member = |number, healthy| node(number, [SeatReport { healthy, ..seat("", "", 1, [1, 2, 3]) }]);
         let topology = topology([member(1, 2), member(2, 2), member(3, 1)]);
         assert!(judge(&topology, &[NodeId(1)]).unwrap_err().to_string().contains("hears only 1 of the 3"));
+    }
+
+    #[test]
+    fn no_node_may_restart_alone_into_a_release_that_the_ring_cannot_talk_with() {
+        let speaks = Versions { oldest: WIRE.oldest - 1, newest: WIRE.oldest - 1 };
+        let member = |number| Report { speaks, ..node(number, [seat("", "", 1, [1, 2, 3])]) };
+        let refusal = judge(&topology([1, 2, 3].map(member)), &[NodeId(1)]).unwrap_err();
+        assert!(refusal.to_string().contains("stopped together"));
     }
 
     #[test]

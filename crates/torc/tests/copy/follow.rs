@@ -702,3 +702,22 @@ async fn a_follower_saves_what_it_has_fetched_when_the_ring_is_lost() {
         "first value"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_is_stopped_in_its_first_full_backup_fails() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    for key in 0..60 {
+        let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(200_000));
+        Client::new(node).call(Transport::Grpc, &put(key.to_string(), noise)).await.unwrap();
+    }
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().join("backups").display().to_string();
+    let follower = follow(node, folder, &["--mib-per-second=0.1"]);
+    let has_draft = || !files(folder, "unfinished").is_empty();
+    eventually(async || has_draft().then_some(()).ok_or("no draft".to_owned())).await;
+    kill(Pid::from_raw(follower.id().unwrap().cast_signed()), Signal::SIGTERM).unwrap();
+    let output = follower.wait_with_output().await.unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("before the full backup"), "{output:?}");
+}

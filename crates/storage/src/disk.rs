@@ -191,6 +191,7 @@ impl Disk {
     pub fn has_deleted_enough(&self) -> bool {
         self.deleted_bytes.load(Ordering::Relaxed) >= (self.tables.sizes.wal_file / DELETED_DIVISOR) as u64
             && !self.tables.backlog.is_stalled()
+            && !self.tables.room().is_stalled
     }
 
     pub fn has_much_to_free(&self) -> bool {
@@ -294,6 +295,10 @@ impl Disk {
             self.tables.backlog.wait();
             if self.tables.backlog.is_stalled() {
                 return;
+            }
+            // An idle store would keep that file's whole length until it has been filled again.
+            if wants_checkpoint && !room.is_short() {
+                files::remove_spare(&self.folder().store(), 0);
             }
             // A sync that has to grow its file costs the disk several times as much.
             let is_well_used = synced.offset as usize >= 2 * self.full_size(false);
@@ -470,6 +475,34 @@ mod tests {
     fn append_row(disk: &Disk, key: u8, weight: usize) {
         let entry = Entry { action: Action::Put, table: Table::Meta, key: &[key], operand: &[] };
         disk.append(weight, |wal| wal.entries.add(entry));
+    }
+
+    #[test]
+    fn an_idle_store_keeps_no_long_file_of_the_wal() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap().0;
+        disk.tables.backlog.wait();
+        let (store, long) = (disk.folder().store(), 8 * GROWTH_BYTES);
+        std::fs::write(store.join("used"), vec![0; long as usize]).unwrap();
+        files::keep_as_spare(&store, &store.join("used")).unwrap();
+        append_row(&disk, 0, 0);
+        disk.checkpoint_at_next_sync();
+        disk.sync(Caller::Syncer);
+        disk.tables.backlog.wait();
+        let length_of = |start| files::path(&store, start).metadata().unwrap().len();
+        assert!(files::list(&store).unwrap().into_iter().map(length_of).sum::<u64>() < long);
+    }
+
+    #[test]
+    fn deletions_do_not_wait_for_a_checkpoint_that_cannot_begin() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap().0;
+        disk.tables.backlog.wait();
+        disk.deleted_bytes.store(u64::MAX, Ordering::Relaxed);
+        assert!(disk.has_deleted_enough());
+        // As for want of inodes.
+        disk.tables.measured.lock().1.is_stalled = true;
+        assert!(!disk.has_deleted_enough());
     }
 
     #[test]

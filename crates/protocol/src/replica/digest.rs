@@ -1,5 +1,8 @@
 //! Sums up a replica's own rows as of a timestamp that it has resolved, where all replicas must agree. Where they do not,
 //! an operator can have them exchange those rows.
+//!
+//! No pull by the change index brings such a row. So a replica notes the last *round* of repair in which all its keys were
+//! compared, and a copy with an earlier round goes through its source's keys before it votes.
 
 use std::ops::ControlFlow;
 
@@ -70,6 +73,30 @@ impl Participant {
             }
         }
         io.reply_synced(caller, Reply::Synced);
+    }
+}
+
+impl Replica {
+    /// Notes that it agrees with a majority on `keys`. Returns false if the round has passed earlier keys without it.
+    pub(super) fn note_compared(&mut self, io: &mut Io, round: Timestamp, keys: KeyRange) -> bool {
+        match self.compared.as_deref_mut() {
+            _ if self.repair_round >= round => return true,
+            Some((own, compared)) if *own == round && End::Before(keys.start.clone()) <= compared.end => {
+                *compared = compared.hull(&keys);
+            }
+            _ if keys.start <= self.range.start => self.compared = Some(Box::new((round, keys))),
+            _ => return false,
+        }
+        if self.end_repair_round() {
+            self.save(io);
+        }
+        true
+    }
+
+    /// Returns whether all its keys have just been compared.
+    pub(super) fn end_repair_round(&mut self) -> bool {
+        let ended = self.compared.take_if(|it| self.range.end <= it.1.end);
+        ended.map(|it| self.repair_round = self.repair_round.max(it.0)).is_some()
     }
 }
 

@@ -245,6 +245,7 @@ fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
         contents: old.contents,
         watermarks: old.watermarks,
         thin_cursor: old.thin_cursor,
+        repair_round: old.repair_round,
         // Nobody merges this copy until it has filled them, or given their history up.
         holes: old.holes.clone(),
         newest_at: old.newest_at,

@@ -179,6 +179,9 @@ impl Filling {
             ours.tombstone_gc_ts = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
         }
         let collected = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
+        if is_most_complete {
+            replica.repair_round = replica.repair_round.min(chunk.repair_round);
+        }
         replica.save(io);
         for tombstone in &chunk.range_tombstones {
             server.participant.store_tombstone(io, replica, tombstone);

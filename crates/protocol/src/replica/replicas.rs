@@ -26,7 +26,8 @@ impl Replicas {
             Some(PREFIX_END),
             Direction::Ascending,
             &mut |_, record| {
-                let mut replica: Replica = decode(record);
+                // Before disk format 13 a record ends before `repair_round`, which is then zero.
+                let mut replica: Replica = decode(&[record, &[0]].concat());
                 if io.planted(Bug::TrustOldDisk)
                     && let Some(arc) = replica.view.arc_of(io.me.peer.id)
                 {

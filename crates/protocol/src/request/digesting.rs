@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::io::{Output, RequestId};
 use crate::quorum::{Call, Context};
 use crate::types::digests::{DigestQuery, Digests, NoDigest};
-use crate::types::{Instant, Timestamp};
+use crate::types::{Instant, KeyRange, Timestamp};
 use crate::wire::{Reply, Request, Row};
 
 /// A digest may take a thousand reads of a slow disk.
@@ -29,6 +29,8 @@ enum Stage {
     Gathering,
     Repairing(Arc<[Row]>),
     Comparing,
+    /// The members that agree are told so. That holds only for their copies in the view in which they were compared.
+    Noting(Digests),
 }
 
 impl Digesting {
@@ -47,23 +49,55 @@ impl Digesting {
             let request = match &self.stage {
                 Stage::Gathering => Request::DigestedRows { range: range.clone(), at: self.at },
                 Stage::Repairing(rows) => Request::Repair { rows: rows.clone(), at: self.at },
-                Stage::Comparing => Request::Digest { range: range.clone(), at: self.at, lists_keys },
+                Stage::Comparing | Stage::Noting(_) => {
+                    self.stage = Stage::Comparing;
+                    Request::Digest { range: range.clone(), at: self.at, lists_keys }
+                }
             };
             let call = Call::everyone(cx, &view, &range.start, request).with_timeout(TIMEOUT / 4);
             self.call = Some(if self.query.repairs { call.with_bulk_answers() } else { call });
         }
-        let has_all = self.call.as_ref().is_some_and(|call| call.has_heard_all_unsuspected(cx));
+        let has_all = self.call.as_ref().is_some_and(|call| match &self.stage {
+            Stage::Noting(digests) => call.replies().count() == digests.latecomers.len(),
+            _ => call.has_heard_all_unsuspected(cx),
+        });
         if !has_all && !is_over {
             return Poll::Pending;
         }
         self.stage = match (&self.stage, &self.call) {
             (Stage::Gathering, Some(call)) => Stage::Repairing(lacked_by_some(call)),
             (Stage::Repairing(_), Some(_)) => Stage::Comparing,
-            (Stage::Comparing, _) | (_, None) => {
-                return Poll::Ready(Output::Digests(self.request, self.digests()));
+            (Stage::Noting(digests), Some(call)) => {
+                let mut digests = digests.clone();
+                for noted in
+                    call.answers().filter(|it| matches!(it.reply, Reply::Compared { is_unbroken: true }))
+                {
+                    digests.latecomers.retain(|peer| peer.id != noted.from.peer.id);
+                }
+                return Poll::Ready(Output::Digests(self.request, digests));
             }
+            (Stage::Comparing, _) | (_, None) => return self.note_agreement(cx),
         };
         (self.call, self.deadline) = (None, cx.io.now + TIMEOUT);
+        self.advance(cx)
+    }
+
+    fn note_agreement(&mut self, cx: &mut Context) -> Poll<Output> {
+        let mut digests = self.digests();
+        let (peers, given): (Vec<_>, Vec<_>) =
+            digests.members.iter().filter_map(|(peer, digest)| Some((*peer, digest.as_ref().ok()?))).unzip();
+        let agree =
+            |call: &&Call| given.len() >= call.view().majority() && given.iter().all(|it| *it == given[0]);
+        let round = self.query.round.filter(|&round| round <= cx.io.timestamp());
+        let Some((call, round)) = self.call.as_ref().filter(agree).zip(round) else {
+            digests.latecomers = if self.query.round.is_some() { peers } else { Vec::new() };
+            return Poll::Ready(Output::Digests(self.request, digests));
+        };
+        let range = KeyRange { start: self.query.range.start.clone(), end: given[0].end.clone() };
+        let requests = peers.iter().map(|&peer| (peer, Request::Compared { range: range.clone(), round }));
+        self.call = Some(Call::each(cx, call.view(), &range.start, requests));
+        digests.latecomers = peers;
+        (self.stage, self.deadline) = (Stage::Noting(digests), cx.io.now + TIMEOUT / 2);
         self.advance(cx)
     }
 
@@ -76,7 +110,8 @@ impl Digesting {
                 }
             })
         });
-        Digests { at: self.at, members: members.collect() }
+        let segment = self.call.as_ref().map(|call| call.view().range.clone());
+        Digests { at: self.at, members: members.collect(), segment, latecomers: Vec::new() }
     }
 }
 

@@ -16,6 +16,9 @@ pub struct DigestQuery {
     /// Each member is first given the versions that it lacks and another has.
     #[serde(default)]
     pub repairs: bool,
+    /// Names a round of repair by the time at which it began. Members that agree note that they have been compared in it.
+    #[serde(default)]
+    pub round: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +26,12 @@ pub struct Digests {
     pub at: Timestamp,
     /// Empty if no view of the keys was found in time.
     pub members: Vec<(Peer, Result<Digest, NoDigest>)>,
+    /// The range of their view.
+    #[serde(default)]
+    pub segment: Option<KeyRange>,
+    /// The members that agree, but have missed the segment's earlier keys in this round of repair.
+    #[serde(default)]
+    pub latecomers: Vec<Peer>,
 }
 
 /// Of the keys that existed at one timestamp, with their versions and values.

@@ -189,6 +189,10 @@ pub(crate) enum Reply {
     ChangeIndexTruncated,
     Digest(Box<Result<Digest, NoDigest>>),
     DigestedRows(Vec<Row>),
+    Compared {
+        /// Whether the member has been compared in all the segment's earlier keys too.
+        is_unbroken: bool,
+    },
     /// Answers an `Expect`.
     Expecting {
         /// The segment has its planned borders, and this member means to keep its seat.

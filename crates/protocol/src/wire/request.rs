@@ -131,6 +131,8 @@ pub(crate) enum Request {
     DigestedRows { range: KeyRange, at: Timestamp },
     /// Gives the member rows that another had at `at`. It is answered once they are on disk.
     Repair { rows: Arc<[Row]>, at: Timestamp },
+    /// Says that the member's digest of `range` equals those of a majority, in a round of repair.
+    Compared { range: KeyRange, round: Timestamp },
     /// Tells a member of a bulk load that is planned for its segment.
     Expect(Arc<[Expected]>),
 

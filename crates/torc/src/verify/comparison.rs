@@ -16,6 +16,8 @@ use crate::caller::Caller;
 
 const PAUSE: Duration = Duration::from_millis(250);
 const MOST_LISTED: usize = 10_000;
+/// How often a repair goes through a range whose members or borders keep changing.
+const MOST_WALKS: usize = 3;
 
 #[derive(Default)]
 pub struct Findings {
@@ -47,32 +49,56 @@ pub struct Comparison<'a> {
     pub at: Cell<Option<Timestamp>>,
     pub patience: Duration,
     pub repairs: bool,
+    /// The revision at which a repair began, which names its round.
+    pub round: Cell<Option<Timestamp>>,
     pub findings: RefCell<Findings>,
 }
 
+struct Walk {
+    /// Covers the segments that it has met.
+    span: KeyRange,
+    /// A member that has used up the patience once is not waited for again.
+    laggards: BTreeSet<Peer>,
+    /// The members that a repair has compared in only some of a segment's keys.
+    latecomers: BTreeSet<Peer>,
+    is_first: bool,
+    has_differences: bool,
+}
+
 impl Comparison<'_> {
-    pub async fn compare(&self, mut rest: KeyRange) -> Result<()> {
-        // A member that has used up the patience once is not waited for again.
-        let mut laggards = BTreeSet::new();
-        while !rest.is_empty() {
-            match self.step(&rest, &mut laggards).await? {
-                Some(End::Before(next)) => rest.start = next,
-                Some(End::Open) => break,
-                None => {
-                    self.findings.borrow_mut().unverified.push(rest);
-                    break;
+    pub async fn compare(&self, span: KeyRange) -> Result<()> {
+        let (laggards, latecomers) = Default::default();
+        let mut walk = Walk { span, laggards, latecomers, is_first: true, has_differences: false };
+        for _ in 0..MOST_WALKS {
+            let (range, mut rest) = (walk.span.clone(), walk.span.clone());
+            while !rest.is_empty() {
+                match self.step(&rest, &mut walk).await? {
+                    Some(End::Before(next)) => rest.start = next,
+                    Some(End::Open) => break,
+                    None => {
+                        self.findings.borrow_mut().unverified.push(rest);
+                        return Ok(());
+                    }
                 }
             }
+            if !self.repairs || walk.has_differences || walk.latecomers.is_empty() && walk.span == range {
+                return Ok(());
+            }
+            (walk.latecomers, walk.is_first) = (BTreeSet::new(), false);
         }
+        self.findings.borrow_mut().unverified.push(walk.span);
         Ok(())
     }
 
     /// Compares the beginning of `range`, and returns where that ends.
-    async fn step(&self, range: &KeyRange, laggards: &mut BTreeSet<Peer>) -> Result<Option<End>> {
-        let mut query = DigestQuery { range: range.clone(), at: None, lists_keys: false, repairs: false };
+    async fn step(&self, range: &KeyRange, walk: &mut Walk) -> Result<Option<End>> {
+        let mut query =
+            DigestQuery { range: range.clone(), at: None, lists_keys: false, repairs: false, round: None };
         let mut before_repair = Vec::new();
         loop {
-            let Some(Digests { at, members }) = self.ask_majority(&mut query, laggards).await? else {
+            let Some(Digests { at, members, segment, latecomers }) =
+                self.ask_majority(&mut query, &mut walk.laggards).await?
+            else {
                 return Ok(None);
             };
             let digests = Vec::from_iter(
@@ -88,12 +114,17 @@ impl Comparison<'_> {
                 (query.repairs, before_repair) = (true, differences(at, &digests));
             } else {
                 let findings = &mut *self.findings.borrow_mut();
-                findings.keys += digests.iter().map(|(_, digest)| digest.count).fold(0, Ord::max);
-                findings.bytes += first.bytes;
+                if walk.is_first {
+                    findings.keys += digests.iter().map(|(_, digest)| digest.count).fold(0, Ord::max);
+                    findings.bytes += first.bytes;
+                }
                 findings
                     .left_out
                     .extend(members.iter().filter(|(_, digest)| digest.is_err()).map(|(peer, _)| *peer));
                 let left = differences(at, &digests);
+                walk.span = segment.iter().fold(walk.span.clone(), |span, it| span.hull(it));
+                walk.latecomers.extend(latecomers);
+                walk.has_differences |= !left.is_empty();
                 // Fuller replicas end their digests sooner. The next step looks at the other keys again.
                 before_repair.retain(|it| left.binary_search_by(|other| other.key.cmp(&it.key)).is_err());
                 list(before_repair, &mut findings.repaired, &mut findings.repairs);
@@ -111,7 +142,7 @@ impl Comparison<'_> {
     ) -> Result<Option<Digests>> {
         let deadline = Instant::now() + self.patience;
         loop {
-            query.at = self.at.get();
+            (query.at, query.round) = (self.at.get(), self.round.get());
             let failures = self.endpoint.get();
             let answer = self.caller.digests(self.endpoints[failures % self.endpoints.len()], query).await;
             let is_late = Instant::now() >= deadline;
@@ -120,6 +151,9 @@ impl Comparison<'_> {
                     return Err(error.context("cannot ask for digests"));
                 }
                 Err(_) => self.endpoint.set(failures + 1),
+                Ok(digests) if self.repairs && query.round.is_none() => {
+                    self.round.set(self.round.get().or(Some(digests.at)));
+                }
                 Ok(digests) => {
                     let those = |why| {
                         digests.members.iter().filter(move |(_, it)| *it == Err(why)).map(|(peer, _)| *peer)

@@ -30,7 +30,7 @@ const REPLICAS_DIFFER: u8 = 3;
 #[derive(clap::Args)]
 #[command(
     after_help = "It exits with 0 if the replicas agree, with 3 if some differ, and with 1 if it could not compare a \
-                        majority of the replicas of every key."
+                        majority of the replicas of every key, or if a repair has left one out."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -63,6 +63,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         at: Cell::new(None),
         patience: Duration::from_secs(args.wait_secs.into()),
         repairs: args.repair,
+        round: Cell::new(None),
         findings: Default::default(),
     };
     let compared = stream::iter(&ranges).map(|range| comparison.compare(range.clone()));
@@ -85,11 +86,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let mut findings = comparison.findings.take();
-    if args.repair {
-        // A copy may have passed a key before its repair, and can be compared only once it has its seat.
-        let copying = topology.nodes.iter().filter(|node| !node.copies.is_empty());
-        findings.left_out.extend(copying.map(|node| node.peer));
-    }
     for listed in [&mut findings.differences, &mut findings.repairs] {
         listed.sort_by(|one, other| one.key.cmp(&other.key));
     }
@@ -103,6 +99,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(match findings {
         Findings { differing: 1.., .. } => ExitCode::from(REPLICAS_DIFFER),
         Findings { unverified, .. } if !unverified.is_empty() => ExitCode::FAILURE,
+        Findings { left_out, .. } if args.repair && !left_out.is_empty() => ExitCode::FAILURE,
         _ => ExitCode::SUCCESS,
     })
 }

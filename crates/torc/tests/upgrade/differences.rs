@@ -5,12 +5,11 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
-use nix::sys::signal::Signal;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::assert_kept_its_store;
-use crate::support::client::{Client, Request, Transport, entries_of, everything, put};
+use crate::support::client::{Client, Request, Transport, entries_of, everything};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -35,8 +34,7 @@ async fn verify(fleet: &Fleet, flags: &[&str]) -> (Option<i32>, Value) {
     .await
 }
 
-#[tokio::test]
-async fn verify_finds_and_repairs_the_bulk_files_that_replicas_of_format_11_have_missed() {
+fn recorded_fleet() -> (Fleet, Notes) {
     let mut fleet = Fleet::without_nodes(&[]);
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/recorded/differing/format-11.tar.xz");
     let flags = ["--extract", "--no-same-owner", "--file", archive];
@@ -44,6 +42,12 @@ async fn verify_finds_and_repairs_the_bulk_files_that_replicas_of_format_11_have
     let notes: Notes =
         serde_json::from_slice(&std::fs::read(fleet.folder().join("notes.json")).unwrap()).unwrap();
     (0..5).for_each(|_| _ = fleet.prepare());
+    (fleet, notes)
+}
+
+#[tokio::test]
+async fn verify_finds_and_repairs_the_bulk_files_that_replicas_of_format_11_have_missed() {
+    let (mut fleet, notes) = recorded_fleet();
     (0..5).for_each(|number| fleet.start(number));
     fleet.await_whole().await;
     fleet.running().for_each(assert_kept_its_store);
@@ -69,21 +73,17 @@ async fn verify_finds_and_repairs_the_bulk_files_that_replicas_of_format_11_have
 }
 
 #[tokio::test]
-async fn a_repair_says_that_it_has_left_out_a_node_that_is_copying() {
-    let mut fleet = Fleet::found_with(5, &["--copy-mib-per-second=1"]).await;
-    let client = Client::new(fleet.endpoint());
-    for number in 0..60 {
-        let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(256 << 10));
-        let write = put(format!("k{number}"), noise);
-        eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
-    }
-    fleet.add();
-    fleet[4].signal(Signal::SIGTERM);
-    eventually(async || {
-        let line = ["verify", "--repair", "--json", &format!("--endpoint={}", fleet[0].client)];
-        let said = String::from_utf8(torc().args(line).output().unwrap().stdout).unwrap();
-        let result: Value = serde_json::from_str(&said).map_err(|error| error.to_string())?;
-        (result["nodes_left_out"] == serde_json::json!([fleet[5].client])).then_some(()).ok_or(said)
-    })
-    .await;
+async fn a_node_that_starts_after_the_repair_gets_its_keys_before_it_votes() {
+    let (mut fleet, _) = recorded_fleet();
+    (0..5).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    fleet.kill([4]).await;
+    let line = ["verify", "--repair", &format!("--endpoint={}", fleet.endpoint())];
+    let repair = torc().args(line).output().unwrap();
+    assert_eq!(repair.status.code(), Some(1), "it has left a replica out: {repair:?}");
+
+    fleet.start(4);
+    fleet.await_whole().await;
+    let (code, found) = verify(&fleet, &[]).await;
+    assert_eq!((code, found["differing_keys"].as_u64()), (Some(0), Some(0)));
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use crate::io::{Allowance, Io, Precedence};
 use crate::replica::mvcc::history::{self, FirstVersions};
-use crate::replica::mvcc::layout::{Timeline, parse};
+use crate::replica::mvcc::layout::{Timeline, parse, timeline_key};
 use crate::replica::mvcc::range_tombstones::RangeTombstones;
 use crate::replica::mvcc::versions;
 use crate::replica::state::Replica;
@@ -84,6 +84,7 @@ pub(crate) fn next_chunk(
         range_tombstones: cursor.range_tombstones(replica, dropped, next.as_ref()),
         next,
         watermarks: cursor.watermarks_of(replica),
+        repair_round: replica.repair_round,
         clock: io.timestamp(),
         pause,
     }))
@@ -166,6 +167,11 @@ fn rows_of_chunk(
     }
 }
 
+/// Names a version in [`PullCursor::have`], by its key in a timeline.
+pub(super) fn hash_of(timeline_key: &[u8]) -> u64 {
+    u64::from_le_bytes(fingerprint(timeline_key))
+}
+
 fn missing_from_change_index(
     store: &dyn Store,
     tuning: &Tuning,
@@ -190,7 +196,7 @@ fn missing_from_change_index(
             return ControlFlow::Break(());
         }
         visited += 1;
-        if !have.contains(&u64::from_le_bytes(fingerprint(entry.table_key)))
+        if !have.contains(&hash_of(entry.table_key))
             && let Some(row) = versions::exact(store, entry.key(), entry.at)
         {
             bytes += row.weight();
@@ -218,7 +224,12 @@ fn all_versions(
     let mut next = None;
     let allowance = Allowance::from_now(store, tuning);
     let mut first_versions = FirstVersions::new(store, &range);
+    let have: BTreeSet<u64> = cursor.have.iter().copied().collect();
     scan_ranges(store, cursor, replica, first, |key, newest| {
+        if cursor.listed_to.as_ref().is_some_and(|end| key >= &end[..]) {
+            next = Some(PullPosition::Keys(Key::copy_from_slice(key), Timestamp::MAX));
+            return ControlFlow::Break(());
+        }
         let up_to = if key == &first[..] { first_at } else { Timestamp::MAX };
         let mut offer = |record: &[u8]| {
             let (version, value) = parse(record);
@@ -233,7 +244,8 @@ fn all_versions(
                 visited += 1;
                 bytes += version.weigh(key, value);
                 let is_wanted = cursor.only.is_empty() || version.at > cursor.after;
-                if is_wanted && (version.is_live() || !is_last_needed) {
+                let is_there = !have.is_empty() && have.contains(&hash_of(&timeline_key(key, version.at)));
+                if is_wanted && !is_there && (version.is_live() || !is_last_needed) {
                     rows.push(key, record);
                 }
             }

@@ -470,3 +470,65 @@ fn a_full_copy_gets_a_key_that_is_overwritten_between_two_chunks() {
     }
     assert_eq!(group.nodes[1].keys_in(Table::Current), ["a", "b"]);
 }
+
+#[test]
+fn a_pass_for_a_missed_repair_brings_no_deleted_key_back() {
+    for seed in 0..48 {
+        println!("seed {seed}");
+        let mut group = Group::new(Rng::with_seed(seed));
+        for round in 1..30 {
+            (0..100).for_each(|_| group.step(SECOND << (seed % 8)));
+            group.nodes[0].replica(round % 2).repair_round = Timestamp(round as u64);
+        }
+        group.settle();
+        assert!(group.nodes.iter_mut().all(|node| node.replica(1).repair_round == Timestamp(29)));
+    }
+}
+
+/// The copy is a former member's, a newcomer's or a thin member's, and has got so many chunks when its source is repaired.
+#[test]
+fn no_copy_is_finished_without_the_rows_of_a_repair_that_it_has_missed() {
+    for (is_thin, chunks) in [(false, 99), (false, 8), (true, 2)] {
+        let mut group = Group::new(Rng::with_seed(0));
+        if is_thin {
+            group.pull_everything(1, 0, 0);
+            group.nodes[1].replica(0).thin_cursor = Some(Timestamp(4 * SECOND));
+        }
+        let version = Version { created: group.now, generation: 1, ..Version::tombstone(group.now) };
+        let row = |key: u8| Row { key: Key::from(vec![b'a', key]), version, value: Value::new() };
+        group.undelivered.extend((1..20).map(row));
+        group.now.0 += 4 * SECOND;
+        group.deliver_all();
+        group.nodes[0].io.tuning.chunk_rows = 1;
+        group.begin_pull(1, 0, 0);
+        (0..chunks).for_each(|_| _ = group.pull(1, 0));
+        assert!(group.nodes[1].read(&row(1).key, group.now).is_some());
+
+        let Node { io, server, .. } = &mut group.nodes[0];
+        let repaired = server.replicas.get_mut(&start_of(0)).unwrap();
+        server.participant.store(io, repaired, &row(0), None);
+        assert!(repaired.note_compared(io, group.now, KeyRange::ALL));
+        if !group.pull(1, 0) {
+            group.begin_pull(1, 0, 0);
+        }
+        while group.pull(1, 0) {
+            let node = &mut group.nodes[1];
+            assert!(!is_thin || node.replica(0).is_thin() || node.keys_in(Table::Current).len() == 20);
+        }
+        assert_eq!(group.nodes[1].keys_in(Table::Current).len(), 20);
+        assert_eq!(group.nodes[1].replica(0).repair_round, group.now);
+    }
+}
+
+#[test]
+fn a_round_of_repair_counts_only_for_a_copy_that_was_compared_in_all_its_keys() {
+    let Node { io, server, .. } = &mut Node::new(&mut Rng::with_seed(0));
+    let (replica, round) = (server.replicas.get_mut(&start_of(0)).unwrap(), Timestamp(1));
+    let (first, rest) = replica.range.split_after(&Key::from("a"), Direction::Ascending);
+    assert!(!replica.note_compared(io, round, rest.clone()));
+    assert!(replica.note_compared(io, round, first));
+    assert!(!replica.note_compared(io, round.next(), rest.clone()));
+    assert_eq!(replica.repair_round, Timestamp::ZERO);
+    assert!(replica.note_compared(io, round, rest));
+    assert_eq!(Server::load(io).replicas.get(&start_of(0)).unwrap().repair_round, round);
+}

@@ -129,6 +129,10 @@ fn a_new_lease_that_ends_during_the_search_is_gone_at_once_and_for_good() {
     dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
     dispute.demand(Request::Revoke { lease: LOST });
     assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
+    assert_eq!(
+        dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: LOST }),
+        Reply::NoLease
+    );
     assert_eq!(dispute.version_of("zz"), Some(1), "the search is done already");
     dispute.ring.run_for(9 * PROMISE);
     assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);

@@ -10,4 +10,4 @@
 
 **The test** is `a_gateway_withdraws_a_cancelled_lock_before_it_stops`.
 
-**The cost.** Such a stop takes up to five seconds longer if the ring cannot be reached.
+**The cost.** A gateway takes up to five seconds longer to stop, and a node 200 ms. At first nodes waited five seconds too, and a model testing this found that it broke promise 76.

@@ -25,6 +25,8 @@ use crate::{Error, Role, Settings, Surroundings, reachability, way_back};
 const PARTING_TIME: Duration = Duration::from_millis(100);
 /// After SIGINT, for the commits in hand. One that is abandoned keeps its keys locked until others notice.
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
+/// A node has to stop within a second, so this is all that it gives the withdrawals of cancelled locks.
+const ERRANDS_TIME: Duration = Duration::from_millis(200);
 /// A gateway has nothing to hand over, but the requests in hand.
 const DRAINING_TIME: Duration = Duration::from_secs(5);
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -127,7 +129,7 @@ async fn serve(
                 if settings.is_gateway() {
                     break Ok(drain(&node, open_port).await);
                 }
-                wind_down_after(&node, has_errands).await;
+                wind_down_after(&node, ERRANDS_TIME, has_errands).await;
                 break Ok(Outcome::Ended(Ending::Interrupted));
             }
             _ = signals.terminate.recv() => {
@@ -145,7 +147,7 @@ async fn serve(
                     // The next start does not wait as long for the name server.
                     let name = settings.addresses.advertise.as_ref();
                     surroundings.known.lock().names.extend(name.map(|name| (name.to_string(), address)));
-                    wind_down_after(&node, has_errands).await;
+                    wind_down_after(&node, ERRANDS_TIME, has_errands).await;
                     break Ok(Outcome::Moved);
                 }
             }
@@ -173,17 +175,17 @@ async fn serve(
 /// A call may take several requests, so the node refuses those only once its calls have been answered.
 async fn drain(node: &Handle, open_port: oneshot::Sender<()>) -> Outcome {
     drop(open_port);
-    wind_down_after(node, || node.meters.budget.has_passing_calls() || has_errands()).await;
+    wind_down_after(node, DRAINING_TIME, || node.meters.budget.has_passing_calls() || has_errands()).await;
     Outcome::Ended(Ending::Interrupted)
 }
 
-async fn wind_down_after(node: &Handle, is_busy: impl Fn() -> bool) {
+async fn wind_down_after(node: &Handle, patience: Duration, is_busy: impl Fn() -> bool) {
     let draining = async {
         while is_busy() {
             sleep(PARTING_TIME / 10).await;
         }
     };
-    _ = timeout(DRAINING_TIME, draining).await;
+    _ = timeout(patience, draining).await;
     _ = timeout(WINDING_DOWN_TIME, node.wind_down()).await;
 }
 

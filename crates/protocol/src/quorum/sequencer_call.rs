@@ -81,7 +81,9 @@ impl SequencerCall {
         let is_silent = cx.io.appointments.heard_at <= self.began;
         // A silent one is about to be replaced, and a new one has every node to connect to.
         let timeouts = if is_silent || cx.io.appointments.is_changing(cx.io.now) { 2 } else { 1 };
-        let has_timed_out = cx.io.now >= self.overdue_at + timeouts * cx.io.tuning.commit_timeout;
+        // The managers' sync may wait behind another. A recovery would take twice as many.
+        let syncs = cx.io.disk.sync_time() * 2;
+        let has_timed_out = cx.io.now >= self.overdue_at + timeouts * cx.io.tuning.commit_timeout + syncs;
         if has_timed_out && !is_replaced && is_silent {
             // Nobody has taken over, so the other nodes seem to hear it.
             cx.io.appointments.avoided_until = cx.io.now + AVOIDED_FOR;

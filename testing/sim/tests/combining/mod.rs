@@ -62,6 +62,27 @@ fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
     adders.check_sum("a").unwrap();
 }
 
+#[test]
+fn a_busy_key_is_written_on_slow_disks() {
+    let cases = [6.0, 7.0, 10.0]
+        .into_par_iter()
+        .flat_map(|operations| (1..=6).into_par_iter().map(move |seed| (operations, seed)));
+    let unserved = cases.map(|(operations_per_second, seed)| {
+        let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
+        ring.settle();
+        let mut adders = Adders::new(ring);
+        adders.add_for(3 * SECOND, 20, |_, _| {});
+        adders.via.clone().into_iter().for_each(|node| adders.ring.cap_disk(node, operations_per_second));
+        adders.add_for(20 * SECOND, 20, |_, _| {});
+        adders.add_for(40 * SECOND, 10, |adders, _| adders.send("later", [add("a")]));
+        adders.finish();
+        adders.ended.iter().filter(|call| call.kind == "later" && call.result.is_err()).count()
+    });
+    let unserved: Vec<_> = unserved.collect();
+    println!("unserved of 400: {unserved:?}");
+    assert!(unserved.iter().all(|&count| count < 200), "most writes are refused");
+}
+
 /// Writes that are too near their deadlines for a batch lock by themselves, and must not defeat the batches.
 #[test]
 fn a_busy_key_is_written_again_after_a_pause_that_was_longer_than_the_deadlines() {

@@ -50,7 +50,7 @@ pub(crate) struct Combiner {
     /// It stays the same while a batch is evaluated again, or that would not fit its locks.
     max_bytes: usize,
     exchanges: u32,
-    /// How long the last batch waited for its locks.
+    /// How long the last batch took to be granted its locks, which is before their sync.
     lock_time: Duration,
     stage: Stage,
     stage_began: Instant,
@@ -142,7 +142,7 @@ impl Combiner {
                 if self.members.is_empty() && !self.queue.is_empty() {
                     return Poll::Pending;
                 }
-                self.give_back_ageing(&mut cx.io);
+                self.refuse_ageing(&mut cx.io);
                 self.members.iter().for_each(|writer| self.rows.guess_from(&writer.request.transaction));
                 (self.exchanges, self.max_bytes) = (0, self.queue.batch_bytes());
                 self.batch = self.evaluate(&mut cx.io);
@@ -223,10 +223,10 @@ impl Combiner {
     }
 
     /// A member that turns out too old under the locks has all the others lock again, by when more of them are.
-    fn give_back_ageing(&mut self, io: &mut Io) {
+    fn refuse_ageing(&mut self, io: &mut Io) {
         let oldest = io.timestamp() - (oldest_age(io) - (2 * self.lock_time).min(oldest_age(io) / 3));
         for writer in self.members.extract_if(.., |writer| writer.request.ticket.at <= oldest) {
-            writer.answer(io, Combined::GivenBack);
+            writer.answer(io, Combined::Overloaded);
         }
     }
 
@@ -257,8 +257,8 @@ impl Combiner {
     }
 
     fn after_locking(&mut self, cx: &mut Context, locked: Locked) -> Stage {
-        self.lock_time = cx.io.now - self.stage_began;
-        self.queue.note_pace(cx, self.lock_time);
+        self.lock_time = Duration::from_micros(locked.proposal().0.saturating_sub(locked.id().at.0));
+        self.queue.note_pace(cx, cx.io.now - self.stage_began);
         self.queue.note_locked(|key| self.batch.has_key(key));
         let (mut has_news, mut newest) = (false, Timestamp::ZERO);
         for (key, found) in locked.found() {
@@ -273,8 +273,12 @@ impl Combiner {
             self.rows.get(&key).is_some() || ticket.at <= locked.tombstone_gc_ts(&key).max(oldest)
         };
         if !cx.io.planted(Bug::CombineRevokedWrite) {
+            let members = self.members.len();
             for writer in self.members.extract_if(.., may_not_run) {
                 writer.answer(&mut cx.io, Combined::GivenBack);
+            }
+            if self.members.len() < members {
+                self.refuse_ageing(&mut cx.io);
                 has_news = true;
             }
         }

@@ -85,7 +85,11 @@ impl Forwarding {
         let stage = Stage::Waiting {
             looks_at: now + look_interval(cx, &route),
             was_silent: false,
-            gives_up_at: now + stay.min((deadline - now) / 4) + one_batch / 2,
+            // To lock the ticket defeats the batch that has it, so the syncs of two batches get their time.
+            gives_up_at: now
+                + stay.min((deadline - now) / 4)
+                + quickest / 2
+                + (8 * cx.io.disk.sync_time()).min((deadline - now) / 2),
         };
         Some(Self { route, ticket, call, first_tried: *first_tried, failures: 0, stage })
     }
@@ -141,6 +145,10 @@ impl Forwarding {
                     } else if now >= *gives_up_at {
                         Stage::Pausing(now)
                     } else {
+                        // With slow batches the last hint would lapse before the next, and new writes would lock by themselves.
+                        if let Some(key) = self.route.contended.only_key() {
+                            cx.peers.contended.note_conflict(now, key);
+                        }
                         Stage::Waiting {
                             looks_at: now + interval,
                             was_silent: is_silent,

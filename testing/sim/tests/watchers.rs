@@ -135,3 +135,36 @@ fn many_watchers_of_small_previous_values_do_not_queue_for_slots() {
         ring.run_for(PROMISE);
     }
 }
+
+/// They resume at a node that has restarted, or their node has been paused.
+#[test]
+fn many_quiet_watchers_that_are_behind_do_not_queue_for_slots() {
+    const WATCHERS: usize = 600;
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let via = ring.add_gateway_at(0);
+    ring.settle();
+    let ask = |ring: &mut Scenario, number: usize, position| {
+        let range = KeyRange::single(&number.to_be_bytes());
+        let topic = Topic { range, with_previous: false, with_ranges: false };
+        (ring.follow_unrecorded(via, Follow { topic, position }, 3 * PROMISE), number)
+    };
+    ask(&mut ring, WATCHERS, FollowFrom::Now);
+    ring.run_for(2 * PROMISE);
+    let (_, start) = ring.next_progress().expect("the ring is calm");
+    let mut open = BTreeMap::from_iter((0..WATCHERS).map(|it| ask(&mut ring, it, FollowFrom::After(start))));
+    for goal in [start + 2 * PROMISE, start + 4 * PROMISE] {
+        let mut reached = vec![start; WATCHERS];
+        for _ in 0..100 {
+            ring.run_for(SECOND / 25);
+            while let Some((call, until)) = ring.next_progress() {
+                let number = open.remove(&call).expect("the call was made");
+                reached[number] = until;
+                open.extend([ask(&mut ring, number, FollowFrom::After(until))]);
+            }
+        }
+        assert_eq!(reached.iter().filter(|&&until| until < goal).count(), 0, "some are still behind");
+        ring.pause(via);
+        ring.run_for(2 * PROMISE);
+        ring.resume(via);
+    }
+}

@@ -233,7 +233,7 @@ async fn sweep(
     backend.execute(Transaction { then, ..Transaction::default() }, TIMEOUT).await.result.map(drop)
 }
 
-pub(super) async fn read(backend: &impl Backend, read: Read) -> Result<Vec<Entry>, Refusal> {
+async fn read(backend: &impl Backend, read: Read) -> Result<Vec<Entry>, Refusal> {
     match backend.execute(Operation::Read(read).into(), TIMEOUT).await.result?.outcome.effects.pop() {
         Some(Effect::Read(page)) => Ok(page.entries),
         _ => unreachable!("a read gives a page"),

@@ -6,20 +6,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torc_protocol::api::{Detail, Entry, Read, Refusal};
+use torc_protocol::api::{Answer, Detail, Effect, Entry, Operation, Read, Refusal};
 use torc_protocol::changes::{ChangeBatch, FollowError, KeyChange, Topic};
 use torc_protocol::time::Timestamp;
 
-use super::quiet::read;
 use crate::backend::Backend;
 
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// The history's end moves on while the key is read, so the read stays clear of it.
 const MARGINS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
 
 /// A batch that leads from `after` into the history, which begins at `oldest`.
 ///
-/// The key is read near that beginning and not now, since it may have been deleted while the client was away. A key that
-/// is absent proves nothing, because it may have come and gone.
+/// If the key has changed by now, it is read near that beginning, since the change may be in the history. A key that is
+/// absent proves nothing, because it may have come and gone.
 pub async fn skip_unchanged(
     backend: &impl Backend,
     topic: &Topic,
@@ -27,42 +27,50 @@ pub async fn skip_unchanged(
     oldest: Timestamp,
 ) -> Option<Result<Arc<ChangeBatch>, FollowError>> {
     topic.range.only_key()?;
-    for margin in MARGINS {
-        let until = oldest.max(after) + margin;
-        let until = backend.compaction_above(until).await.unwrap_or(until);
-        match changes_between(backend, topic, after, until).await {
-            Ok(changes) => return Some(Ok(Arc::new(ChangeBatch::new(after, until, changes?)))),
+    for margin in [None].into_iter().chain(MARGINS.map(Some)) {
+        let at = match margin.map(|margin| oldest.max(after) + margin) {
+            Some(at) => Some(backend.compaction_above(at).await.unwrap_or(at)),
+            None => None,
+        };
+        match changes_up_to(backend, topic, after, at).await {
+            Ok(Some(batch)) => return Some(Ok(Arc::new(batch))),
             Err(Refusal::Unavailable | Refusal::Overloaded) => return Some(Err(FollowError::Unavailable)),
+            Ok(None) if at.is_none() => {}
             Err(Refusal::Collected) => {}
-            Err(_) => break,
+            _ => break,
         }
     }
     None
 }
 
-/// Gives nothing if the key's entry at `until` does not tell them all.
-async fn changes_between(
+/// Gives nothing if the key's entry at `at`, or at present, does not tell them all.
+async fn changes_up_to(
     backend: &impl Backend,
     topic: &Topic,
     after: Timestamp,
-    until: Timestamp,
-) -> Result<Option<Vec<KeyChange>>, Refusal> {
-    Ok(match entry_at(backend, topic, until, Detail::Keys).await? {
+    at: Option<Timestamp>,
+) -> Result<Option<ChangeBatch>, Refusal> {
+    let (entry, until) = entry_at(backend, topic, at, Detail::Keys).await?;
+    let changes = match entry.filter(|_| until > after) {
         Some(entry) if entry.modified <= after => Some(Vec::new()),
         // Those who leave etcd's double barrier watch a key from the very revision of its last put.
         Some(entry) if entry.modified == after.next() && !topic.with_previous => {
-            let entry = entry_at(backend, topic, until, Detail::Values).await?;
+            let (entry, _) = entry_at(backend, topic, Some(until), Detail::Values).await?;
             entry.map(|entry| vec![KeyChange { entry, previous: None, end: None }])
         }
         _ => None,
-    })
+    };
+    Ok(changes.map(|changes| ChangeBatch::new(after, until, changes)))
 }
 
 async fn entry_at(
     backend: &impl Backend,
     topic: &Topic,
-    at: Timestamp,
+    at: Option<Timestamp>,
     detail: Detail,
-) -> Result<Option<Entry>, Refusal> {
-    Ok(read(backend, Read { detail, at: Some(at), ..Read::of(topic.range.clone()) }).await?.pop())
+) -> Result<(Option<Entry>, Timestamp), Refusal> {
+    let read = Operation::Read(Read { detail, at, ..Read::of(topic.range.clone()) });
+    let Answer { timestamp, mut outcome } = backend.execute(read.into(), TIMEOUT).await.result?;
+    let Some(Effect::Read(mut page)) = outcome.effects.pop() else { unreachable!("a read gives a page") };
+    Ok((page.entries.pop(), timestamp))
 }

@@ -1,8 +1,8 @@
 //! What all of a node's feeds have in common: their limits, and the answers that wait for the driver.
 //!
-//! A feed needs a *slot* to read a large batch, or to read the past. There are only as many slots as the node's budget for
-//! readers has room for whole batches. A feed without one may still sweep the present, but only for a few bytes. Nothing
-//! tells how large the values are that those have replaced, so to look it needs a *small slot*, of which there are more.
+//! A feed needs a *slot* to read a large batch. There are only as many slots as the node's budget for
+//! readers has room for whole batches. A feed without one may still sweep, but only for a few bytes. To do so in the past, or
+//! to look at previous values, whose size nothing tells, it needs a *small slot*, of which there are more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -117,7 +117,9 @@ impl SharedByFeeds {
 
     /// Ready once the running feed has one. The longer it has waited, the more seldom it asks.
     pub(super) fn poll_small_slot(&mut self, cx: &mut Context, waits_since: Instant) -> Poll<()> {
-        if take_one_of(&mut self.small_slots, SMALL_SLOTS_PER_SLOT, cx) {
+        if self.small_slots.contains_key(&cx.io.running.task)
+            || take_one_of(&mut self.small_slots, SMALL_SLOTS_PER_SLOT, cx)
+        {
             return Poll::Ready(());
         }
         let pause = ((cx.io.now - waits_since) / 2).clamp(ASKS_AGAIN_AFTER, SLOT_LASTS);

@@ -139,7 +139,7 @@ fn many_watchers_of_small_previous_values_do_not_queue_for_slots() {
 /// They resume at a node that has restarted, or their node has been paused.
 #[test]
 fn many_quiet_watchers_that_are_behind_do_not_queue_for_slots() {
-    const WATCHERS: usize = 600;
+    const WATCHERS: usize = 1500;
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     let via = ring.add_gateway_at(0);
     ring.settle();

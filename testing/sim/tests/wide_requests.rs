@@ -11,8 +11,8 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
-use torc_protocol::{Kind, RequestKind};
-use torc_sim::script::{PROMISE, SECOND, get, lose, put, read, small_and_forgetful, write};
+use torc_protocol::{Kind, MessageKind, RequestKind};
+use torc_sim::script::{PROMISE, SECOND, get, heal, lose, put, read, small_and_forgetful, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 const VIA: MachineId = MachineId(0);
@@ -275,7 +275,11 @@ fn a_crowd_of_watches_gets_in_by_asking_again_at_nodes_that_know_no_views() {
     let first = rewrite(&mut ring, 0);
     ring.let_watchers_retry();
     ring.start_watchers((0..900).map(|n| Span::new(key(n % 600), key(KEYS - 1 - n * 7 % 600))).collect(), 1);
-    ring.await_that(PROMISE, |ring| ring.demand_watchers_at(first)).unwrap();
+    // Otherwise the first few may have found every view before the others come.
+    lose(&mut ring, |envelope| envelope.carries(MessageKind::Lookup));
+    ring.run_for(SECOND);
+    heal(&mut ring);
+    ring.await_that(PROMISE - SECOND, |ring| ring.demand_watchers_at(first)).unwrap();
     assert!(ring.watchers_crowded_out() > 0, "nobody was refused");
     let last = (1..5).map(|round| rewrite(&mut ring, round)).last().expect("there are rounds");
     ring.await_that(PROMISE, |ring| ring.demand_watchers_at(last)).unwrap();

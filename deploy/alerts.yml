@@ -1,5 +1,5 @@
 # Prometheus rules for the nodes of one ring, scraped as the job "torc". docs/use/operating.md says what to
-# do about each. One machine coming or going raises none of them: the ring sees to that by itself.
+# do about each. One machine coming or going raises none of them, if the ring has a spare.
 #
 # After a change: promtool test rules deploy/alerts.test.yml
 groups:
@@ -12,7 +12,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: Some keys cannot be read or written. }
 
-      # A recovery pauses the ring for some seconds, unless its command has died.
+      # A recovery pauses the ring for seconds, or a minute or so if it is large, unless its command has died.
       - alert: TorcRecoveryUnfinished
         expr: max(torc_sealed) > 0
         for: 1m

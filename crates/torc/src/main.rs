@@ -65,7 +65,7 @@ enum Command {
     Restore(copy::restore::Args),
     /// Write a backup out as JSON lines, without a ring
     Dump(copy::dump::Args),
-    /// Copy the keys of a running etcd into a ring
+    /// Load JSON lines, or the keys of a running etcd, into a ring
     Import(copy::import::Args),
     /// Delete a range of keys of any size
     DeleteRange(copy::delete_range::Args),

@@ -13,6 +13,8 @@ each key is unpacked for two tables, the change index doubles every zero byte, a
 - The store's weight includes the change index.
 - A checkpoint writes a long change index ahead, in batches of 32 MiB. That helps a folder whose log is too heavy already. Those rows are final, so a checkpoint that is repeated writes the same ones.
 
+The same flood now peaks at 0.8 GiB. Three folders that the last release had left in mid-flood started within 1.6 GiB, in each of two runs. They then had a gigabyte to compare on crowded cores, and served after 60 s, and once not within 100 s.
+
 To free each file before unpacking the next would save more. It was not built, since the file's rows must be merged with later changes to the same keys.
 
 **The tests** are `files_that_compress_very_well_are_not_all_unpacked_at_once` and `a_long_change_index_is_checkpointed_in_parts_and_comes_out_the_same`.

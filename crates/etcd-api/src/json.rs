@@ -48,6 +48,8 @@ const TREE_BYTES_PER_PART: usize = 1500;
 /// The fields of requests that are written in base64.
 const BYTES_FIELDS: [&str; 5] = ["key", "name", "range_end", "rangeEnd", "value"];
 const KEEP_ALIVE: &str = "/lease/keepalive";
+/// What a call that waits in a queue takes.
+const WAITER_BYTES: usize = 12 << 10;
 /// These calls may wait without end.
 const LOCK: &str = "/lock/lock";
 const CAMPAIGN: &str = "/election/campaign";
@@ -185,7 +187,7 @@ pub async fn serve<Routed: Future<Output = Response>>(
         let body = account.await_body(receive(body, &mut charge)).await??;
         head.extensions.insert(account.clone());
         if waits_in_queue(head.uri.path()) {
-            charge = charge.standing();
+            charge = charge.for_stream::<[u8; WAITER_BYTES]>()?;
         }
         let response = route(Request::from_parts(head, body.into())).await;
         if response.extensions().get::<IsStreamed>().is_some() {
@@ -302,8 +304,13 @@ where
                 return failure(&status);
             }
             let requests = stream::iter(parse_each(body)).boxed();
+            let state = match account.charge_nothing().for_stream::<Responses>() {
+                Ok(charge) => charge,
+                Err(full) => return failure(&full.into()),
+            };
             let responses = method(Streaming::new(backend, account.clone(), &headers, requests));
             let charged = move |response: Reply<Out>| -> Reply<Bytes> {
+                let _kept = &state;
                 Ok(account.charge_nothing().until_sent(line("result", &response?))?)
             };
             let mut lines = responses.map(charged).boxed().peekable();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
-use torc_protocol::config::Tuning;
+use torc_protocol::config::{SpareMemory, Tuning};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 use torc_sim::script::{PROMISE, SECOND, get, put, range, write};
@@ -244,4 +244,38 @@ fn a_crowd_of_watchers_gets_a_transaction_of_many_keys_in_several_turns() {
     }
     assert!(positions.iter().all(|&position| position >= written), "not all watchers were served");
     assert!(most_at_once < watchers / 2, "{most_at_once} watchers were served in one turn");
+}
+
+/// No permit holds these writes back, as none does those in nested transactions.
+#[test]
+fn a_replica_that_is_short_of_memory_locks_only_some_large_writes_at_a_time() {
+    let most_locked = |spare_memory| {
+        let tuning = Tuning { spare_memory, bulk_write_bytes: 1 << 30, ..Tuning::default() };
+        let mut ring = Scenario::calm(1, Layout::even(20, 3), tuning);
+        let members = ring.settle().group_of("k").machines();
+        let submit = |number| {
+            let request = Request::of([put(&key(number), format!("{number} {}", "x".repeat(4_000_000)))]);
+            ring.submit(MachineId(number), number, request, 5 * PROMISE)
+        };
+        let (calls, mut most) = (Vec::from_iter((0..20).map(submit)), 0);
+        peak_until(&mut ring, |ring| {
+            let locked =
+                members.iter().map(|&it| ring.node(it).expect("it runs").locking_transactions().len());
+            most = locked.fold(most, usize::max);
+            calls.iter().all(|&call| ring.outcome(call).is_some())
+        });
+        assert!(calls.iter().all(|&call| matches!(ring.outcome(call), Some(Outcome::Answered(_)))));
+        most
+    };
+    let [short, plenty] = [SpareMemory(0), SpareMemory::PLENTY].map(most_locked);
+    assert!(short <= 9 && plenty > 9, "{short} were locked at once, and with plenty of memory {plenty}");
+}
+
+#[test]
+fn a_node_without_spare_memory_refuses_even_its_only_large_reader_and_serves_small_ones() {
+    let mut ring = ring(Tuning { spare_memory: SpareMemory(0), ..Tuning::default() });
+    fill(&mut ring, BUDGET / VALUE_BYTES);
+    assert!(!matches!(ring.call(VIA, Request::of([range("k", "l")]), PROMISE), Outcome::Answered(_)));
+    assert!(matches!(ring.call(VIA, Request::of([get(&key(0))]), PROMISE), Outcome::Answered(_)));
+    ring.judge().unwrap();
 }

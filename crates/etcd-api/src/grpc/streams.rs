@@ -42,8 +42,8 @@ where
     Responses: Stream<Item = Reply<Out>>,
 {
     let (mut head, body) = request.into_parts();
-    let _charge = match account.begin_call(&head) {
-        Ok(charge) => charge.standing(),
+    let _charge = match account.begin_call(&head).and_then(Charge::for_stream::<Responses>) {
+        Ok(charge) => charge,
         Err(full) => return respond.send_response(Status::from(full).into_http(), true).map(drop),
     };
     let incoming = Arc::new(Mutex::new(Incoming::new(&mut head, body, account)));
@@ -54,8 +54,12 @@ where
             next.map(|next| next.map_err(Status::from).transpose())
         })
     };
-    let responses =
-        method(Streaming::new(backend.clone(), account.clone(), &head.headers, requests.fuse().boxed()));
+    let responses = Box::pin(method(Streaming::new(
+        backend.clone(),
+        account.clone(),
+        &head.headers,
+        requests.fuse().boxed(),
+    )));
     let mut answering = pin!(send_responses(account, respond, responses));
     // The requests are taken from `h2` even while the method wants none, for the reason given in `early_body.rs`.
     poll_fn(|context| {

@@ -60,6 +60,7 @@ pub fn watch<B: Backend>(
         preparing: FuturesOrdered::new(),
         requests_taken: 0,
         last_ready: Arc::default(),
+        preparing_charges: VecDeque::new(),
         cancels: Cancels::default(),
         watches: BTreeMap::new(),
         following: FuturesUnordered::new(),
@@ -158,6 +159,8 @@ struct Session<B> {
     requests_taken: u64,
     /// The number of the latest request for a watch whose range has answered.
     last_ready: Arc<AtomicU64>,
+    /// One for each of those. Behind one that has found no room, no further request is taken.
+    preparing_charges: VecDeque<Option<Charge>>,
     cancels: Cancels,
     watches: BTreeMap<i64, Watch>,
     following: FuturesUnordered<Abortable<BoxFuture<'static, Followed>>>,
@@ -181,7 +184,9 @@ impl<B: Backend> Session<B> {
                 self.changes_taken = 0;
                 sleep(SHORTEST_PAUSE).await;
             }
-            let takes_requests = self.has_requests && self.preparing.len() < MAX_REQUESTS_AT_ONCE;
+            let takes_requests = self.has_requests
+                && self.preparing.len() < MAX_REQUESTS_AT_ONCE
+                && self.preparing_charges.back().is_none_or(Option::is_some);
             let gives_up = self.barrier.as_ref().map(|barrier| barrier.gives_up);
             let overdue_at = self.cancels.overdue_at;
             tokio::select! {
@@ -209,16 +214,21 @@ impl<B: Backend> Session<B> {
         Ok(response)
     }
 
-    fn prepare(&mut self, request: pb::WatchRequest) {
-        if let Some(RequestUnion::CancelRequest(cancel)) = &request.request_union {
-            self.cancels.enqueue(cancel.watch_id);
+    fn prepare(&mut self, mut request: pb::WatchRequest) {
+        match &mut request.request_union {
+            Some(RequestUnion::CancelRequest(cancel)) => self.cancels.enqueue(cancel.watch_id),
+            Some(RequestUnion::CreateRequest(create)) => {
+                create.filters = Vec::from_iter(BTreeSet::from_iter(create.filters().map(i32::from)))
+            }
+            _ => {}
         }
+        let request_bytes = request.encoded_len();
         let backend = self.call.backend.clone();
         let requires_leader = self.call.requires_leader;
         let watched = self.watches.values().next().map(|watch| watch.watcher.topic.clone());
         self.requests_taken += 1;
         let (number, last_ready) = (self.requests_taken, self.last_ready.clone());
-        self.preparing.push_back(Box::pin(async move {
+        let preparing = Box::pin(async move {
             let prepared = match request.request_union {
                 Some(RequestUnion::CreateRequest(create)) => match Watcher::of(&create, backend.rights())
                     .map(Box::new)
@@ -255,10 +265,15 @@ impl<B: Backend> Session<B> {
                 last_ready.fetch_max(number, Relaxed);
             }
             Ok(prepared)
-        }));
+        });
+        let mut charge = self.call.account.charge_nothing();
+        let has_room = charge.add(request_bytes + size_of_val(&*preparing)).is_ok();
+        self.preparing_charges.push_back(has_room.then(|| charge.standing()));
+        self.preparing.push_back(preparing);
     }
 
     fn carry_out(&mut self, prepared: Prepared) {
+        self.preparing_charges.pop_front();
         match prepared {
             Prepared::Create { watcher, after, compaction } => {
                 match (self.create(*watcher, after, compaction.is_err()), compaction) {

@@ -99,7 +99,7 @@ pub async fn serve(
         };
         let routes = by_access.lock().entry(access).or_insert_with(build).clone();
         let parting = parting_of(&node);
-        let account = node.meters.budget.open_account();
+        let account = node.meters.budget.open_account_for(name_of(&stream, certificate.as_ref()));
         let becoming_unfit = if keeps_clients_when_sick {
             pending().left_future()
         } else {

@@ -5,12 +5,17 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Json, Router};
+use tokio::sync::Semaphore;
 use torc_etcd_api::Backend;
-use torc_protocol::presplit::{MAX_BORDER_BYTES, Presplit};
+use torc_protocol::presplit::{MAX_BORDER_BYTES, PlannedSegment, Presplit};
 
 use super::given_up::stored;
 use super::operator::STOPPING;
 use crate::driver::Handle;
+
+/// For the bytes of the plans that are being passed on. That goes on after a caller has hung up, and its connection no longer pays.
+static ROOM: Semaphore = Semaphore::const_new(4 * MAX_BORDER_BYTES);
+const LEAST_PLAN_BYTES: usize = 16 << 10;
 
 /// `node` must have the caller's rights.
 pub fn routes(node: Handle) -> Router {
@@ -25,5 +30,13 @@ async fn presplit(State(node): State<Handle>, Json(mut plan): Json<Presplit>) ->
     if !plan.segments.iter().all(|segment| node.rights().may_write(&segment.range)) {
         return Err((StatusCode::FORBIDDEN, "this certificate may not write those keys"));
     }
-    node.presplit(plan).await.map(Json).ok_or(STOPPING)
+    let bytes = plan.segments.iter().map(|PlannedSegment { range, .. }| {
+        size_of::<PlannedSegment>() + range.start.len() + range.end.key().map_or(0, |end| end.len())
+    });
+    let room = ROOM.acquire_many(bytes.sum::<usize>().max(LEAST_PLAN_BYTES) as u32).await;
+    let passing_on = async move {
+        let _room = room;
+        node.presplit(plan).await
+    };
+    tokio::spawn(passing_on).await.ok().flatten().map(Json).ok_or(STOPPING)
 }

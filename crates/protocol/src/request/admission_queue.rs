@@ -10,17 +10,15 @@ use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
 use super::client_request::ClientRequest;
+use super::footprint::footprint;
 use super::permit::Permit;
 use crate::flow::Segments;
-#[path = "footprint.rs"]
-mod footprint;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Fetch, popular_page};
 use crate::types::reserved::{LEASES, RENEWALS};
 use crate::types::trace::Stage;
 use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
-use footprint::footprint;
 
 /// Smaller requests are bounded by their number.
 const UNRESERVED_BYTES: usize = 32 << 10;

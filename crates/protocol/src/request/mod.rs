@@ -15,6 +15,7 @@ mod counting;
 mod digesting;
 mod draft;
 mod evaluate;
+mod footprint;
 mod given_up;
 mod packed_values;
 mod past_readings;

@@ -23,6 +23,10 @@ impl StaleRead {
         self.call.is_some()
     }
 
+    pub fn bytes_held(&self) -> usize {
+        self.call.as_ref().map_or(0, Call::bytes_held)
+    }
+
     pub fn advance(&mut self, cx: &mut Context) -> Poll<Answer> {
         let key = &self.read.range.start;
         loop {

@@ -1,7 +1,12 @@
 //! Bulk files count for what they unpack to, and for all that is kept with them.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use torc_bulk::{Cutter, DEADLINE};
 use torc_etcd_api::pb;
 use torc_protocol::api::MAX_KEY_BYTES;
@@ -63,4 +68,21 @@ async fn files_that_compress_very_well_are_not_all_unpacked_at_once() {
         assert!(!join_all(loads.into_iter().map(|it| is_taken(&client, it))).await.contains(&false))
     };
     assert_takes_less_than(700 * MIB, &fleet, all).await;
+}
+
+#[tokio::test]
+async fn plans_whose_callers_have_hung_up_do_not_pile_up_while_a_majority_is_away() {
+    let (mut fleet, _) = serving_ring(&[]).await;
+    fleet.kill(2..5).await;
+    let border = |number| format!("{number:03}{}", "x".repeat(4000));
+    let planned = |it| json!({"range": {"start": border(it), "end": {"Before": border(it + 1)}}, "bytes": 0});
+    let plan = json!({"segments": Vec::from_iter((0..500).map(planned)), "phase": "Spread"}).to_string();
+    let head = "POST /presplit HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json";
+    let call = format!("{head}\r\ncontent-length: {}\r\n\r\n{plan}", plan.len());
+    let hang_up = async |_| {
+        let mut socket = TcpStream::connect(fleet[0].client).await.unwrap();
+        socket.write_all(call.as_bytes()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    assert_takes_less_than(200 * MIB, &fleet, stream::iter(0..100).for_each(hang_up)).await;
 }

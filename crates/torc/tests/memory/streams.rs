@@ -10,8 +10,10 @@ use futures_util::future::join_all;
 use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::watch_request::RequestUnion;
 
-use super::{MIB, assert_takes_less_than, connect_deaf, serving_ring};
+use super::{MIB, SMALL_NODE, SMALL_NODE_BYTES, assert_takes_less_than, connect_deaf, serving_ring};
 use crate::support::fleet::Fleet;
 
 fn gzipped(message: &impl Message) -> Vec<u8> {
@@ -63,7 +65,7 @@ async fn a_connection_keeps_no_room_for_a_burst_of_tiny_frames() {
     let call = [preface, frame(4, 0, 0, b""), frame(4, 1, 0, b""), frame(1, 4, 1, head), body].concat();
     let bursts = async {
         let mut sockets = Vec::new();
-        for _ in 0..12 {
+        for _ in 0..24 {
             let (mut socket, mut answer) = (TcpStream::connect(fleet[0].client).await.unwrap(), Vec::new());
             socket.write_all(&call).await.unwrap();
             while !String::from_utf8_lossy(&answer).contains("key is not provided") {
@@ -73,5 +75,15 @@ async fn a_connection_keeps_no_room_for_a_burst_of_tiny_frames() {
         }
         sockets
     };
-    assert_takes_less_than(100 * MIB, &fleet, bursts).await;
+    assert_takes_less_than(70 * MIB, &fleet, bursts).await;
+}
+
+#[tokio::test]
+async fn the_requests_that_wait_on_an_unread_stream_of_watches_are_paid_for() {
+    let (fleet, _) = serving_ring(&[SMALL_NODE]).await;
+    let [key, range_end] = ["a", "b"].map(|letter| letter.repeat(4000).into());
+    let create = pb::WatchCreateRequest { key, range_end, filters: vec![0; 4000], ..Default::default() };
+    let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+    let calls = open(&fleet, 1500, "etcdserverpb.Watch/Watch", gzipped(&request).repeat(64).into());
+    assert_takes_less_than(SMALL_NODE_BYTES, &fleet, calls).await;
 }

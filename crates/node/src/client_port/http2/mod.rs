@@ -83,6 +83,7 @@ async fn take_calls(
             if calls.len() == waiting_or_running {
                 return Poll::Pending;
             }
+            client.account.note_calls(calls.len());
         }
     })
     .await

@@ -16,9 +16,10 @@ async fn the_backups_of_every_release_are_restored() {
     expected.extend([(vec![0], vec![]), (vec![255, 255], vec![0, 255]), ("large".into(), vec![0; 70_000])]);
     let ring = Ring::start(5);
     let client = Client::new(ring.endpoints[0]);
-    for file in
-        recorded("backup", &["format-4.backup", "format-6.backup", "format-10.backup", "format-11.backup"])
-    {
+    for file in recorded(
+        "backup",
+        &["format-4.backup", "format-6.backup", "format-10.backup", "format-11.backup", "format-12.backup"],
+    ) {
         let restore =
             torc().arg("restore").arg(&file).arg(format!("--endpoint={}", ring.endpoints[0])).output();
         assert!(restore.as_ref().unwrap().status.success(), "{file:?}: {restore:?}");

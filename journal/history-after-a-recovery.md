@@ -16,5 +16,13 @@ The test is `a_revision_that_only_the_lost_majority_has_served_outlasts_the_reco
 But a view keeps only its last eight forks. After the ninth recovery, the revision of a lost write was served, without that write. `no_later_recovery_brings_back_a_revision_that_was_given_up` shows that, and stays as a guard.
 Writes can also be given up without any fork, as by consent to the loss of older data. A sound fix needs a second bound in every view, which each kind of loss, each merge and each catch-up would have to keep. The attempt was undone.
 
-The first two tests are in `testing/sim/tests/holes/given_up_history.rs`, and are expected to fail. A recovery that loses nothing keeps the history (`a_recovery_that_loses_nothing_keeps_the_history`), and so do
+The first two tests are in `testing/sim/tests/holes/given_up_history.rs`, and were expected to fail. A recovery that loses nothing keeps the history (`a_recovery_that_loses_nothing_keeps_the_history`), and so do
 all the segments that were not recovered.
+
+## The part that could be kept
+
+A model listing the bugs at 363cd6d6 counted the second test as merely unfixed. Views have since got the second bound, as the start of their gap, which every plan and merge widens. A lossy range's gap now starts at its best full copy's
+resolved timestamp. It still starts at zero if older data is lost, a disk is distrusted, a copy lacks history, or another line of views is suspected, since that line may have shown any revision differently.
+
+A gap from zero had also told the leases that rows were lost. That is now a bit of its own, in disk format 13. `a_held_revision_outlasts_a_recovery_that_may_lose_writes` passes, and random seeds judge each read below a gap against the old line's history.
+An idle segment's resolved timestamp stands still soon after its last write, so later revisions of it are still refused.

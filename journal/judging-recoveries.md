@@ -46,3 +46,10 @@ faults begin no recovery while an old disk has yet to catch up. The healing does
 In seed 91000175 a second disaster destroyed the last member, 0.6 s after a newcomer had joined through it and before that had met anybody else. No node could find the newcomer, so `torc recover` rightly asked for one more node.
 The simulated operator only repeated the command, 110 times. After such a refusal beyond the budget it now restarts, with living seeds, a node whose seeds and contacts are all dead, as it does with gateways. What is demanded of the ring is the same.
 The first guess, that a disaster just after the founding had left no record of the ring, was wrong.
+
+## Judging the flags
+
+Runs checked the announced ranges and revisions, but not whether a flag was due. At every plan, the simulator now looks for acknowledged puts that no signer has. If one is older than its range's last put by two history windows and ten seconds, the plan must have
+asked for a flag. Only puts count from while some signer still got packets from a majority's worth of the silent nodes, since nobody can know what went on beyond a cut.
+
+`a_recovery_announces_all_that_it_loses_and_leaves_equal_copies` has no such allowance. Its disasters now also follow cuts, and come with a survivor on an old disk or a restart of every node, and it fails unless it has met each of those.

@@ -34,8 +34,7 @@ impl Orphans {
                 let end = views[anchor].ancestry.given_up_at;
                 // Managers that keep their records know nothing of what a rival has committed.
                 let may_lack_record = id.at <= end
-                    && (id.at <= views[anchor].txn_gc_ts
-                        || views[anchor].ancestry.gap().start == Timestamp::ZERO);
+                    && (id.at <= views[anchor].txn_gc_ts || id.at <= views[anchor].ancestry.lost_at());
                 for index in overlapping(&starts, &intent.scope) {
                     let PlannedRange { range, past, .. } = &pieces[index];
                     let has_lost_writes = id.at <= views[index].ancestry.given_up_at;
@@ -72,7 +71,7 @@ impl Orphans {
                 && earlier_end < gap.start
                 && full.all(|it| it.holding.tombstone_gc_ts >= earlier_end)
             {
-                view.ancestry.given_up_at = Timestamp::ZERO;
+                view.ancestry.forget_gap();
             }
             view.ancestry.widen_gap(gap);
         }

@@ -23,6 +23,8 @@ pub(super) struct Past<'a> {
     pub loss: Option<LossKind>,
     /// Set only with a loss.
     pub distrust: Option<Distrust>,
+    /// Set only with a loss. Earlier revisions read as they always did.
+    pub in_doubt_from: Timestamp,
     /// Set only with a loss. No majority of the managers has signed with its records, so they must decide nothing more.
     pub forgets_records: bool,
     /// Whether the signers' pedigrees or cached views could change the verdict.
@@ -106,6 +108,7 @@ impl<'a> Past<'a> {
                 quorum,
                 loss: None,
                 distrust: None,
+                in_doubt_from: Timestamp::ZERO,
                 forgets_records: false,
                 needs_details,
             });
@@ -126,6 +129,14 @@ impl<'a> Past<'a> {
             LossKind::RecentWrites
         };
         let mut past = Self { distrust, ..Self::lossy(Some(view), sources, kind, base) };
+        // Another line may have shown clients any revision differently, and an old disk hints at one.
+        let is_one_line = is_last && distrust.is_none() && line.with(Descent::Shown).count() == held.len();
+        if is_one_line
+            && kind == LossKind::RecentWrites
+            && past.sources.iter().all(|it| !it.holding.lacks_history)
+        {
+            past.in_doubt_from = best_resolved_ts(&past.sources);
+        }
         // A rival's writes are given up, but the records of this line are whole, unless it has gone on without these disks.
         let is_of_rival = |&(node, epoch): &(NodeId, Epoch)| {
             let mut rivals =
@@ -153,6 +164,7 @@ impl<'a> Past<'a> {
             quorum,
             loss: Some(kind),
             distrust: None,
+            in_doubt_from: Timestamp::ZERO,
             forgets_records: true,
             needs_details: view.is_some(),
         }

@@ -57,10 +57,10 @@ impl EraPlan {
                 txn_gc_ts: past.view.map(|old| old.txn_gc_ts).unwrap_or_default(),
             };
             if let Some(old) = past.view {
-                view.ancestry.widen_gap(old.ancestry.gap());
+                view.ancestry.inherit_gap(&old.ancestry);
             }
             if past.loss.is_some() {
-                view.ancestry.widen_gap(Timestamp::ZERO..leap);
+                view.ancestry.note_loss(past.in_doubt_from..leap);
             }
             if past.forgets_records {
                 view.txn_gc_ts = view.txn_gc_ts.max(leap);

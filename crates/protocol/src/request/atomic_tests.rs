@@ -120,25 +120,34 @@ fn a_counter_that_was_set_back_overwrites_nothing() {
     assert_eq!(evaluate(&transaction, &facts([(b"n", Some("-1"))])).result.unwrap_err(), Refusal::Overflow);
 }
 
+/// What two calls of `next` make of it, if the numbered keys up to `last_key` exist.
+fn counter_after(counter: Option<&'static str>, last_key: i64, given_up_at: u64) -> Result<String, Refusal> {
+    let transaction = on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())));
+    let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
+    view.ancestry.given_up_at = Timestamp(given_up_at);
+    views.learn(&view.into());
+    let mut facts = facts([(b"n", counter)]);
+    loop {
+        let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views));
+        let Some(need) = evaluation.missing.first().cloned() else {
+            return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
+        };
+        let last = numbered_key(b"n", last_key);
+        let key = need.range.only_key().unwrap_or(&last);
+        let (_, seen) = fact_about(key, (*key <= last).then_some(STORED));
+        facts.insert(need, seen);
+    }
+}
+
+/// A limit: the numbers 9 to 11 were given out, and have left no trace (`journal/counter-behind-its-keys.md`).
+#[test]
+#[should_panic(expected = "numbers are given again")]
+fn a_counter_gives_no_number_again_whose_key_is_gone() {
+    assert_ne!(counter_after(Some("8"), 8, 6).unwrap(), "n=10", "numbers are given again");
+}
+
 #[test]
 fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
-    let transaction = on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())));
-    let counter_after = |counter, last_key, given_up_at| {
-        let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
-        view.ancestry.given_up_at = Timestamp(given_up_at);
-        views.learn(&view.into());
-        let mut facts = facts([(b"n", counter)]);
-        loop {
-            let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views));
-            let Some(need) = evaluation.missing.first().cloned() else {
-                return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
-            };
-            let last = numbered_key(b"n", last_key);
-            let key = need.range.only_key().unwrap_or(&last);
-            let (_, seen) = fact_about(key, (*key <= last).then_some(STORED));
-            facts.insert(need, seen);
-        }
-    };
     assert_eq!(counter_after(Some("8"), 11, 6).unwrap(), "n=13");
     assert_eq!(counter_after(None, 11, 6).unwrap(), "n=13");
     assert_eq!(counter_after(Some("8"), 3, 6).unwrap(), "n=10");

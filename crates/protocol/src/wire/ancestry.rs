@@ -80,9 +80,13 @@ pub(crate) struct Ancestry {
     /// When an operator last gave up writes to these keys. Clients may have read those, so the history has a gap up to here.
     pub given_up_at: Timestamp,
     gap_start: Timestamp,
+    /// Whether the keys have lost their majority, and not only orphans. A gap from zero says so by itself.
+    is_lossy: bool,
 }
 
-/// The gap's start lies in the upper half of the last number, since the disk formats up to 11 have only its end there.
+const LOSSY: u128 = 1 << 127;
+
+/// The gap's start and `LOSSY` lie in the upper half of the last number, since the disk formats up to 11 have only its end there.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Ancestry")]
 struct EncodedAncestry {
@@ -96,9 +100,10 @@ struct EncodedAncestry {
 
 impl From<Ancestry> for EncodedAncestry {
     fn from(
-        Ancestry { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start }: Ancestry,
+        Ancestry { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start, is_lossy }: Ancestry,
     ) -> Self {
         let gap = u128::from(gap_start.0) << u64::BITS | u128::from(given_up_at.0);
+        let gap = if is_lossy { gap | LOSSY } else { gap };
         Self { line, ancestors, since_merge, halves, obsolete, gap }
     }
 }
@@ -107,8 +112,9 @@ impl From<EncodedAncestry> for Ancestry {
     fn from(
         EncodedAncestry { line, ancestors, since_merge, halves, obsolete, gap }: EncodedAncestry,
     ) -> Self {
+        let (is_lossy, gap) = (gap & LOSSY != 0, gap & !LOSSY);
         let (gap_start, given_up_at) = (Timestamp((gap >> u64::BITS) as u64), Timestamp(gap as u64));
-        Self { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start }
+        Self { line, ancestors, since_merge, halves, obsolete, given_up_at, gap_start, is_lossy }
     }
 }
 
@@ -120,7 +126,22 @@ impl Ancestry {
 
     /// The gap's end if these keys have ever lost their majority, and zero if only orphans were dropped.
     pub fn lost_at(&self) -> Timestamp {
-        if self.gap_start == Timestamp::ZERO { self.given_up_at } else { Timestamp::ZERO }
+        if self.is_lossy || self.gap_start == Timestamp::ZERO { self.given_up_at } else { Timestamp::ZERO }
+    }
+
+    /// Any write in `gap` may have been lost.
+    pub fn note_loss(&mut self, gap: Range<Timestamp>) {
+        self.widen_gap(gap);
+        self.is_lossy = true;
+    }
+
+    pub fn inherit_gap(&mut self, other: &Self) {
+        self.widen_gap(other.gap());
+        self.is_lossy |= other.is_lossy;
+    }
+
+    pub fn forget_gap(&mut self) {
+        (self.gap_start, self.given_up_at, self.is_lossy) = Default::default();
     }
 
     pub fn widen_gap(&mut self, other: Range<Timestamp>) {
@@ -148,7 +169,7 @@ impl Ancestry {
             self.ancestors.extend(next);
         }
         self.since_merge = 0;
-        self.widen_gap(other.gap());
+        self.inherit_gap(other);
     }
 
     pub fn ancestors(&self) -> &[Ancestor] {

@@ -123,6 +123,10 @@ impl World {
         &self.calls.ended
     }
 
+    pub(super) fn calls_ended_in(&self, era: Era) -> impl Iterator<Item = &Operation> {
+        self.calls.eras.iter().zip(&self.calls.ended).filter(move |it| *it.0 == era).map(|it| it.1)
+    }
+
     pub(crate) fn open_calls(&self) -> usize {
         self.calls.open.len()
     }

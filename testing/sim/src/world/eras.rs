@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torc_protocol::era::{Era, IssuedPlan};
 use torc_protocol::keys::{Key, KeyRange};
 
+use super::losses::Hearings;
 use super::{Image, MachineId, World};
 
 #[derive(Default)]
@@ -13,6 +14,7 @@ pub struct Eras {
     plans: BTreeMap<Era, IssuedPlan>,
     /// The keys of the intents that nodes have said they dropped, by the line in which they did.
     dropped: BTreeMap<Era, BTreeSet<Key>>,
+    pub(super) hearings: Hearings,
 }
 
 impl Eras {
@@ -110,6 +112,7 @@ impl World {
 
     /// Tells the checks of a plan, before any node has it.
     pub(super) fn expect_era(&mut self, plan: &IssuedPlan) {
+        self.check_unflagged_losses(plan);
         let wall_clocks = self.machines().into_iter().map(|id| self.wall_clock(id));
         let latest_wall = wall_clocks.max().unwrap_or_default();
         if let Some(ring_time) = &mut self.ring_time {

@@ -245,6 +245,7 @@ mod tests {
             leap: Some(leap),
             lossy: vec![(lossy, Timestamp::ZERO)],
             given_up,
+            ..IssuedPlan::default()
         });
         eras.note_dropped(NEXT, is_dropped.then(|| key.to_owned().into()));
         let mut histories = Histories::new(&eras);

@@ -18,6 +18,7 @@ mod lease_calls;
 mod lease_host;
 mod lines;
 mod link_use;
+mod losses;
 mod machine;
 mod meter;
 mod network;
@@ -265,6 +266,7 @@ impl World {
                 WorldEvent::Watch(watcher) => self.follow(watcher),
                 WorldEvent::Poll(command) => self.poll_command(command),
                 WorldEvent::Arrival(Envelope { from, to, packet, .. }) => {
+                    self.note_hearing(to, from);
                     self.feed(to, Input::Packet { from, packet });
                 }
                 WorldEvent::LoadDone { machine, start, request } => self.finish_load(machine, start, request),

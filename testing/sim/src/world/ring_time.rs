@@ -97,13 +97,12 @@ impl RingTime {
                 self.origin = at - now;
             }
         }
-        let ends_history = |lossy: &KeyRange| {
-            plan.given_up.iter().any(|(range, gap)| range == lossy && gap.start == Timestamp::ZERO)
+        let ends_history = |(lossy, kept_to): &(KeyRange, Timestamp)| {
+            plan.given_up
+                .iter()
+                .any(|(range, gap)| range == lossy && gap.start <= *kept_to && Some(gap.end) >= plan.leap)
         };
-        assert!(
-            plan.lossy.iter().map(|(range, _)| range).all(ends_history),
-            "a lossy range keeps its history"
-        );
+        assert!(plan.lossy.iter().all(ends_history), "a lossy range keeps its history");
         plan.given_up.iter().for_each(|(_, gap)| self.check_clock(now, gap.end));
         self.given_up.extend(plan.given_up.iter().cloned());
     }
@@ -172,11 +171,10 @@ mod tests {
     fn plan(lossy: &[KeyRange], leap: Option<Timestamp>, given_up_at: Timestamp) -> IssuedPlan {
         let given_up = vec![(KeyRange::new("a", "m"), Timestamp::ZERO..given_up_at)];
         IssuedPlan {
-            era: Default::default(),
-            base: Default::default(),
             leap,
             lossy: lossy.iter().map(|range| (range.clone(), Timestamp::ZERO)).collect(),
             given_up,
+            ..IssuedPlan::default()
         }
     }
 

@@ -84,9 +84,7 @@ fn a_revision_that_only_the_lost_majority_has_served_outlasts_the_recovery() {
     assert!(read_at(&mut ring, Some(served.revision)).is_some(), "a recent revision has been compacted");
 }
 
-/// A limit: the history ends as a whole, also where the survivors have every write.
 #[test]
-#[should_panic(expected = "a held revision has been compacted")]
 fn a_held_revision_outlasts_a_recovery_that_may_lose_writes() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
     write(&mut ring, SURVIVOR, |_| Request::of([put("k", "kept")]));
@@ -96,6 +94,7 @@ fn a_held_revision_outlasts_a_recovery_that_may_lose_writes() {
     give_up(&mut ring, 2, |_| {});
     assert_eq!(read(&mut ring, SURVIVOR, Span::key("k")).len(), 1);
     assert!(read_at(&mut ring, Some(held)).is_some(), "a held revision has been compacted");
+    ring.judge().unwrap();
 }
 
 /// The survivors of each later recovery have resolved that revision.
@@ -214,4 +213,22 @@ fn a_later_recovery_does_not_list_the_losses_of_a_finished_one() {
         matches!(&outcome, Some(RecoveryOutcome::Recovered { losses, .. }) if losses.is_empty()),
         "{outcome:?}"
     );
+}
+
+/// Nodes of two releases that share no wire version drop each other's packets (`journal/old-binaries-after-a-recovery.md`).
+#[test]
+#[should_panic(expected = "a node that is out has acknowledged a write")]
+fn nodes_that_are_out_stop_although_they_understand_no_packet_of_the_ring() {
+    let (mut ring, _) = write_to_majority(|ring| {
+        lose(ring, |it| (2..5).contains(&it.from.0) != (2..5).contains(&it.to.0));
+    });
+    let old = ring.machines().split_off(2);
+    old.iter().for_each(|&node| ring.kill(node));
+    old.iter().for_each(|_| _ = ring.add_machine());
+    ring.run_for(PROMISE);
+    ring.recover(LOSING_RECENT_WRITES);
+    old.iter().for_each(|&node| ring.start(node));
+    ring.run_for(3 * PROMISE);
+    let outcome = ring.call(MAJORITY, Request::of([put("k", "later")]), PROMISE);
+    assert!(!matches!(outcome, Outcome::Answered(_)), "a node that is out has acknowledged a write");
 }

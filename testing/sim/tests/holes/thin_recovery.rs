@@ -141,6 +141,10 @@ fn recover_from_a_former_member(
     ring.run_for(6 * PROMISE);
     let members = ring.settle().group_of("k").machines();
     write(&mut ring, members[0], |attempt| Request::of([put("new", format!("new {attempt}"))]));
+    // The simulator's own check of the losses then sees that one of them is old.
+    ring.run_for(4 * PROMISE);
+    write(&mut ring, members[0], |attempt| Request::of([put("newer", format!("newer {attempt}"))]));
+    ring.run_for(SECOND);
     members.iter().for_each(|&machine| ring.destroy(machine));
     if returns_first {
         ring.start(former);

@@ -1,7 +1,7 @@
 //! Disasters that strike a group at random, while seats are thin or half filled, and while members are behind or on old disks.
 //! What clients have really lost must be covered by what the recovery has announced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use torc_checker::{Revision, Step};
 use torc_protocol::era::LossKind;
@@ -16,6 +16,7 @@ struct Story {
     /// Whether each key should exist, and since when. One whose last write has an unknown outcome is left out.
     acknowledged: BTreeMap<String, (bool, Revision)>,
     writes: usize,
+    circumstances: BTreeSet<&'static str>,
 }
 
 impl Story {
@@ -45,9 +46,14 @@ impl Story {
         for _ in 0..self.rng.usize(1..6) {
             let (up, down): (Vec<_>, Vec<_>) =
                 self.ring.machines().into_iter().partition(|it| self.ring.running().contains(it));
-            match self.rng.u8(..6) {
+            match self.rng.u8(..7) {
                 0 => down.iter().take(1).for_each(|&machine| self.ring.start(machine)),
                 1 => old_disk.take().into_iter().for_each(|copy| self.ring.roll_back(victim, copy)),
+                2 => {
+                    let side = [self.members()[0], self.rng.choice(up).expect("some node runs")];
+                    lose(&mut self.ring, move |it| side.contains(&it.from) != side.contains(&it.to));
+                    self.write_for(150);
+                }
                 _ if down.len() < 3 => {
                     let members = Vec::from_iter(self.members().into_iter().filter(|it| up.contains(it)));
                     self.ring.kill(self.rng.choice(members).expect("a member runs"));
@@ -60,31 +66,55 @@ impl Story {
     }
 
     fn strike(&mut self) {
+        let old_disks = Vec::from_iter(self.members().into_iter().map(|it| (it, self.ring.copy_disk(it))));
+        let tenths = self.rng.u32(..10);
+        self.write_for(tenths);
         let (mut members, thin) = (self.members(), Topology::of(&self.ring).group_of("k").thin_machines());
         self.rng.shuffle(&mut members);
         if self.rng.bool() {
             members.sort_by_key(|member| thin.contains(member));
         }
-        members[..self.rng.usize(3..=5)].iter().for_each(|&member| self.ring.destroy(member));
+        let left = members.split_off(self.rng.usize(3..=5));
+        members.iter().for_each(|&member| self.ring.destroy(member));
+        self.circumstances.extend(left.iter().any(|it| thin.contains(it)).then_some("a thin seat"));
+        if let Some((survivor, Some(copy))) =
+            old_disks.into_iter().find(|it| left.contains(&it.0) && self.rng.u8(..4) == 0)
+        {
+            self.ring.roll_back(survivor, copy);
+            self.ring.start(survivor);
+            self.circumstances.insert("an old disk");
+        }
+        if self.rng.u8(..3) == 0 {
+            let running = self.ring.running();
+            running.iter().for_each(|&machine| self.ring.kill(machine));
+            running.iter().for_each(|&machine| self.ring.start(machine));
+            self.circumstances.insert("a restart of all");
+        }
+        heal(&mut self.ring);
         let returning = Vec::from_iter(self.ring.machines().into_iter().filter(|_| self.rng.bool()));
         returning.into_iter().for_each(|machine| self.ring.start(machine));
         self.ring.run_for(PROMISE);
     }
 }
 
-fn wreck(seed: u64) -> Option<LossKind> {
+fn wreck(seed: u64) -> (Option<LossKind>, BTreeSet<&'static str>) {
     println!("seed {seed}");
     let (history, repair_after) = (HISTORY_SECONDS * SECOND, 2 * SECOND);
     let tuning = Tuning { history, repair_after, chunk_rows: 2, ..Tuning::default() };
     let mut ring = Scenario::calm(seed, Layout::even(14, 5), tuning);
     ring.settle();
-    let mut story =
-        Story { ring, rng: fastrand::Rng::with_seed(seed), acknowledged: BTreeMap::new(), writes: 0 };
+    let mut story = Story {
+        ring,
+        rng: fastrand::Rng::with_seed(seed),
+        acknowledged: BTreeMap::new(),
+        writes: 0,
+        circumstances: BTreeSet::new(),
+    };
     story.write_for(100);
     story.wear_down();
     story.strike();
 
-    let Story { mut ring, acknowledged, .. } = story;
+    let Story { mut ring, acknowledged, circumstances, .. } = story;
     let via = ring.running()[0];
     let command = ring.begin_recovery(via, LOSING_EVERYTHING);
     assert!(ring.step_until(30 * PROMISE, |ring| ring.transcript(command).outcome.is_some()));
@@ -107,12 +137,17 @@ fn wreck(seed: u64) -> Option<LossKind> {
         });
         assert!(is_announced, "the write of {key} at {revision}, of {last}, is lost beyond {losses:?}");
     }
-    losses.iter().map(|loss| loss.kind).max()
+    (losses.iter().map(|loss| loss.kind).max(), circumstances)
 }
 
 #[test]
 fn a_recovery_announces_all_that_it_loses_and_leaves_equal_copies() {
-    let kinds = Vec::from_iter((0..30).filter_map(wreck));
-    let all = [LossKind::RecentWrites, LossKind::OlderData, LossKind::Everything];
-    assert!(all.iter().all(|kind| kinds.contains(kind)), "the seeds have led only to {kinds:?}");
+    let (mut kinds, mut circumstances) = (BTreeSet::new(), BTreeSet::new());
+    let has_seen_all = (0..200).any(|seed| {
+        let (kind, met) = wreck(seed);
+        kinds.extend(kind);
+        circumstances.extend(met);
+        seed >= 30 && kinds.len() == 3 && circumstances.len() == 3
+    });
+    assert!(has_seen_all, "the seeds have led only to {kinds:?}, beside {circumstances:?}");
 }

@@ -10,3 +10,19 @@
 gives back a write that finds its number taken. The test is `a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key`.
 
 **What is left.** If consumers have deleted the newest keys, nothing shows their numbers, and those are given out again.
+
+## Why the rest has no fix
+
+Take two runs in which the survivors are cut off while the counter is 8. In one, nothing more happens. In the other, the majority gives out 9 to 11, and those keys are lost with it, or deleted and collected elsewhere. The signers' disks are
+the same. Promise 92 demands 9 in the first run, since numbers have no gaps, and 9 is a repeat in the second.
+
+To make the counter leap, as revisions do, would end the repeats. But it would put a gap into every feed of the range, also where nothing was lost, and into those of any healthy range that merges with it later. A consumer that waits
+for the next number by name would then wait for ever. Tombstones show the deleted numbers only until they are collected. `a_counter_gives_no_number_again_whose_key_is_gone` is expected to fail.
+
+## The combiner skipped the catching up
+
+A model found this by reading, at 9c0982de. The combiner evaluated without views, so it gave a write back only if its number was taken. If consumers had deleted that key, it gave the number again below the live ones, and made the counter
+look fresh, so that `next` then failed for good. A named `next` kept the refusal in its receipt. A combined put also called a lease missing that was about to be granted again.
+
+A batch now notes the first member that would read more if it knew of the recovery. Once the locks have confirmed the rows, that one and those after it run by themselves. To decide before locking would turn away every `next` for ever, since a combiner
+takes an unknown counter to be absent. In a range that has been recovered, each member is evaluated twice. The test is `no_batch_takes_a_number_from_a_counter_that_a_recovery_may_have_set_back`.

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::queue::Writer;
 use super::routing::MAX_WRITE_BYTES;
 use super::rows::{BelievedRow, BelievedRows};
+use crate::peers::ViewCache;
 use crate::read::{Facts, Need};
-use crate::request::evaluate::{AT_COMMIT, Evaluation, evaluate, fact_about, settle};
+use crate::request::evaluate::{AT_COMMIT, Evaluation, evaluate, evaluate_without, fact_about, settle};
 use crate::types::reserved::CLIENT_KEYS;
 use crate::types::{Detail, Key, KeyRange, Outcome, Refusal, Timestamp};
 use crate::wire::{Decision, KeyMeta, MAX_BATCH, Observation, Row, TICK, TxnPart, Version, Write};
@@ -34,6 +35,9 @@ pub(super) struct Batch {
     keys: BTreeSet<Key>,
     /// The keys whose values were needed and not known. The results mean nothing unless this is empty.
     pub unread: BTreeSet<Key>,
+    /// The place of the first member whose counter or lease a recovery may have set back. It must run by itself, and read
+    /// more, if the locks confirm the believed rows.
+    pub set_back: Option<usize>,
 }
 
 impl Batch {
@@ -50,7 +54,12 @@ impl Batch {
     }
 
     /// Evaluates the write as the next member, and adds to its keys those that it turns out to need.
-    pub fn add(&mut self, writer: &mut Writer, stored: &BelievedRows) -> Result<(), Unsuited> {
+    pub fn add(
+        &mut self,
+        writer: &mut Writer,
+        stored: &BelievedRows,
+        views: &ViewCache,
+    ) -> Result<(), Unsuited> {
         let place = self.len();
         let mut facts = Facts::new();
         let mut needs =
@@ -89,14 +98,17 @@ impl Batch {
                 && self.written.get(&row.key).is_some_and(|(_, it)| it.version.is_live())
         };
         let bytes = Write::weigh(&writes);
-        // The counter may have fallen behind in a recovery, and to catch up takes the read of a range.
-        let meets_taken_number = matches!(result, Err(Refusal::NumberTaken)) && unread.is_empty();
         if creates_leased_key && result.is_ok()
-            || meets_taken_number
             || bytes.max(answer_bytes) > MAX_WRITE_BYTES
             || rows.iter().any(creates_anew)
         {
             return Err(Unsuited);
+        }
+        let was_recovered = |key: &Key| views.view_at(key).is_some_and(|it| !it.ancestry.gap().is_empty());
+        if writer.keys.iter().any(was_recovered)
+            && !evaluate_without(&writer.request.transaction, &facts, &[], Some(views)).missing.is_empty()
+        {
+            self.set_back.get_or_insert(place);
         }
         for Row { key, version, value } in rows {
             let is_first = self
@@ -194,5 +206,39 @@ fn written_at(BelievedRow { version, value }: &BelievedRow, at: Timestamp) -> Be
     BelievedRow {
         version: Version { at, created: settle(version.created, at), ..*version },
         value: value.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::atomic::Atomic;
+    use crate::types::{Instant, NodeId, Operation, Peer, Transaction};
+    use crate::wire::{CallId, Caller, CombineRequest, TaskId, View};
+
+    fn is_set_back(operation: Operation, written_at: u64) -> bool {
+        let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
+        view.ancestry.note_loss(Timestamp(2)..Timestamp(6));
+        views.learn(&view.into());
+        let mut rows = BelievedRows::default();
+        let version = Version { generation: 1, ..Version::tombstone(Timestamp(written_at)) };
+        rows.insert("n".into(), BelievedRow { version, value: Some("8".into()) });
+        let transaction = Transaction { then: vec![operation], ..Transaction::default() };
+        let (ticket, epoch, first_tried, stay) = Default::default();
+        let request =
+            CombineRequest { ticket, contended: CLIENT_KEYS, epoch, first_tried, stay, transaction };
+        let peer = Peer { id: NodeId(0), address: ([127, 0, 0, 1], 0).into() };
+        let caller = Caller { peer, call: CallId { task: TaskId(0), serial: 0, epochs_later: 0 } };
+        let mut batch = Batch::default();
+        assert!(batch.add(&mut Writer::new(Instant(0), caller, request).unwrap(), &rows, &views).is_ok());
+        batch.set_back.is_some()
+    }
+
+    #[test]
+    fn no_batch_takes_a_number_from_a_counter_that_a_recovery_may_have_set_back() {
+        let on_n = |atomic| Operation::Atomic { key: "n".into(), atomic };
+        assert!(is_set_back(on_n(Atomic::PutNext("a".into())), 5));
+        assert!(!is_set_back(on_n(Atomic::PutNext("a".into())), 7));
+        assert!(!is_set_back(on_n(Atomic::Add(1)), 5));
     }
 }

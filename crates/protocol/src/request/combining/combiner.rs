@@ -145,7 +145,7 @@ impl Combiner {
                 self.refuse_ageing(&mut cx.io);
                 self.members.iter().for_each(|writer| self.rows.guess_from(&writer.request.transaction));
                 (self.exchanges, self.max_bytes) = (0, self.queue.batch_bytes());
-                self.batch = self.evaluate(&mut cx.io);
+                self.batch = self.evaluate(cx);
                 self.prepare(&cx.io)
             }
             Stage::LookingUp(part) => {
@@ -231,15 +231,15 @@ impl Combiner {
     }
 
     /// Evaluates the members anew. Those that do not suit a batch, or do not fit into this one, are members no more.
-    fn evaluate(&mut self, io: &mut Io) -> Batch {
+    fn evaluate(&mut self, cx: &mut Context) -> Batch {
         let mut batch = Batch::default();
         let mut writers = std::mem::take(&mut self.members).into_iter();
         while !batch.is_full(self.max_bytes)
             && let Some(mut writer) = writers.next()
         {
-            match batch.add(&mut writer, &self.rows) {
+            match batch.add(&mut writer, &self.rows, &cx.peers.views) {
                 Ok(()) => self.members.push(writer),
-                Err(Unsuited) => writer.answer(io, Combined::Unsuited),
+                Err(Unsuited) => writer.answer(&mut cx.io, Combined::Unsuited),
             }
         }
         self.queue.put_back(writers.collect());
@@ -282,10 +282,10 @@ impl Combiner {
                 has_news = true;
             }
         }
-        if !has_news && self.batch.unread.is_empty() {
+        if !has_news && self.batch.unread.is_empty() && self.batch.set_back.is_none() {
             return Stage::Committing(Commit::begin(cx, locked, self.batch.key_metas()));
         }
-        let batch = self.evaluate(&mut cx.io);
+        let batch = self.evaluate(cx);
         if batch.unread.is_empty() {
             return self.commit_or_exchange(cx, locked, batch);
         }
@@ -296,20 +296,25 @@ impl Combiner {
     }
 
     fn after_reading(&mut self, cx: &mut Context, locked: Locked, is_too_large: bool) -> Stage {
-        let mut batch = self.evaluate(&mut cx.io);
+        let mut batch = self.evaluate(cx);
         if is_too_large {
             let needs_a_value =
                 |writer: &mut Writer| writer.keys.iter().any(|key| batch.unread.contains(key));
             self.members
                 .extract_if(.., needs_a_value)
                 .for_each(|it| it.answer(&mut cx.io, Combined::Unsuited));
-            batch = self.evaluate(&mut cx.io);
+            batch = self.evaluate(cx);
         }
         self.commit_or_exchange(cx, locked, batch)
     }
 
     /// `batch` has been evaluated on what the locks have found.
-    fn commit_or_exchange(&mut self, cx: &mut Context, locked: Locked, batch: Batch) -> Stage {
+    fn commit_or_exchange(&mut self, cx: &mut Context, locked: Locked, mut batch: Batch) -> Stage {
+        // The later members have built on the first one's result.
+        if let Some(first) = batch.set_back {
+            self.members.drain(first..).for_each(|writer| writer.answer(&mut cx.io, Combined::Unsuited));
+            batch = self.evaluate(cx);
+        }
         let fits = batch.unread.is_empty() && batch.fits(&self.batch);
         self.batch = batch;
         if fits {

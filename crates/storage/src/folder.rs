@@ -313,15 +313,18 @@ fn text_of(format: u32) -> String {
 
 /// Has the file say `text`, if it is one flipped bit away from that. Returns whether it was.
 pub(crate) fn mend_flipped_bit(path: &Path, text: &str) -> io::Result<bool> {
-    let found = fs::read(path)?;
-    let flipped: u32 = text.bytes().zip(&found).map(|(one, other)| (one ^ other).count_ones()).sum();
-    let is_mendable = text.len() == found.len() && flipped == 1;
+    let is_mendable = is_one_bit_from(text, &fs::read(path)?);
     if is_mendable {
         let mut file = File::options().write(true).open(path)?;
         file.write_all(text.as_bytes())?;
         file.sync_data()?;
     }
     Ok(is_mendable)
+}
+
+pub(crate) fn is_one_bit_from(text: &str, found: &[u8]) -> bool {
+    let flipped: u32 = text.bytes().zip(found).map(|(one, other)| (one ^ other).count_ones()).sum();
+    text.len() == found.len() && flipped == 1
 }
 
 fn check_format(text: &[u8]) -> Result<u32, OpenError> {

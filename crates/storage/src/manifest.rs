@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::folder::{OpenError, mend_flipped_bit};
+use crate::folder::{OpenError, is_one_bit_from, mend_flipped_bit};
 use crate::parity::Check;
 
 const BLOCK_BYTES: usize = 32 << 10;
@@ -66,13 +66,35 @@ pub fn mend_or_refuse(store: &Path, is_harmless: impl FnOnce() -> bool) -> Resul
         return Ok(());
     }
     Check::whole(&path);
-    let Ok(bytes) = fs::read(&path) else { return Ok(()) };
+    let Ok(mut bytes) = fs::read(&path) else { return Ok(()) };
+    if let Some(at) = unflip(&mut bytes) {
+        let manifest = File::options().write(true).open(&path)?;
+        manifest.write_all_at(&bytes[at..=at], at as u64)?;
+        manifest.sync_data()?;
+        tracing::warn!("mended a flipped bit in {}", path.display());
+    }
     if is_cut_short(bytes.get(sound_lengths(&bytes).1..).unwrap_or_default())
         || cut_at_flaw(store, is_harmless)?
     {
         return Ok(());
     }
     Err(OpenError::Unsalvageable(format!("{} is damaged beyond its parity", path.display())))
+}
+
+/// A fresh manifest has no parity yet, but the checksum of its first unsound fragment can show which single bit has flipped.
+/// Gives the place of the byte that it has mended.
+fn unflip(bytes: &mut [u8]) -> Option<usize> {
+    let start = sound_lengths(bytes).1;
+    let rest = bytes.get_mut(start..)?;
+    let &[.., low, high, _] = rest.first_chunk::<HEADER_BYTES>()?;
+    for bit in 0..8 * size_of_fragment(low, high).min(rest.len()).min(BLOCK_BYTES) {
+        rest[bit / 8] ^= 1 << (bit % 8);
+        if fragment(rest).is_some() {
+            return Some(start + bit / 8);
+        }
+        rest[bit / 8] ^= 1 << (bit % 8);
+    }
+    None
 }
 
 fn is_cut_short(fragment: &[u8]) -> bool {
@@ -104,12 +126,14 @@ fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<b
     Ok(stays_cut)
 }
 
-/// Has `CURRENT` name the only manifest, if it is a flipped bit away from that. Returns whether it was.
+/// Has `CURRENT` name a manifest again, if it is a flipped bit away from just one. Returns whether it was.
 pub fn mend_current(store: &Path) -> io::Result<bool> {
     let names =
         fs::read_dir(store)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned() + "\n"));
     let mut manifests = names.collect::<io::Result<Vec<_>>>()?;
     manifests.retain(|name| name.starts_with("MANIFEST-") && !name.contains('.'));
+    let named = fs::read(store.join("CURRENT")).unwrap_or_default();
+    manifests.retain(|name| name.as_bytes() == named || is_one_bit_from(name, &named));
     let [only] = &manifests[..] else { return Ok(false) };
     mend_flipped_bit(&store.join("CURRENT"), only)
 }

@@ -30,6 +30,9 @@ use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
 const CHECKPOINTED_KEY: &[u8] = b"folded";
 const LEDGER_KEY: &[u8] = b"values";
 
+/// A scan from memory runs on the node's own thread, and leaves a longer run of deleted rows to a loader.
+const MOST_DELETED_ROWS_PASSED: u64 = 8192;
+
 pub struct Engine {
     db: DB,
     pub overlay: Arc<Overlay>,
@@ -507,5 +510,6 @@ pub fn stored(table: Table, row: &[u8]) -> Stored<'_> {
 fn from_memory() -> ReadOptions {
     let mut options = ReadOptions::default();
     options.set_read_tier(ReadTier::BlockCache);
+    options.set_max_skippable_internal_keys(MOST_DELETED_ROWS_PASSED);
     options
 }

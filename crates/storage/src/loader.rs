@@ -56,6 +56,16 @@ pub fn scan_from_memory(disk: &Disk, miss: &Miss, most_rows: usize) -> Option<Lo
     Some(disk.or_stop("read", loaded)).filter(|_| was_in_memory)
 }
 
+/// Whether it is a search through many buckets of a timeline. The engine keeps those that have expired until a compaction, and
+/// has no limit on the rows that it passes in deleted ranges.
+pub fn may_pass_expired_rows(disk: &Disk, miss: &Miss) -> bool {
+    let Miss::Scan { table, start, end, .. } = miss else { return false };
+    let bucket_of = |key: &[u8]| key.first_chunk::<{ size_of::<u64>() }>().copied();
+    matches!(table, Table::History | Table::ChangeIndex | Table::Deletions | Table::TxnRecords)
+        && end.as_deref().is_none_or(|end| bucket_of(end) != bucket_of(start))
+        && disk.engine().bytes_in(*table, &Span::new(start, end.as_deref())) > LOADED_BYTES as u64
+}
+
 fn read(
     disk: &Disk,
     mut miss: Miss,

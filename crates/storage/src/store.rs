@@ -24,7 +24,7 @@ use crate::disk::{Disk, Syncer, Unwritten};
 use crate::export::{Piece, Pieces};
 use crate::folder::{Folder, OpenError};
 use crate::idle::IdleDetector;
-use crate::loader::{Loader, scan_from_memory};
+use crate::loader::{Loader, may_pass_expired_rows, scan_from_memory};
 use crate::lost;
 use crate::meter::Meter;
 use crate::options::Sizes;
@@ -257,7 +257,13 @@ impl DiskStore {
         extent: Extent,
         visit: Visitor,
     ) -> Result<(), Miss> {
-        let load = |miss: &Miss, most_rows| scan_from_memory(&self.disk, miss, most_rows);
+        let load = |miss: &Miss, most_rows| {
+            if may_pass_expired_rows(&self.disk, miss) {
+                None
+            } else {
+                scan_from_memory(&self.disk, miss, most_rows)
+            }
+        };
         self.scan_by_loading(table, span, direction, extent, visit, load)
     }
 

@@ -4,6 +4,7 @@ mod assumptions;
 mod bad_sectors;
 mod crash;
 mod damage;
+mod deleted_rows;
 mod export;
 mod garbled_write;
 mod heads;

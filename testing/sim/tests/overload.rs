@@ -2,9 +2,11 @@
 
 use torc_checker::{Outcome, Request};
 use torc_protocol::RequestKind;
+use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
+use torc_sim::scenes::groups_apart;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -33,6 +35,26 @@ fn only_a_few_wait_for_a_segment_that_is_out_of_reach() {
     heal(&mut ring);
     flood(&mut ring, "healing", 2);
     assert_eq!(flood(&mut ring, "after", 2), 0.0);
+}
+
+#[test]
+fn nor_do_named_or_nested_writes_pile_up() {
+    let wrappers: [fn(Transaction) -> Operation; 2] = [Operation::Nested, |transaction| Operation::Record {
+        key: "a".into(),
+        label: "name".into(),
+        transaction,
+    }];
+    for wrap in wrappers {
+        let (mut ring, [_, lost], via) =
+            groups_apart(1, Tuning { min_segment_bytes: 256, ..small_and_forgetful() });
+        lost[..2].iter().for_each(|&member| ring.kill(member));
+        for number in 0..8 * PER_SECOND {
+            let put = Operation::Put { key: format!("z{number}").into(), value: "lost".into() };
+            ring.submit_unrecorded(via, wrap(put.into()).into(), 60 * SECOND);
+            ring.run_for(SECOND / PER_SECOND);
+        }
+        assert!(ring.events().refused_for(RefusalReason::StalledSegment) >= u64::from(4 * PER_SECOND));
+    }
 }
 
 /// The member takes 60 ms over each turn and says that it is overloaded. The other four are idle.

@@ -95,14 +95,16 @@ impl Transaction {
 
     /// Roughly what it touches.
     pub(crate) fn ranges(&self) -> impl Iterator<Item = KeyRange> {
-        let operations = self.then.iter().filter_map(|operation| match operation {
-            Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => Some(read.range.clone()),
-            Operation::Delete { range } | Operation::DropRange { range, .. } => Some(range.clone()),
+        let operations = self.then.iter().flat_map(|operation| match operation {
+            Operation::Read(read) | Operation::ReadAndPinFirst(read, _) => vec![read.range.clone()],
+            Operation::Delete { range } | Operation::DropRange { range, .. } => vec![range.clone()],
             Operation::Put { key, .. } | Operation::Update { key, .. } | Operation::Atomic { key, .. } => {
-                Some(KeyRange::single(key))
+                vec![KeyRange::single(key)]
             }
-            Operation::Load(file) => Some(file.range()),
-            Operation::Nested(_) | Operation::Record { .. } => None,
+            Operation::Load(file) => vec![file.range()],
+            Operation::Nested(transaction) | Operation::Record { transaction, .. } => {
+                transaction.ranges().collect()
+            }
         });
         self.conditions.iter().map(|condition| condition.range.clone()).chain(operations)
     }
@@ -118,8 +120,9 @@ impl Transaction {
                 Some(key.clone())
             }
             Operation::Load(file) => Some(file.range().start),
-            Operation::Nested(nested) => nested.fronts().next(),
-            Operation::Record { .. } => None,
+            Operation::Nested(transaction) | Operation::Record { transaction, .. } => {
+                transaction.fronts().next()
+            }
         })
     }
 

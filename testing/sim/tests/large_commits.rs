@@ -1,9 +1,12 @@
 //! A transaction with many rows in each of many segments is locked and applied in several turns.
 
 use torc_checker::{Outcome, Request, Span, Step};
+use torc_protocol::RequestKind;
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, put, read, write};
+use torc_protocol::keys::KeyRange;
+use torc_sim::script::{PROMISE, SECOND, lose, put, read, write};
 use torc_sim::{Layout, MachineId, Scenario};
 
 const KEYS: usize = 40_000;
@@ -14,11 +17,17 @@ fn key(number: usize) -> String {
 }
 
 fn ring_with_keys() -> Scenario {
-    let segment_bytes = 128 << 10;
+    let mut ring = ring_with_segments_of(128 << 10);
+    assert!(ring.settle().groups.len() >= 8);
+    ring
+}
+
+fn ring_with_segments_of(segment_bytes: u64) -> Scenario {
     let tuning = Tuning {
         min_segment_bytes: segment_bytes,
         max_segment_bytes: segment_bytes,
         sample_bytes: 1 << 10,
+        light_work: if segment_bytes < 1 << 30 { Tuning::default().light_work } else { 1 << 30 },
         ..Tuning::default()
     };
     let mut ring = Scenario::calm(1, Layout::even(3, 3), tuning);
@@ -28,7 +37,14 @@ fn ring_with_keys() -> Scenario {
             Request::of((first..first + 1000).map(|number| row(attempt, number)))
         });
     }
-    assert!(ring.settle().groups.len() >= 8);
+    ring
+}
+
+fn ring_with_one_segment() -> Scenario {
+    let mut ring = ring_with_segments_of(1 << 30);
+    assert_eq!(ring.settle().groups.len(), 1);
+    ring.ignore_invariants();
+    ring.retune(|tuning| (tuning.page_rows, tuning.count_rows) = (256, 4096));
     ring
 }
 
@@ -85,4 +101,54 @@ fn a_large_delete_that_is_recovered_is_applied_in_several_turns() {
     assert!(ring.events().get(Event::CommitRecovered) > 0);
     assert!(read(&mut ring, MachineId(1), Span::new("k", "l")).is_empty());
     ring.judge().unwrap();
+}
+
+#[test]
+fn a_large_part_of_one_segment_is_locked_and_applied_in_short_turns() {
+    for is_missed in [false, true] {
+        let mut ring = ring_with_one_segment();
+        lose(&mut ring, move |it| {
+            let prepares = [RequestKind::Prepare, RequestKind::PrepareUploaded];
+            is_missed && it.to == MachineId(2) && prepares.into_iter().any(|kind| it.carries(kind))
+        });
+        ring.max_rows_a_turn = KEYS - 1;
+        let outcome = ring.call(VIA, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+        assert!(matches!(outcome, Outcome::Answered(_)));
+        ring.run_for(3 * SECOND);
+        ring.max_rows_a_turn = 10 * KEYS;
+        ring.kill(VIA);
+        assert!(read(&mut ring, MachineId(2), Span::new("k", "l")).is_empty());
+        ring.start(VIA);
+        ring.judge().unwrap();
+    }
+}
+
+#[test]
+fn a_power_cut_amid_those_turns_tears_nothing() {
+    let mut ring = ring_with_one_segment();
+    let bytes = |ring: &Scenario| ring.events().get(Event::BytesCommitted) as usize;
+    let before = bytes(&ring);
+    ring.submit(VIA, 0, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+    assert!(ring.step_until(PROMISE, |ring| bytes(ring) - before > KEYS * key(0).len() * 3 / 4));
+    let machines = ring.running();
+    machines.iter().for_each(|&machine| ring.crash(machine));
+    machines.iter().for_each(|&machine| ring.start(machine));
+    ring.run_for(PROMISE);
+    assert!(read(&mut ring, VIA, Span::new("k", "l")).is_empty());
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_watch_from_just_after_a_large_commit_passes_its_rows_in_short_turns() {
+    let mut ring = ring_with_one_segment();
+    let outcome = ring.call(VIA, Request::of([Step::Delete(Span::new("k", "l"))]), PROMISE);
+    let Outcome::Answered(deleted) = outcome else { panic!("{outcome:?}") };
+    ring.run_for(3 * SECOND);
+    ring.max_rows_a_turn = KEYS - 1;
+    let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
+    let after = torc_protocol::time::Timestamp(deleted.revision as u64);
+    ring.follow_unrecorded(VIA, Follow { topic, position: FollowFrom::After(after) }, PROMISE);
+    write(&mut ring, VIA, |attempt| Request::of([put(&key(KEYS - 1), format!("again {attempt}"))]));
+    ring.run_for(3 * SECOND);
+    assert!(ring.next_progress().is_some_and(|(_, reached)| reached > after + SECOND));
 }

@@ -1,16 +1,18 @@
 //! The steps of large commits wait here until a turn has room for them, so that a transaction with many rows in each of
-//! many segments is not locked or applied in one turn.
+//! many segments is not locked or applied in one turn. A commit with many rows in one segment stays at the head of the
+//! queue while its versions are stored, a page in each turn.
 //!
-//! As in the load queue, nothing is done for a request before its wait is over. To the protocol the wait is just a delay
-//! on the network.
+//! As in the load queue, nothing else is done for a request before its wait is over. To the protocol the wait is just a
+//! delay on the network.
 
 use std::collections::VecDeque;
 
 use super::load_queue::Incoming;
 use crate::io::{Io, SyncTicket};
-use crate::replica::Intents;
+use crate::replica::{Intents, Server};
+use crate::types::Key;
 use crate::types::reserved::RENEWALS;
-use crate::wire::{Caller, Request, TxnId, TxnPart};
+use crate::wire::{Caller, Decision, Request, TxnId, TxnPart};
 
 /// A turn takes no further large step once it has locked or stored so many rows.
 const ROWS_PER_TURN: usize = 8192;
@@ -33,6 +35,8 @@ const LOCKED_ROW_BYTES: usize = 512;
 pub(super) struct CommitQueue {
     waiting: VecDeque<Incoming>,
     bytes: usize,
+    /// The versions that the first request commits have been stored up to this key.
+    stored_to: Key,
     rows_this_turn: usize,
     rows_since_sync: usize,
     awaited_sync: Option<SyncTicket>,
@@ -45,12 +49,17 @@ impl CommitQueue {
         if lacks_memory_for(io, intents, &incoming.request) {
             return None;
         }
+        let is_long = takes_several_turns(io, &incoming.request, rows);
+        // A repeat would find the intent gone, and have the writes sent again.
+        if is_long && self.holds(incoming.caller) {
+            return None;
+        }
         let is_busy = !self.waiting.is_empty() || !self.has_room_for(io, &incoming.request);
         // If a decision overtook its prepare, that would take locks which nobody releases until they are overdue.
         let follows_another = txn_of(&incoming.request)
             .is_some_and(|id| self.waiting.iter().any(|earlier| txn_of(&earlier.request) == Some(id)));
         let has_room = self.waiting.len() < MAX_QUEUED && self.bytes < MAX_WAITING_BYTES;
-        if has_room && (follows_another || is_busy && rows > FEW_ROWS) {
+        if has_room && (is_long || follows_another || is_busy && rows > FEW_ROWS) {
             self.bytes += incoming.request.weight();
             self.waiting.push_back(incoming);
             return None;
@@ -63,10 +72,20 @@ impl CommitQueue {
     }
 
     /// The next request that this turn has room for.
-    pub fn next(&mut self, io: &Io, intents: &Intents) -> Option<Incoming> {
-        let next = self.can_go_on(io).then(|| self.waiting.pop_front())??;
+    pub fn next(&mut self, io: &mut Io, server: &mut Server) -> Option<Incoming> {
+        let Incoming { segment, request, .. } = self.waiting.front().filter(|_| self.can_go_on(io))?;
+        let (rows, from) =
+            (count_rows(&server.participant.intents, request), std::mem::take(&mut self.stored_to));
+        if takes_several_turns(io, request, rows)
+            && let Some(next) = server.store_ahead(io, segment, request, from)
+        {
+            (self.stored_to, self.rows_this_turn) = (next, ROWS_PER_TURN);
+            self.rows_since_sync += io.tuning.page_rows;
+            return None;
+        }
+        let next = self.waiting.pop_front()?;
         self.bytes -= next.request.weight();
-        self.count(&next.request, count_rows(intents, &next.request));
+        self.count(&next.request, rows);
         Some(next)
     }
 
@@ -115,6 +134,11 @@ fn lacks_memory_for(io: &Io, intents: &Intents, request: &Request) -> bool {
 
 fn count_locked(part: &TxnPart) -> usize {
     part.writes.len() + part.reads.iter().map(|read| read.rows.len().max(1)).sum::<usize>()
+}
+
+fn takes_several_turns(io: &Io, request: &Request, rows: usize) -> bool {
+    rows > io.tuning.page_rows
+        && matches!(request, Request::Decide { decision, .. } if **decision != Decision::Abort)
 }
 
 fn stores_rows(request: &Request) -> bool {

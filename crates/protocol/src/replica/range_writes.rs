@@ -92,10 +92,11 @@ impl Participant {
         tombstone: &RangeTombstone,
     ) -> bool {
         let (range, at) = (tombstone.range.intersect(&replica.range), tombstone.at);
-        let batch = self.range_tombstones.insert(&RangeTombstone { range, at });
+        let batch = self.range_tombstones.insert(&RangeTombstone { range: range.clone(), at });
         if batch.is_empty() {
             return false;
         }
+        self.validations.set_back_for(std::iter::once(range));
         self.mark(io, at);
         io.disk.write(batch);
         replica.last_activity_ts = replica.last_activity_ts.max(at);
@@ -112,7 +113,8 @@ pub(super) fn may_have_changed(store: &dyn Store, write: &RangeWrite) -> bool {
         after: write.since,
         until: Timestamp::MAX,
     };
-    index.scan(store, &[], |_| ControlFlow::Break(())).is_some()
+    // To give up among the earlier rows of that second would refuse a valid drop.
+    index.scan_passing(usize::MAX, store, &[], |_| ControlFlow::Break(())).is_some()
 }
 
 /// The parts of `range` in which every stored version is below `at`, or none if that takes long to find out. The change
@@ -122,7 +124,7 @@ fn unwritten_since(io: &Io, mut range: KeyRange, at: Timestamp) -> Vec<KeyRange>
     let mut allowance = 0..io.tuning.page_rows;
     let index =
         Timeline { table: Table::ChangeIndex, range: &range, after: at.previous(), until: Timestamp::MAX };
-    let stopped_at = index.scan(io.disk.store(), &[], |entry| {
+    let stopped_at = index.scan_passing(usize::MAX, io.disk.store(), &[], |entry| {
         written.insert(entry.key());
         if allowance.next().is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });

@@ -1,9 +1,9 @@
 //! Validates a transaction's reads: whether this replica knows of no write that would have changed them. It may well have
 //! missed some.
 //!
-//! A range may hold millions of deleted rows that no known run covers, so the walk stops after some and goes on in a later
+//! A range may hold very many rows, or deleted ones that no known run covers, so the walk stops after some and goes on in a later
 //! turn. To the rest of the protocol, the prepare is meanwhile one that the network has yet to deliver. What has been walked stays
-//! valid, since the walk is set back for any key that is stored behind it.
+//! valid, since the walk is set back for whatever is stored behind it.
 
 use std::ops::ControlFlow;
 use std::task::Poll;
@@ -17,10 +17,10 @@ use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::keys::successor;
-use crate::types::{Bug, Direction, Heads, Key, KeyRange, Store, Timestamp, Tuning};
+use crate::types::{Bug, Direction, End, Heads, Key, KeyRange, Store, Timestamp, Tuning};
 use crate::wire::{Observation, Row, Version};
 
-/// One step passes the deleted rows of this many pages.
+/// One step passes the deleted rows of this many pages, and as many that were read.
 const PAGES_PER_STEP: usize = 2;
 
 impl Participant {
@@ -33,15 +33,10 @@ impl Participant {
         validated: &mut Validated,
     ) -> Poll<Option<&'a Observation>> {
         let present = self.range_tombstones.mask(io.disk.store(), Timestamp::MAX);
-        let seen_alive = |read: &'a Observation| read.rows.iter().filter(|row| row.version.is_live());
-        // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
-        let may_be_deleted = |row: &Row| match newest_in(&present, &row.key) {
-            Some(here) => here.at > row.version.at,
-            None => row.version.at <= replica.watermarks.tombstone_gc_ts,
-        };
         let mut step = Step::new(&io.tuning);
         for (index, range) in validated.clone().rest(reads) {
             let (read, mut is_all_seen, mut still_alive) = (&reads[index], true, 0);
+            let range = step.shorten(range, read);
             self.tombstone_runs.scan(
                 &Heads(&present),
                 &range,
@@ -59,17 +54,30 @@ impl Participant {
                     if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
                 },
             );
-            if let Some(from) = step.ended_before {
-                *validated = Validated { read: index, from };
-                return Poll::Pending;
-            }
-            if !is_all_seen || still_alive < seen_alive(read).count() && seen_alive(read).any(may_be_deleted)
+            let walked = KeyRange { end: step.ended_before.clone().map_or(range.end, End::Before), ..range };
+            let mut seen_alive =
+                walked.slice_of(&read.rows, |row| &row.key).iter().filter(|row| row.version.is_live());
+            let is_superseded = |Row { key, version, .. }: &Row| {
+                let here = newest_in(&present, key);
+                if here.is_none() {
+                    validated.oldest_missing = validated.oldest_missing.into_iter().chain([version.at]).min();
+                }
+                here.is_some_and(|here| here.at > version.at)
+            };
+            let has_changed =
+                !is_all_seen || still_alive < seen_alive.clone().count() && seen_alive.any(is_superseded);
+            // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
+            if has_changed
+                || validated.oldest_missing.is_some_and(|at| at <= replica.watermarks.tombstone_gc_ts)
             {
                 return Poll::Ready(Some(read));
             }
+            if let Some(from) = step.ended_before {
+                (validated.read, validated.from) = (index, from);
+                return Poll::Pending;
+            }
         }
-        // Deletions set no walk back.
-        Poll::Ready(reads[..validated.read].iter().find(|read| seen_alive(read).any(may_be_deleted)))
+        Poll::Ready(None)
     }
 
     /// For a dry run: reads what the next step will.
@@ -84,7 +92,8 @@ impl Participant {
         let mut step = Step::new(tuning);
         for (index, range) in validated.rest(reads) {
             // One live row more than was read ends the real walk.
-            let mut live = 0..reads[index].rows.len();
+            let range = step.shorten(range, &reads[index]);
+            let mut live = 0..range.slice_of(&reads[index].rows, |row| &row.key).len();
             self.tombstone_runs.preview(
                 &Heads(&present),
                 &range,
@@ -120,15 +129,31 @@ impl Participant {
     }
 }
 
-/// Counts the deleted rows that one turn passes.
+/// Counts the rows that one turn passes.
 struct Step {
     rows_left: usize,
+    seen_left: usize,
     ended_before: Option<Key>,
 }
 
 impl Step {
     fn new(tuning: &Tuning) -> Self {
-        Self { rows_left: PAGES_PER_STEP * tuning.page_rows, ended_before: None }
+        let rows = PAGES_PER_STEP * tuning.page_rows;
+        Self { rows_left: rows, seen_left: rows, ended_before: None }
+    }
+
+    /// Ends `range` before the first row of `read` for which the step has no room.
+    fn shorten(&mut self, range: KeyRange, read: &Observation) -> KeyRange {
+        if range.only_key().is_some() {
+            return range;
+        }
+        let seen = range.slice_of(&read.rows, |row| &row.key);
+        let Some(Row { key, .. }) = seen.get(self.seen_left) else {
+            self.seen_left -= seen.len();
+            return range;
+        };
+        self.ended_before = Some(key.clone());
+        KeyRange::new(range.start, key.clone())
     }
 
     fn pass(&mut self, range: &KeyRange, key: &[u8]) -> ControlFlow<()> {

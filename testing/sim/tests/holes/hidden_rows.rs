@@ -49,10 +49,8 @@ fn they_are_passed_in_short_turns_although_the_lock_is_needed() {
     ring.judge().unwrap();
 }
 
-/// Only the late replica has both the new key and the reader's prepare, so nobody else can object.
-#[test]
-fn a_key_that_is_written_behind_the_walk_is_noticed() {
-    let mut ring = ring_with_a_late_drop();
+/// Only the late replica has both the rival's write and the reader's prepare, so nobody else can object.
+fn keys_read_beside(mut ring: Scenario, rival: Request) -> usize {
     ring.intercept(|it| match (it.from, it.to) {
         (VIA, OTHER) if it.carries(RequestKind::Prepare) => Fate::Drop,
         (VIA, _) if it.carries(RequestKind::Pull) => Fate::Drop,
@@ -62,11 +60,28 @@ fn a_key_that_is_written_behind_the_walk_is_noticed() {
     ring.overload(LATE, SECOND / 200, PROMISE);
     let reader = ring.submit(VIA, 1, read_and_write(), PROMISE);
     ring.run_for(SECOND / 20);
-    ring.submit(OTHER, 2, Request::of([put("k", "new"), Step::Delete(Span::key("z"))]), PROMISE);
+    ring.submit(OTHER, 2, rival, PROMISE);
     ring.run_for(SECOND);
     heal(&mut ring);
     ring.run_for(PROMISE);
     let Some(Outcome::Answered(response)) = ring.outcome(reader) else { panic!("it has no answer") };
-    assert_eq!(response.answers[0].entries().len(), 1, "the new key was overlooked");
+    let keys = response.answers[0].entries().len();
     ring.judge().unwrap();
+    keys
+}
+
+#[test]
+fn a_key_that_is_written_behind_the_walk_is_noticed() {
+    let rival = Request::of([put("k", "new"), Step::Delete(Span::key("z"))]);
+    assert_eq!(keys_read_beside(ring_with_a_late_drop(), rival), 1, "the new key was overlooked");
+}
+
+/// The same for a key that was read alive.
+#[test]
+fn so_is_one_that_is_deleted_there() {
+    let mut ring = ring_with_a_late_drop();
+    write(&mut ring, VIA, |attempt| Request::of([put("k", format!("old {attempt}"))]));
+    ring.run_for(PROMISE);
+    let rival = Request::of([Step::Delete(Span::key("k")), put("z", "first")]);
+    assert_eq!(keys_read_beside(ring, rival), 0, "the deletion was overlooked");
 }

@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 
 use super::waiters::WaitingPrepare;
 use crate::io::{Io, Prefetch};
-use crate::types::{Key, KeyRange};
+use crate::types::{Key, KeyRange, Timestamp};
 use crate::wire::{Caller, Observation, Reply, TxnId};
 
 const MAX_UNFINISHED: usize = 64;
 
-/// No unseen key is alive in the reads before this one, nor in this one below `from`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Nothing here contradicts the reads before this one, nor this one below `from`.
+#[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Validated {
     pub read: usize,
     pub from: Key,
+    /// Of the versions that were read there, and whose keys this replica lacks.
+    pub oldest_missing: Option<Timestamp>,
 }
 
 impl Validated {
@@ -64,13 +66,14 @@ impl Validations {
         self.0.retain(|unfinished| !unfinished.request.is_of(id, scope));
     }
 
-    /// Must be told of every range in which a live version is about to be stored.
+    /// Must be told of every range in which anything is about to be stored.
     pub(in crate::replica) fn set_back_for(&mut self, written: impl Iterator<Item = KeyRange> + Clone) {
         for Unfinished { request, validated, .. } in &mut self.0 {
             for range in written.clone() {
                 let walked = &request.prepare.part.reads[..=validated.read];
                 if let Some(read) = walked.iter().position(|read| read.range.overlaps(&range)) {
-                    *validated = Validated { read, from: range.start }.min(validated.clone());
+                    (validated.read, validated.from) =
+                        (read, range.start).min((validated.read, validated.from.clone()));
                 }
             }
         }

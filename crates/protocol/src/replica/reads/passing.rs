@@ -127,7 +127,9 @@ impl Participant {
 
     fn apply_early(&mut self, io: &mut Io, replicas: &mut Replicas, id: TxnId, decision: &Decision) {
         let scopes: Vec<_> = self.intents.of(id).map(|intent| intent.part.scope.clone()).collect();
-        if !scopes.is_empty() {
+        // A large commit has to come through the commit queue.
+        let rows: usize = self.intents.of(id).map(|intent| intent.part.writes.len()).sum();
+        if !scopes.is_empty() && rows <= io.tuning.page_rows {
             self.apply_and_note(io, replicas, id, decision);
             self.stamp_queries.note_applied(id, scopes);
         }

@@ -46,13 +46,16 @@ pub fn remove_for(file: &Path) {
 }
 
 /// It is synced before it gets its name, which counts as protection. Only one thread may do this in a folder at a time.
-pub fn write_for(path: &Path) -> io::Result<()> {
+pub fn write_for(path: &Path, is_late: impl Fn() -> bool) -> io::Result<()> {
     let file = File::open(path)?;
     let length = file.metadata()?.len();
     let draft = path.with_file_name(DRAFT);
     let mut out = BufWriter::new(File::create(&draft)?);
     let mut stripe = Vec::new();
     for number in 0..length.div_ceil(STRIPE_BYTES) {
+        if is_late() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         stripe.resize((length - number * STRIPE_BYTES).min(STRIPE_BYTES) as usize, 0);
         file.read_exact_at(&mut stripe, number * STRIPE_BYTES)?;
         out.write_all(&record_of(&stripe, length, number))?;
@@ -218,7 +221,7 @@ mod tests {
         for length in [1, 100, PAGE_BYTES, STRIPE_BYTES as usize, 2 * STRIPE_BYTES as usize + 5000] {
             let original = Vec::from_iter((0..length).map(|_| fastrand::u8(..)));
             fs::write(&path, &original).unwrap();
-            write_for(&path).unwrap();
+            write_for(&path, || false).unwrap();
             assert_eq!(Check::whole(&path), Finding::Sound);
             let after = |edit: &dyn Fn(&mut Vec<u8>)| {
                 let mut bytes = original.clone();

@@ -5,10 +5,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use torc_protocol::store::Table;
 use torc_wal::{Action, GROWTH_BYTES, Lsn, files};
 
@@ -26,6 +26,7 @@ use crate::values::Emptying;
 /// Of two threads that fail together only one may be told the cause, so each gives the other time to log it.
 const EXIT_DELAY: Duration = Duration::from_millis(250);
 const PROTECTED_AT_ONCE: u64 = 64 << 20;
+const PARITY_TIME_OF_CHECKPOINT: Duration = Duration::from_secs(1);
 const AWAIT_READERS: Duration = Duration::from_millis(1);
 const AWAIT_ROOM: Duration = Duration::from_secs(2);
 /// Deleted ranges are worth a compaction of all the tables if they take so many bytes, and this share of those.
@@ -157,7 +158,18 @@ impl Tables {
     /// Gives settled files their parity, and deletes that of the others. What fails is tried again the next time, as is
     /// what would take too long in a large store that has had none.
     pub fn protect_files(&self) {
-        let _alone = self.protecting.lock();
+        self.protect_files_until(self.protecting.lock(), || false);
+    }
+
+    /// A compaction's files may take many seconds to read, and syncs soon wait for a checkpoint. The scrubber does the rest.
+    fn protect_files_briefly(&self) {
+        let deadline = Instant::now() + PARITY_TIME_OF_CHECKPOINT;
+        if let Some(alone) = self.protecting.try_lock_until(deadline) {
+            self.protect_files_until(alone, || Instant::now() >= deadline);
+        }
+    }
+
+    fn protect_files_until(&self, _alone: MutexGuard<()>, is_late: impl Fn() -> bool) {
         let (Ok(mut files), Ok(protected)) =
             (self.engine().settled_files(), parity::protected_files(&self.folder.store()))
         else {
@@ -167,7 +179,7 @@ impl Tables {
         let sized = files.into_iter().filter_map(|file| Some((fs::metadata(&file).ok()?.len(), file)));
         let mut budget = PROTECTED_AT_ONCE;
         for (size, file) in BTreeSet::from_iter(sized) {
-            if budget > 0 && parity::write_for(&file).is_err() {
+            if budget > 0 && !is_late() && parity::write_for(&file, &is_late).is_err() {
                 let _ = fs::remove_file(self.folder.store().join(parity::DRAFT));
             }
             // Each file costs a sync, however small it is.
@@ -240,7 +252,7 @@ impl Tables {
                     Err(error) if error.is_lack_of_room() => {
                         least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)
                     }
-                    done => break done.map(|()| self.protect_files())?,
+                    done => break done.map(|()| self.protect_files_briefly())?,
                 }
             }
             if !self.backlog.stall(AWAIT_ROOM) {
@@ -325,5 +337,36 @@ impl Tables {
         }
         // An ordinary exit would wait for the engine's threads, which may be stuck on the same disk.
         signal_hook::low_level::exit(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use torc_protocol::store::{Change, Store};
+
+    use super::*;
+    use crate::recovery::{self, Recovered};
+    use crate::rest::Rests;
+
+    #[test]
+    fn a_checkpoint_does_not_wait_for_the_parity_of_other_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = crate::DiskStore::open(Folder::claim(dir.path()).unwrap()).unwrap();
+        store.write(vec![Change::Put { table: Table::Meta, key: vec![1], value: "row".into() }]);
+        drop(store);
+        let (folder, sizes) = (Folder::claim(dir.path()).unwrap(), Sizes::default());
+        let Recovered { engine, is_opening, lock, reserve, mut replayed, empty_ends, .. } =
+            recovery::open(&folder, sizes).unwrap();
+        let tables = Tables::new((engine, lock), is_opening, reserve, empty_ends, sizes, folder).unwrap();
+        tables.finish_opening().unwrap();
+        let file = FullFile { logged: replayed.remove(0), is_busy: false, rests: Rests::default() };
+        let (sender, ended) = mpsc::channel();
+        thread::scope(|scope| {
+            let _scrubber = tables.protecting.lock();
+            scope.spawn(|| sender.send(tables.checkpoint_when_there_is_room(&file).unwrap()));
+            assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(true));
+        });
     }
 }

@@ -1,9 +1,9 @@
 //! A node's life, from its settings to its exit.
 
-use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
+use std::{io, thread};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::Signal;
@@ -27,6 +27,8 @@ const PARTING_TIME: Duration = Duration::from_millis(100);
 const WINDING_DOWN_TIME: Duration = Duration::from_millis(500);
 /// A node has to stop within a second, so this is all that it gives the withdrawals of cancelled locks.
 const ERRANDS_TIME: Duration = Duration::from_millis(200);
+/// After SIGINT, for the checkpoint in hand. The next start repeats one that is cut short.
+const CLOSING_TIME: Duration = Duration::from_millis(250);
 /// A gateway has nothing to hand over, but the requests in hand.
 const DRAINING_TIME: Duration = Duration::from_secs(5);
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -56,7 +58,8 @@ enum Outcome {
     Restarted,
 }
 
-/// Runs a node on the calling thread until a signal ends it.
+/// Runs a node on the calling thread until a signal ends it. The store may then still be closing, so the process must end without
+/// running its exit handlers, which would make RocksDB abort.
 pub fn run(settings: Settings) -> Result<Ending, Error> {
     settings.check()?;
     allow_many_sockets()?;
@@ -80,10 +83,22 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
             &mut is_leaving,
         ))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
-        drop((runtime, threads));
+        if matches!(outcome, Outcome::Ended(Ending::Interrupted)) {
+            // The scrubber's step may take seconds.
+            runtime.shutdown_background();
+        } else {
+            drop(runtime);
+        }
+        drop(threads);
         syncer.iter().for_each(Syncer::sync);
         gateway.sync();
         match outcome {
+            Outcome::Ended(Ending::Interrupted) => {
+                let (sender, closed) = mpsc::channel::<()>();
+                thread::Builder::new().name("close".into()).spawn(move || drop((syncer, sender)))?;
+                _ = closed.recv_timeout(CLOSING_TIME);
+                return Ok(Ending::Interrupted);
+            }
             Outcome::Ended(ending) => return Ok(ending),
             Outcome::Left { peers } => {
                 let (syncer, data) = syncer.zip(settings.data()).expect("only a member leaves");

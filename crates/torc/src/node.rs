@@ -203,7 +203,8 @@ fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<()>) -> Result<(
     let log = args.logging.start()?;
     let outcome = run();
     log.flush();
-    outcome
+    // The store may still be closing.
+    outcome.map(|()| signal_hook::low_level::exit(0))
 }
 
 fn run_until_it_ends(args: &Args) -> Result<()> {

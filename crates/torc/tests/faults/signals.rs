@@ -1,13 +1,13 @@
 //! SIGTERM hands a node's ranges over if it can. SIGINT stops it at once. Either way it exits with success.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::faults::receipts::Receipts;
-use crate::support::fleet::Fleet;
+use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
 /// Many times over, since closing the store races with the end of the process if it is done wrong.
@@ -27,6 +27,33 @@ fn an_interrupted_node_exits_with_success() {
         let last_words: Vec<_> = log.collect();
         assert!(node.wait().unwrap().success(), "{last_words:?}");
     }
+}
+
+#[tokio::test]
+async fn an_interrupted_node_does_not_wait_for_a_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, trigger) = (folder.path().join("stuck.so"), folder.path().join("trigger"));
+    let mut compiler = Command::new("cc");
+    compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/stuck_checkpoint.c"));
+    compiler.args(["-shared", "-fPIC", &format!("-DTRIGGER={trigger:?}"), "-o"]).arg(&library);
+    assert!(compiler.status().unwrap().success());
+    let mut fleet = Fleet::found(5).await;
+    let receipts = Receipts::collect(&fleet).await;
+
+    // A start checkpoints what the last run has logged.
+    fleet.kill([0]).await;
+    std::fs::write(&trigger, "").unwrap();
+    fleet[0].preload = Some(library);
+    fleet.start(0);
+    eventually(async || if trigger.exists() { Err("no checkpoint has begun".to_owned()) } else { Ok(()) })
+        .await;
+    fleet.await_whole().await;
+    assert!(fleet[0].stop(Signal::SIGINT).await.success());
+
+    fleet.start(0);
+    fleet.await_whole().await;
+    assert!(!fleet[0].data.join("damaged-1").exists());
+    receipts.assert_honoured(&fleet).await;
 }
 
 #[tokio::test]

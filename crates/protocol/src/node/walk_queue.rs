@@ -139,8 +139,16 @@ fn weigh(incoming: &Incoming) -> usize {
 }
 
 pub(super) fn may_visit_many_rows(request: &Request) -> bool {
-    matches!(request, Request::Read { .. } | Request::Changes(_) | Request::Pull(_) | Request::Digest { .. })
-        || walks_far(request)
+    matches!(
+        request,
+        Request::Read { .. }
+            | Request::Changes(_)
+            | Request::Pull(_)
+            | Request::Digest { .. }
+            | Request::DigestedRows { .. }
+            | Request::Repair { .. }
+            | Request::AwaitWrite { .. }
+    ) || walks_far(request)
 }
 
 /// Zero for a request that takes no short walk.
@@ -162,5 +170,35 @@ fn walks_far(request: &Request) -> bool {
         Request::RecentKeys { .. } | Request::Count(_) => true,
         Request::TxnState(cursor) => !matches!(cursor, TxnStateCursor::Intents(_)),
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::types::{KeyRange, NodeId, Peer, Timestamp};
+    use crate::wire::{CallId, Caller, TaskId, View};
+
+    #[test]
+    fn requests_that_visit_many_rows_wait_for_a_turn_with_room() {
+        let (range, at) = (KeyRange::ALL, Timestamp::ZERO);
+        let peer = Peer { id: NodeId(0), address: (Ipv4Addr::LOCALHOST, 0).into() };
+        for request in [Request::DigestedRows { range, at }, Request::Repair { rows: [].into(), at }] {
+            let (mut queue, segment) = (WalkQueue::default(), View::placeholder(KeyRange::ALL).name());
+            queue.note_visits(VISITS_PER_TURN);
+            assert!(
+                queue
+                    .hold(Incoming {
+                        caller: Caller { peer, call: CallId { task: TaskId(0), serial: 0, epochs_later: 0 } },
+                        segment,
+                        request
+                    })
+                    .is_none()
+            );
+            queue.end_turn();
+            assert!(queue.next().is_some());
+        }
     }
 }

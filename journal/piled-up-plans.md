@@ -9,6 +9,8 @@
 **The fix.** A node keeps about two of the largest plans. It drops lapsed ranges first, and then those with the longest borders. An invitation has about 32 KiB of them. If there are more, neighbours are joined,
 so the candidate still knows how many bytes are to come. It learns the borders when the tool repeats its plan.
 
-**The tests** are `plans_with_long_borders_neither_pile_up_nor_crowd_out_an_ordinary_one` and `an_invitation_is_short_and_tells_of_all_the_bytes_to_come`.
+One plan could also give every node 1,024 seats whose heartbeats each name a border of 4 KiB. Such a seat now counts as sixteen.
+
+**The tests** are `a_plan_with_long_borders_gives_a_node_only_a_few_seats`, `plans_with_long_borders_neither_pile_up_nor_crowd_out_an_ordinary_one` and `an_invitation_is_short_and_tells_of_all_the_bytes_to_come`.
 
 **The cost.** A flood of plans with short borders can push out an honest one, whose load is then split as it arrives.

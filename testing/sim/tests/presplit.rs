@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use torc_checker::{Outcome, Request};
+use torc_checker::{Outcome, Request, Span};
 use torc_protocol::RequestId;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -11,6 +11,7 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::presplit::{PLAN_LASTS, Phase, PlannedSegment, Presplit, REPEAT_EVERY};
 use torc_protocol::room::Room;
 use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::script::{put, read, write};
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -230,4 +231,45 @@ fn a_file_whose_copies_would_swamp_a_member_is_refused_at_once() {
         job.ring.submit(MachineId(0), 1, Request::load((0..60).map(entry).collect()).unwrap(), 2 * MINUTE);
     job.ring.run_for(SECOND / 2);
     assert!(matches!(job.ring.outcome(call), Some(Outcome::Refused)));
+}
+
+/// No plan with such a border passes the check any longer, but an earlier release has left them in some rings.
+#[test]
+fn an_overlong_border_is_merged_away() {
+    assert_seldom_fails(0, 12, |seed| {
+        let tuning = Tuning { min_segment_bytes: 16 << 10, sample_bytes: 256, ..Tuning::default() };
+        let mut ring = Scenario::calm(seed, Layout::even(12, 5), tuning);
+        ring.settle();
+        let long = format!("k40{}", "x".repeat(5000));
+        let ranges = [KeyRange::new("k".to_owned(), long.clone()), KeyRange::new(long, "l".to_owned())];
+        let segments = Vec::from(ranges.map(|range| PlannedSegment { range, bytes: LARGEST }));
+        let has_it = |topology: Topology| topology.groups.iter().any(|group| group.range.start.len() > 5000);
+        ring.presplit(MachineId(0), Presplit { segments: segments.clone(), phase: Phase::Spread });
+        ring.run_for(20 * SECOND);
+        assert!(has_it(Topology::of(&ring)));
+        let value = |number, attempt| format!("{number} {attempt} {}", "v".repeat(300));
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of((0..80).map(|number| put(&format!("k{number:02}"), value(number, attempt))))
+        });
+        ring.presplit(MachineId(0), Presplit { segments, phase: Phase::Done });
+        ring.await_that(5 * MINUTE, |world| match has_it(Topology::of(world)) {
+            true => Err("the border is still there".into()),
+            false => Ok(()),
+        })?;
+        assert_eq!(read(&mut ring, MachineId(0), Span::new("k", "l")).len(), 80);
+        ring.judge()
+    });
+}
+
+#[test]
+fn a_plan_with_long_borders_gives_a_node_only_a_few_seats() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    let border = |index| format!("{index:03}{}", "x".repeat(4000));
+    let planned =
+        |index| PlannedSegment { range: KeyRange::new(border(index), border(index + 1)), bytes: 2 << 20 };
+    ring.presplit(MachineId(0), Presplit { segments: (0..300).map(planned).collect(), phase: Phase::Spread });
+    ring.run_for(40 * SECOND);
+    let segments = Topology::of(&ring).groups.len();
+    assert!((30..200).contains(&segments), "{segments} segments");
 }

@@ -22,7 +22,8 @@ pub(crate) fn alignment<'a>(
     ring: &mut Ring,
 ) -> Option<SeatOffer<'a>> {
     let scale = &candidates.scale;
-    if !scale.is_below(replica.load(), TINY) || !is_settled(&cx.io, reconciler) {
+    if !(scale.is_below(replica.load(), TINY) || scale.is_sliver(replica)) || !is_settled(&cx.io, reconciler)
+    {
         return None;
     }
     let seat_offer = |arc, to| SeatOffer {

@@ -12,6 +12,8 @@ use crate::wire::Expected;
 const GATHERED_FOR: u32 = 30;
 /// A node with so many seats splits no more for a plan, however many borders that has.
 const MAX_SEATS: usize = 1024;
+/// Every heartbeat names its segment's border, so a seat counts once more for each so many bytes of that.
+const BORDER_BYTES_PER_SEAT: usize = 256;
 /// What a range takes in memory besides its borders.
 const RANGE_BYTES: usize = 256;
 /// A node keeps this much, which is two of the largest plans.
@@ -76,7 +78,8 @@ impl Expectations {
         }
         let now = io.timestamp();
         self.now = now;
-        self.has_too_many_seats = replicas.seats(io).count() >= MAX_SEATS;
+        let seats = replicas.seats(io).map(|(seat, _)| 1 + seat.range.start.len() / BORDER_BYTES_PER_SEAT);
+        self.has_too_many_seats = seats.sum::<usize>() >= MAX_SEATS;
         let is_here = |it: &Replica| {
             it.contents != Contents::Nothing || it.view.mentions(io.me.peer.id) || is_awaited(&it.range.start)
         };

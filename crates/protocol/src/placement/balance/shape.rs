@@ -10,6 +10,7 @@ use crate::membership::{MAX_LISTED, ViewProposal};
 use crate::quorum::Context;
 use crate::reconciler::Reconciler;
 use crate::replica::{Replica, Replicas, Server};
+use crate::types::keys::{MAX_KEY_BYTES, prefix_range};
 use crate::types::{Key, Timestamp};
 use crate::wire::{Covers, Heartbeat, Load, Merging, View};
 
@@ -23,6 +24,15 @@ const MERGEABLE: f64 = 0.6;
 pub(super) const TINY: f64 = 0.125;
 /// A segment counts as quickly copied if the bandwidth suffices for this many of it in a second.
 const QUICK_COPIES_PER_SECOND: u64 = 8;
+/// No key gives a border that long, but an earlier release could take one from the bounds of a read. Every heartbeat names it.
+const OVERLONG_BORDER_BYTES: usize = MAX_KEY_BYTES + 256;
+
+impl Replica {
+    /// If so, it joins its left neighbour, whatever either of them holds.
+    pub(crate) fn has_overlong_border(&self) -> bool {
+        self.range.start.len() > OVERLONG_BORDER_BYTES
+    }
+}
 
 impl Scale {
     /// Whether a copy that begins now is unlikely to be undone by a split. What has not been split in
@@ -95,10 +105,24 @@ impl Scale {
         Profile::of_bytes(io, replica).border_beside(tail, quickly_copied as f64 / 2.0)
     }
 
+    /// Where to split a segment with an overlong border, so that only a sliver has to join the neighbour.
+    fn end_of_sliver(&self, replica: &Replica) -> Option<Key> {
+        if !replica.has_overlong_border() || self.is_below(replica.load(), TINY) {
+            return None;
+        }
+        let ends = [64, MAX_KEY_BYTES].map(|bytes| prefix_range(&replica.range.start[..bytes]).end);
+        ends.iter().filter_map(|end| end.key()).find(|end| replica.range.is_divided_by(end)).cloned()
+    }
+
+    pub(super) fn is_sliver(&self, replica: &Replica) -> bool {
+        replica.has_overlong_border() && self.end_of_sliver(replica).is_none()
+    }
+
     /// A merge takes three changes of view, which busy keys are better off without.
     fn are_worth_merging(&self, left: &Replica, right: &Replica) -> bool {
         let most = if self.is_below(right.load(), TINY) { 1.0 } else { MERGEABLE };
-        self.is_below(left.load() + right.load(), most)
+        self.is_sliver(right)
+            || !left.has_overlong_border() && self.is_below(left.load() + right.load(), most)
     }
 
     /// The split, or the step of a merge, that the segment's steward should propose now.
@@ -129,7 +153,10 @@ impl Scale {
             Merging::No if expectations.governs(&cx.io, replica) => None,
             // A split would make another member's copy start again, so it waits unless it is long overdue.
             Merging::No if reconciler.hears_of_an_offer(cx) && self.is_below(replica.load(), 2.0) => None,
-            Merging::No if let Some(border) = self.border(&cx.io, replica) => {
+            Merging::No
+                if let Some(border) =
+                    self.end_of_sliver(replica).or_else(|| self.border(&cx.io, replica)) =>
+            {
                 Some(ViewProposal::Split(border))
             }
             Merging::No if let Some(left) = left.filter(|left| left.view.merging == Merging::Absorbing) => {

@@ -19,5 +19,12 @@
 A second recovery could bring a lease back in the same way, if the first had lost writes in the leases' range. The search now notes for which recovery it was last finished, and takes a lease that is missing since then to have ended.
 That is one more field at the end of the row `reattached`, which older releases pass over.
 
-The refusal of named requests stays, and `a_dropped_put_leaves_a_lease_its_named_requests` is expected to fail. To drop the doubt would let a torn transaction run twice. To keep it for the right leases alone, a view would have to
-say whose receipts were dropped, for instance as a mask over their ids. That changes every stored view, and was not built.
+**A gap now puts only its own leases in doubt.** All older leases had refused named requests, and had ended only after the search. To drop that doubt would let a torn transaction run twice. So the signers say to which lists of keys and receipts
+their intents add, and the plan names those of its orphans. Every node of the era keeps that, beside the losses. A node that lacks it doubts all leases, and so does a later recovery for the gaps of an earlier one.
+
+| option, none of them built | why not |
+|---|---|
+| A mask over the leases' ids in each view | It changes every stored view. |
+| Have the members store a mark in place of a dropped receipt. | Versions that no transaction has committed could make replicas differ. |
+
+The tests are `a_dropped_put_leaves_a_lease_its_named_requests` and the two after it. The cost is one more field in a node's record of its era, in disk format 13.

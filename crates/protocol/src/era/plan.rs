@@ -11,7 +11,7 @@ use super::seating::Seating;
 use super::signer::Signers;
 use crate::replica::whole_buckets;
 use crate::types::{Era, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
-use crate::wire::{Assignment, GivenUp, Merging, PlanSummary, Share, Signature, View};
+use crate::wire::{Assignment, GivenUp, Merging, PlanSummary, Share, ShortLists, Signature, View};
 
 #[derive(Debug)]
 pub(super) struct EraPlan {
@@ -25,6 +25,7 @@ pub(super) struct EraPlan {
     pub put_out: BTreeSet<NodeId>,
     /// Those that have put its signers out, now or before an earlier plan.
     discarded_eras: BTreeSet<Era>,
+    short_lists: ShortLists,
     /// The signers' time, before any leap.
     pub clock: Timestamp,
     /// The plan holds only if the inventories have the details of these ranges.
@@ -107,13 +108,25 @@ impl EraPlan {
         let inventories = signers.values().map(|it| it.inventory);
         let discarded = inventories.flat_map(|it| it.put_out_by.iter().chain(&it.given_up.eras)).copied();
         let discarded_eras = discarded.filter(|it| *it != era && !summary.former.contains(it)).collect();
-        Ok(Self { summary, assignments, losses, discarded_eras, silent, put_out, clock, needs_details })
+        let short_lists = short_lists(last, signers, &assignments);
+        Ok(Self {
+            short_lists,
+            summary,
+            assignments,
+            losses,
+            discarded_eras,
+            silent,
+            put_out,
+            clock,
+            needs_details,
+        })
     }
 
     /// `losses` are this plan's, and those of the unfinished ones that it builds on.
     pub fn shares(&self, losses: &[Loss], arbiter: NodeId) -> BTreeMap<NodeId, Share> {
         let eras = self.discarded_eras.iter().copied().collect();
-        let given_up = Arc::new(GivenUp { losses: losses.to_vec(), eras });
+        let given_up =
+            Arc::new(GivenUp { losses: losses.to_vec(), eras, short_lists: self.short_lists.clone() });
         let empty = || Share::without_assignments(self.summary.clone(), given_up.clone());
         let mut shares = BTreeMap::from_iter(self.summary.signatures.iter().map(|it| (it.node, empty())));
         for assignment in &self.assignments {
@@ -123,6 +136,14 @@ impl EraPlan {
         }
         shares
     }
+}
+
+fn short_lists(last: &PlanSummary, signers: &Signers, assignments: &[Assignment]) -> ShortLists {
+    let orphans = BTreeSet::from_iter(assignments.iter().flat_map(|it| &it.unconfirmed).map(|it| it.id));
+    let lists = signers.values().flat_map(|it| &it.inventory.lists_in_intents);
+    let starts = lists.filter(|(id, _)| orphans.contains(id)).map(|(_, start)| start.clone()).collect();
+    let any_up_to = signers.values().map(|it| it.inventory.summary.began_at).fold(last.began_at, Ord::max);
+    ShortLists { any_up_to, starts }
 }
 
 /// A time beyond those of the nodes that are given up. Theirs may have run on while that of the signers stood still, and may

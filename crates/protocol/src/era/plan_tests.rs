@@ -88,6 +88,7 @@ impl Disks {
             holdings,
             records,
             intents,
+            lists_in_intents: Vec::new(),
             outcomes: Default::default(),
             hearings: Default::default(),
             cached_views,

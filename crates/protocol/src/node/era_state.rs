@@ -11,7 +11,9 @@ use crate::types::{Change, Era, Incarnation, Instant, Key, NodeId, Peer, Sender,
 use crate::wire::{Assignment, GivenUp, Message, PlanSummary};
 
 const KEY: &[u8] = b"era";
-pub(super) const GIVEN_UP_KEY: &[u8] = b"era given up";
+pub(super) const GIVEN_UP_KEY: &[u8] = b"era losses";
+/// Disk format 12 has it here, without the short lists.
+const OLD_GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
 /// This node's share of the plan, for the signers that have missed theirs.
 pub(super) const ASSIGNMENTS_KEY: &[u8] = b"era share";
@@ -24,6 +26,13 @@ pub(super) fn load_assignments(disk: &Disk) -> Vec<Assignment> {
         old.into_iter()
             .map(|(view, unconfirmed)| Assignment { view, unconfirmed, commits: Vec::new() })
             .collect()
+    })
+}
+
+fn load_given_up(disk: &Disk) -> GivenUp {
+    disk.load(Table::Meta, GIVEN_UP_KEY).unwrap_or_else(|| {
+        let (losses, eras) = disk.load(Table::Meta, OLD_GIVEN_UP_KEY).unwrap_or_default();
+        GivenUp { losses, eras, ..GivenUp::default() }
     })
 }
 
@@ -94,7 +103,7 @@ impl Eras {
     pub fn load(disk: &Disk) -> Self {
         Self {
             row: disk.load(Table::Meta, KEY).unwrap_or_default(),
-            given_up: disk.load(Table::Meta, GIVEN_UP_KEY).unwrap_or_default(),
+            given_up: load_given_up(disk).into(),
             released: disk.load(Table::Meta, RELEASED_KEY).unwrap_or_default(),
             ..Self::default()
         }
@@ -108,9 +117,19 @@ impl Eras {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::KeyRange;
     use crate::types::memory_store::Memory;
+    use crate::types::{KeyRange, LeaseId, Timestamp};
     use crate::wire::{IntentName, TxnId, View};
+
+    #[test]
+    fn the_losses_of_disk_format_12_are_read_and_put_every_lease_in_doubt() {
+        let mut disk = Disk::new(Box::new(Memory::default()), None, Incarnation(1));
+        let (no_losses, eras) = (Vec::<u8>::new(), vec![Era { number: 3, nonce: 4 }]);
+        disk.write(vec![Change::put(Table::Meta, OLD_GIVEN_UP_KEY, &(no_losses, &eras))]);
+        let given_up = load_given_up(&disk);
+        assert_eq!(given_up.eras, eras);
+        assert_eq!(given_up.short_lists.last_drop_in(&LeaseId(1).receipts()), Timestamp::MAX);
+    }
 
     #[test]
     fn a_share_of_disk_format_11_is_read() {

@@ -301,6 +301,7 @@ impl Node {
             holdings: self.server.holdings(io, detailed),
             records: self.server.records(io),
             intents: self.server.intent_names(),
+            lists_in_intents: self.server.lists_in_intents(),
             outcomes: if detailed.is_empty() { Default::default() } else { self.server.outcomes() },
             hearings: if detailed.is_empty() {
                 Default::default()

@@ -11,8 +11,9 @@ use super::replicas::Replicas;
 use super::server::Server;
 use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
+use crate::types::reserved::list_of;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Coverage, Direction, KeyRange, Timestamp};
+use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Timestamp};
 use crate::wire::{
     Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, TxnId, View, Write,
 };
@@ -133,6 +134,15 @@ impl Server {
         writers
             .map(|it| IntentName { id: it.id, anchor: it.anchor.clone(), scope: it.part.scope.clone() })
             .collect()
+    }
+
+    pub fn lists_in_intents(&self) -> Vec<(TxnId, Key)> {
+        let writes =
+            self.participant.intents.iter().flat_map(|it| it.part.writes.iter().map(|write| (it.id, write)));
+        let puts = writes.filter(|(_, write)| write.value.is_some());
+        let mut lists = Vec::from_iter(puts.filter_map(|(id, write)| Some((id, list_of(&write.key)?))));
+        lists.dedup();
+        lists
     }
 
     pub fn outcomes(&self) -> Outcomes {

@@ -7,14 +7,15 @@ use std::task::{Poll, ready};
 use crate::io::RequestId;
 use crate::quorum::{Call, Context, Ended};
 use crate::types::{Answer, Direction, Instant, KeyRange, Refusal, Timestamp};
-use crate::wire::{Request, View};
+use crate::wire::Request;
 
 const VIEWS_AT_ONCE: usize = 64;
 
 /// What to do with each view.
 #[derive(Debug)]
 pub(crate) enum Visit {
-    FindLatest(fn(&View) -> Timestamp),
+    /// Finds the last loss. A gap from orphans alone counts as no later than this.
+    FindLoss(Timestamp),
     AddEpoch,
     Tell(Box<Request>),
 }
@@ -39,7 +40,11 @@ impl GivenUpQuery {
                 cx.peers.views.tile_ahead(&mut cx.io, &self.unseen, Direction::Ascending, VIEWS_AT_ONCE);
             for tile in ready!(tiles) {
                 match &self.visit {
-                    Visit::FindLatest(time_in) => self.found = self.found.max(time_in(&tile.view)),
+                    Visit::FindLoss(last_drop) => {
+                        let ancestry = &tile.view.ancestry;
+                        self.found =
+                            self.found.max(ancestry.lost_at()).max(ancestry.given_up_at.min(*last_drop));
+                    }
                     Visit::AddEpoch => self.found.0 = self.found.0.wrapping_add(tile.view.epoch.0),
                     Visit::Tell(request) => {
                         Call::broadcast(&mut cx.io, &tile.view, &tile.range.start, (**request).clone())

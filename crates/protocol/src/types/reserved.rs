@@ -72,6 +72,12 @@ pub fn unescaped(key: &[u8]) -> [&[u8]; 2] {
     key.strip_prefix(ESCAPED_ZERO).map_or([&[], key], |rest| [&[0], rest])
 }
 
+/// The start of the lease's list of keys or of receipts that `row` is in.
+pub(crate) fn list_of(row: &[u8]) -> Option<Key> {
+    let table = [ATTACHMENTS, RECEIPTS].into_iter().find(|table| row.starts_with(table))?;
+    row.get(..table.len() + size_of::<LeaseId>()).map(Key::copy_from_slice)
+}
+
 /// Those who wait for one of etcd's read-write locks create their keys in the folders `NAME/read` and `NAME/write`.
 /// If `key` is in such a folder, this gives a row that stands for both.
 pub fn read_write_queue_of(key: &[u8]) -> Option<Key> {

@@ -1,5 +1,6 @@
 //! What a recovery says to the nodes and hears from them, and the plan with which an era begins.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,8 @@ use super::pedigree::Pedigree;
 use super::txn::{Proposal, TxnId};
 use super::view::View;
 use super::witness::Milestone;
+use crate::types::keys::prefix_range;
+use crate::types::reserved::{ATTACHMENTS, RECEIPTS, list_of};
 use crate::types::{
     Coverage, Era, Incarnation, Key, KeyRange, Location, Loss, NodeId, Peer, ReplicaId, RingConfig, Sender,
     Timestamp, Versioned, Versions, WIRE,
@@ -90,6 +93,33 @@ pub(crate) struct GivenUp {
     pub losses: Vec<Loss>,
     /// The eras that had put its signers out, or those of an era before it.
     pub eras: Vec<Era>,
+    pub short_lists: ShortLists,
+}
+
+/// Which leases' lists of keys or of receipts may lack a row because an orphan was dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ShortLists {
+    /// Earlier recoveries may have dropped any up to then.
+    pub any_up_to: Timestamp,
+    /// The start of each list that this one's orphans write.
+    pub starts: BTreeSet<Key>,
+}
+
+impl Default for ShortLists {
+    fn default() -> Self {
+        Self { any_up_to: Timestamp::MAX, starts: BTreeSet::new() }
+    }
+}
+
+impl ShortLists {
+    /// The time of the last recovery that may have dropped an orphan's write in `rows`, or a later one.
+    pub fn last_drop_in(&self, rows: &KeyRange) -> Timestamp {
+        let is_of_lists = [ATTACHMENTS, RECEIPTS].iter().any(|table| prefix_range(table).covers(rows));
+        let from = list_of(&rows.start).unwrap_or_else(|| rows.start.clone());
+        let is_named =
+            self.starts.range(from..).next().is_some_and(|start| prefix_range(start).overlaps(rows));
+        if is_of_lists && !is_named { self.any_up_to } else { Timestamp::MAX }
+    }
 }
 
 /// An intent that writes something, without its contents.
@@ -178,6 +208,8 @@ pub(crate) struct Inventory {
     /// The newest views that it knows of segments in which it has nothing.
     pub records: Vec<(KeyRange, Epoch)>,
     pub intents: Vec<IntentName>,
+    /// The starts of the leases' lists to which those add.
+    pub lists_in_intents: Vec<(TxnId, Key)>,
     /// Only if details were asked for.
     pub outcomes: Outcomes,
     /// Likewise.

@@ -149,8 +149,8 @@ fn the_only_lease_of_a_ring_is_granted_again() {
     dispute.demand(Request::Renew { lease: LOST });
 }
 
-/// Here it is the range of `z` that loses its last writes. A leased put into it is dropped, which leaves a gap in the leases' range.
-fn recovered_with_a_gap(meanwhile: impl Fn(&mut Dispute)) -> Dispute {
+/// Here it is the range of `z` that loses its last writes. The `orphan` writes there too, and is dropped, which leaves a gap in the leases' range.
+fn recovered_with_a_gap(orphan: Request, meanwhile: impl Fn(&mut Dispute)) -> Dispute {
     let scene = |seed| {
         let mut dispute = Dispute::cast(seed, None)?;
         dispute.demand(Request::Grant { lease: OLD, seconds: 600 });
@@ -164,8 +164,8 @@ fn recovered_with_a_gap(meanwhile: impl Fn(&mut Dispute)) -> Dispute {
         let Dispute { ring, healthy, coordinator, .. } = &mut dispute;
         ring.run_for(PROMISE);
         lose(ring, move |it| is_lost(it) || finishes_commits(it) || it.carries(RequestKind::AcceptVotes));
-        let put = Request::Put { key: "z1".into(), value: String::new(), lease: OLD };
-        drop(ring.submit_lease_call(*coordinator, put, PROMISE));
+        ring.retune(|tuning| tuning.max_direct_writes = 0);
+        drop(ring.submit_lease_call(*coordinator, orphan.clone(), PROMISE));
         ring.run_for(2 * SECOND);
         healthy[1..].iter().for_each(|&node| ring.destroy(node));
         lose(ring, is_always_lost);
@@ -176,18 +176,40 @@ fn recovered_with_a_gap(meanwhile: impl Fn(&mut Dispute)) -> Dispute {
     scenes(1, scene).next().expect("there is one")
 }
 
+fn leased_put() -> Request {
+    Request::Put { key: "z1".into(), value: String::new(), lease: OLD }
+}
+
 #[test]
 fn a_revoked_lease_is_not_granted_again_for_a_key_whose_deletion_was_given_up() {
-    let mut dispute = recovered_with_a_gap(|it| it.demand(Request::Revoke { lease: LOST }));
+    let mut dispute = recovered_with_a_gap(leased_put(), |it| it.demand(Request::Revoke { lease: LOST }));
     dispute.ring.run_for(PROMISE);
     assert_eq!(dispute.ask(Request::Inspect { lease: LOST }), Reply::NoLease);
     assert_eq!(dispute.version_of("z"), None);
 }
 
-/// An open bug: a view says only that some write was dropped, which might have been any receipt.
 #[test]
-#[should_panic(expected = "a named request is refused")]
 fn a_dropped_put_leaves_a_lease_its_named_requests() {
-    let reply = recovered_with_a_gap(|_| {}).ask(named(LOST, "z2"));
-    assert!(matches!(reply, Reply::Ran { .. }), "a named request is refused");
+    let mut dispute = recovered_with_a_gap(leased_put(), |_| {});
+    [named(OLD, "z2"), named(LOST, "z3")].into_iter().for_each(|request| dispute.demand(request));
+}
+
+#[test]
+fn a_dropped_receipt_stops_only_the_named_requests_of_its_own_lease() {
+    let mut dispute = recovered_with_a_gap(named(OLD, "z1"), |_| {});
+    assert_eq!(dispute.ask(named(OLD, "z1")), Reply::Refused);
+    dispute.demand(named(LOST, "z2"));
+}
+
+#[test]
+fn only_the_lease_of_a_dropped_put_waits_for_the_search() {
+    let mut dispute = recovered_with_a_gap(leased_put(), |it| {
+        it.ring.lease_settings.rows_per_page = 1;
+        (100..400).for_each(|number| it.attach(&format!("a{number}"), 0));
+    });
+    dispute.demand(Request::Revoke { lease: LOST });
+    assert_eq!(
+        dispute.ring.lease_call(dispute.coordinator, Request::Revoke { lease: OLD }, 2 * SECOND),
+        Reply::Refused
+    );
 }

@@ -19,3 +19,13 @@ the others their votes. Beyond that a learner takes only deletions, and does not
 **The test** is `a_restart_does_not_take_a_full_member_beyond_its_room`.
 
 **The cost.** A full member that restarts loses its vote until it has room, so its group survives one failure fewer. The allowance is kept in memory, so each restart may take another 2 MiB.
+
+## It then had no vote after a restart, and each restart took more
+
+**Found** by the model that made that fix.
+
+**The cause.** Every learner had to fetch all that its sources have. But one whose boot token shows that its disk has kept everything already speaks for its seat in other learners' catch-ups. It needs the sources only for their clocks.
+
+**The fix.** Such a learner takes no values without room, and votes with its old cursor, which is its state before the restart. After a reboot the disk may be an old copy, so the learner still needs all the values. Its allowance is now stored, and begins anew only once there is room.
+
+**The tests** are `a_full_member_keeps_its_vote_across_a_restart`, `a_full_member_has_no_vote_after_a_reboot` and the one above, which now reboots three times.

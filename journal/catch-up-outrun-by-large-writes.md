@@ -11,3 +11,13 @@
 **Test.** `a_restarted_member_catches_up_although_few_large_writes_outrun_its_bandwidth`. A first version wrote too slowly, and passed without the fix.
 
 **Cost.** Such a pull exceeds the bandwidth for copies until it ends, as one in a busy segment does. This was not measured.
+
+## That fix broke the limit on copies
+
+**Found** by a model that read the cost above against the promise of `--copy-mib-per-second`.
+
+**Fix.** The pulls of a catch-up now end at a fixed time. A vote vouches only for the commits of earlier epochs. A source passes each of those on as an intent, or has applied it below the clock that it sends with its intents. So the highest of those clocks is enough, and anti-entropy brings the rest at its own pace. A head start that is outrun simply ends.
+
+**Test.** The same one, which now also counts the bytes.
+
+**What is left.** No pull can end below its source's history, since a collected version is made up for only by a later one. One that lags by the whole history still hurries. So do thin seats, and segments with hundreds of commits a second, for the writes that they have missed.

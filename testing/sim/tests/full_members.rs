@@ -79,25 +79,38 @@ fn tombstones_are_collected_although_a_full_member_has_missed_a_write() {
 #[test]
 fn a_restart_does_not_take_a_full_member_beyond_its_room() {
     let mut ring = after_puts();
-    ring.kill(FULL);
-    ring.start(FULL);
-    ring.run_for(3 * PROMISE);
-    assert!(values_taken(&ring) < KEYS, "it has fetched all that it had missed");
-    assert!(values_taken(&ring) > 0, "a learner may take a few writes");
+    let taken = [(); 3].map(|()| {
+        ring.crash(FULL);
+        ring.start(FULL);
+        ring.run_for(3 * PROMISE);
+        values_taken(&ring)
+    });
+    assert!(taken[0] < KEYS, "it has fetched all that it had missed");
+    assert!(taken[0] > 0, "a learner may take a few writes");
+    assert_eq!(taken[2], taken[0], "each reboot takes more of the reserve");
     ring.set_room(FULL, Room::UNLIMITED);
     assert!(ring.step_until(6 * PROMISE, |ring| values_taken(ring) == KEYS));
     ring.judge().unwrap();
 }
 
-/// An open bug: it could vote before its restart, and has lost nothing since.
 #[test]
-#[should_panic(expected = "the read should succeed in time")]
 fn a_full_member_keeps_its_vote_across_a_restart() {
     let mut ring = after_puts();
     ring.kill(FULL);
     ring.start(FULL);
     ring.run_for(3 * PROMISE);
+    assert_eq!(values_taken(&ring), 0);
     read_without_two_others(&mut ring);
+}
+
+/// Its disk may be an old copy, which lacks writes that it has voted for.
+#[test]
+fn a_full_member_has_no_vote_after_a_reboot() {
+    let mut ring = after_puts();
+    ring.crash(FULL);
+    ring.start(FULL);
+    ring.run_for(3 * PROMISE);
+    assert!(ring.report(FULL).unwrap().seats.iter().any(|seat| !seat.voting));
 }
 
 #[test]

@@ -266,7 +266,11 @@ impl Step {
             Self::Afresh { thin_cursor } => {
                 destination.server.begin_afresh(&mut cx.io, destination.key, *thin_cursor).map(Ok)
             }
-            Self::HeadStart(pull) | Self::Versions(pull) => pull.advance(cx, destination),
+            Self::HeadStart(pull) => pull.advance(cx, destination),
+            Self::Versions(pull) => {
+                pull.settle_for(inheritance.clock);
+                pull.advance(cx, destination)
+            }
             Self::TxnStates(transfers) => {
                 for index in (0..transfers.len()).rev() {
                     if transfers[index].advance(cx, destination, inheritance)?.is_ready() {
@@ -349,6 +353,7 @@ fn plan(
         (None, None) if !is_whole => steps.push(Step::Afresh { thin_cursor: None }),
         (None, _) => {}
     }
+    let has_its_past = steps.is_empty() && replica.is_trusted_member(io);
     let senders = others.iter().map(|&&(sender, _)| sender);
     steps.push(Step::TxnStates(senders.clone().map(TxnStateTransfer::of).collect()));
     let half_filled =
@@ -357,7 +362,7 @@ fn plan(
     let is_urgent = is_thin || may_outrun_a_copy(io, replica.load());
     for sender in senders {
         let pull = if is_urgent { Pull::urgent(sender) } else { Pull::recent(sender, Timestamp::MAX) };
-        steps.push(Step::Versions(pull));
+        steps.push(Step::Versions(pull.with_own_past(has_its_past)));
     }
     steps.reverse();
     Ok(steps)

@@ -44,6 +44,7 @@ pub(crate) struct Pull {
     /// Set for a catch-up in a thin seat, or one that writes may outrun. It must not queue behind bulk copies.
     pub is_urgent: bool,
     lap: Option<Lap>,
+    is_outrun: bool,
     /// That of the last request.
     precedence: Precedence,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
@@ -93,6 +94,16 @@ impl Pull {
         Self::new(source, Ingest::by_key(source == io.me))
     }
 
+    /// For a learner that has kept all that it ever voted for. Without room, it does not wait for what it has missed.
+    pub fn with_own_past(mut self, has_its_past: bool) -> Self {
+        self.ingest.has_its_past = has_its_past;
+        self
+    }
+
+    pub fn settle_for(&mut self, enough: Timestamp) {
+        self.ingest.enough = enough;
+    }
+
     fn new(source: Sender, ingest: Ingest) -> Self {
         Self {
             source,
@@ -100,6 +111,7 @@ impl Pull {
             prefetch: Prefetch::default(),
             is_urgent: false,
             lap: None,
+            is_outrun: false,
             precedence: Precedence::Bulk,
             busy_until: Instant(0),
             not_before: Instant(0),
@@ -134,10 +146,11 @@ impl Pull {
                     return Poll::Pending;
                 }
                 self.ingest.is_needed = *is_needed;
+                let collected = chunk.0.watermarks.history_gc_ts;
                 if self.ingest.absorb(&mut cx.io, server, key, *chunk)? {
                     return Poll::Ready(Ok(()));
                 }
-                self.hurry_if_outrun(cx.io.timestamp());
+                self.check_pace(cx.io.timestamp(), collected);
                 continue;
             }
             let Some(download) = &mut self.download else {
@@ -208,16 +221,23 @@ impl Pull {
         }
     }
 
-    /// A catch-up ends only at the source's last write, which it never reaches if clients write as fast as it may copy.
-    fn hurry_if_outrun(&mut self, now: Timestamp) {
+    /// If clients write as fast as it may copy, a head start gives up on the source's last write. But no pull can end below
+    /// what the source has `collected`, so one that falls behind even that has to hurry.
+    fn check_pace(&mut self, now: Timestamp, collected: Timestamp) {
         let is_open_ended = self.ingest.until == Timestamp::MAX;
         let Some(reached) = self.ingest.reached_ts().filter(|_| is_open_ended) else { return };
+        self.is_urgent |= self.is_outrun && reached < collected;
         if self.lap.is_some_and(|lap| reached < lap.end) {
             return;
         }
         let length = Duration::from_micros(now.0.saturating_sub(reached.0));
         let last = self.lap.replace(Lap { end: now, length });
-        self.is_urgent |= last.is_some_and(|last| length > TELLING_LAG.max(last.length * 3 / 4));
+        self.is_outrun |= last.is_some_and(|last| length > TELLING_LAG.max(last.length * 3 / 4));
+        if self.is_outrun && self.ingest.may_replace_disk {
+            self.settle_for(reached);
+        }
+        // Locks are waiting for it.
+        self.is_urgent |= self.is_outrun && self.ingest.enough == Timestamp::MAX;
     }
 
     /// Gives up the source. Returns whether there is anything to resume.

@@ -73,7 +73,8 @@ impl AntiEntropy {
             .fold(participant.closed_ts(io, &replica.range), Timestamp::min);
         let resolved_ts = whole_buckets(closed_ts);
         let least_gain = if is_quiescent { MIN_GAIN_WHILE_QUIESCENT } else { Duration::ZERO };
-        let is_behind = replica.cursor() < (resolved_ts - least_gain).min(replica.last_activity_ts);
+        let is_behind = replica.cursor() < replica.last_activity_ts
+            && is_worth_a_round(replica.cursor(), resolved_ts, least_gain, io.clock.present(io.now));
         let pull = |source| {
             if expired.is_empty() { Pull::recent(source, resolved_ts) } else { Pull::at_once(source) }
         };
@@ -133,6 +134,11 @@ impl AntiEntropy {
     }
 }
 
+/// Members that have resolved the last activity raise their closed timestamps no further, so a gain may never grow.
+fn is_worth_a_round(cursor: Timestamp, resolved_ts: Timestamp, least_gain: Duration, now: Timestamp) -> bool {
+    cursor + least_gain < resolved_ts || cursor < resolved_ts && cursor + 2 * least_gain < now
+}
+
 fn expired_in(server: &Server, range: &KeyRange) -> impl Iterator<Item = TxnId> {
     server
         .participant
@@ -140,4 +146,17 @@ fn expired_in(server: &Server, range: &KeyRange) -> impl Iterator<Item = TxnId> 
         .expired()
         .filter(|intent| intent.part.scope.overlaps(range))
         .map(|intent| intent.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_gain_is_taken_in_the_end_if_the_others_stand_still() {
+        let at = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
+        let is_due = |closed, now| is_worth_a_round(at(100), at(closed), MIN_GAIN_WHILE_QUIESCENT, at(now));
+        assert!(!is_due(105, 106) && is_due(111, 112));
+        assert!(is_due(105, 121) && !is_due(100, 121));
+    }
 }

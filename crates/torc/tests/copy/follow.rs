@@ -721,3 +721,21 @@ async fn a_follower_that_is_stopped_in_its_first_full_backup_fails() {
     let complaint = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && complaint.contains("before the full backup"), "{output:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_has_lost_its_last_files_does_not_pass_for_the_latest() {
+    let ring = Ring::start(5);
+    let node = ring.endpoints[0];
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = &temporary.path().join("backups").display().to_string();
+    let follower = follow(node, folder, &[]);
+    await_file(folder, "full", 1).await;
+    let revision = write(node, "page", "new").await;
+    await_file(folder, "changes", revision).await;
+    stop(follower).await;
+    while last_revision(folder, "changes") >= revision {
+        fs::remove_file(Path::new(folder).join(files(folder, "changes").pop().unwrap())).unwrap();
+    }
+    assert!(restored(node, folder, &[]).await.unwrap_err().contains("a file is missing"));
+    assert_eq!(contents(node, 0).await[&b"page"[..]], "new");
+}

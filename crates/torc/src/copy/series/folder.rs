@@ -3,6 +3,7 @@
 //! ```text
 //! full-REVISION.torc
 //! changes-AFTER-UNTIL.torc
+//! reached-UNTIL                an empty file, by which the loss of the last changes shows
 //! ```
 
 use std::fs::{self, File};
@@ -48,6 +49,19 @@ pub fn full_path(folder: &Path, revision: i64) -> PathBuf {
 
 pub fn changes_path(folder: &Path, after: i64, until: i64) -> PathBuf {
     folder.join(format!("changes-{after:019}-{until:019}.torc"))
+}
+
+/// A file of changes has been saved. The folder is whole without this note, so it may fail.
+pub fn note_reach(folder: &Path, after: i64, until: i64) {
+    let path = |revision| folder.join(format!("reached-{revision:019}"));
+    _ = fs::rename(path(after), path(until)).or_else(|_| fs::write(path(until), ""));
+}
+
+/// The revision up to which the folder has once had the changes, or zero.
+pub fn noted_reach(folder: &Path) -> i64 {
+    let revision_in =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix("reached-")?.parse().ok();
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(revision_in).max().unwrap_or(0)
 }
 
 impl Folder {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::keys::KeyRange;
 
 use super::clocks::{self, Sighting, Sightings};
-use super::folder::changes_path;
+use super::folder::{changes_path, note_reach};
 use super::given_up;
 use super::readings::Readings;
 use crate::copy::archive::{EditWriter, Origin};
@@ -181,6 +181,7 @@ impl<'a> Recorder<'a> {
         self.last_closed.set(Instant::now());
         writer.end(self.readings.unsaved(), until)?;
         draft.keep_as(&changes_path(self.settings.folder, after, until))?;
+        note_reach(self.settings.folder, after, until);
         self.saved.set(until);
         Ok(self.readings.clear()?)
     }

@@ -183,6 +183,8 @@ struct CommonArgs {
     die_with_parent: Option<i32>,
 }
 
+const LONGEST_STOP: Duration = Duration::from_secs(10);
+
 pub fn run(args: Args) -> Result<()> {
     as_a_service(&args.common, || run_until_it_ends(&args))
 }
@@ -207,8 +209,21 @@ fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<()>) -> Result<(
     outcome.map(|()| signal_hook::low_level::exit(0))
 }
 
+/// A disk that hangs, or has no room at all, would hold the stop up for good. A node loses nothing by ending abruptly.
+fn end_soon_after_sigint() -> std::io::Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([signal_hook::consts::SIGINT])?;
+    let wait = move || {
+        signals.forever().next();
+        std::thread::sleep(LONGEST_STOP);
+        signal_hook::low_level::exit(0)
+    };
+    std::thread::Builder::new().name("sigint".into()).spawn::<_, ()>(wait).map(drop)
+}
+
 fn run_until_it_ends(args: &Args) -> Result<()> {
-    match torc_node::run(args.settings()?)? {
+    let settings = args.settings()?;
+    end_soon_after_sigint()?;
+    match torc_node::run(settings)? {
         Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
         Ending::HandedOver => {
             tracing::info!("left the ring; others hold all that this node held, and its copy is wiped")

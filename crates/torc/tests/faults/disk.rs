@@ -1,6 +1,7 @@
 //! Data folders that are taken, foreign, damaged, full or failing.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use bytes::Bytes;
@@ -117,14 +118,48 @@ async fn nodes_stop_on_a_full_disk_and_come_back_with_all_that_they_acknowledged
     receipts.await_more().await;
 }
 
+/// Gives a library to preload, and the file that triggers it.
+fn failing_sync(folder: &TempDir, seconds: u32) -> (PathBuf, PathBuf) {
+    let (library, trigger) = (folder.path().join("failing_sync.so"), folder.path().join("trigger"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/failing_sync.c");
+    let flags = [
+        "-shared",
+        "-fPIC",
+        &format!("-DTRIGGER={trigger:?}"),
+        &format!("-DSECONDS={seconds}"),
+        source,
+        "-o",
+    ];
+    assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
+    (library, trigger)
+}
+
+#[tokio::test]
+async fn sigint_ends_a_node_whose_disk_hangs() {
+    let folder = TempDir::new().unwrap();
+    let (library, trigger) = failing_sync(&folder, 3600);
+    let mut fleet = Fleet::found(5).await;
+    fleet.kill([4]).await;
+    fleet[4].preload = Some(library);
+    fleet.start(4);
+    fleet.await_whole().await;
+    let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 4));
+
+    fs::write(&trigger, "").unwrap();
+    receipts.await_more().await;
+    assert!(fleet[4].stop(Signal::SIGINT).await.success());
+    fs::remove_file(trigger).unwrap();
+    fleet.start(4);
+    fleet.await_whole().await;
+    assert_eq!(id_of(&fleet, 4), id);
+    receipts.assert_honoured(&fleet).await;
+}
+
 #[tokio::test]
 async fn nodes_stop_on_a_failed_sync_and_acknowledge_nothing_that_it_held() {
     const MAJORITY: std::ops::Range<usize> = 0..3;
     let folder = TempDir::new().unwrap();
-    let (library, trigger) = (folder.path().join("failing_sync.so"), folder.path().join("trigger"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/failing_sync.c");
-    let flags = ["-shared", "-fPIC", &format!("-DTRIGGER={trigger:?}"), source, "-o"];
-    assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
+    let (library, trigger) = failing_sync(&folder, 1);
 
     let mut fleet = Fleet::found(5).await;
     for number in MAJORITY {

@@ -1,4 +1,4 @@
-// Once the file TRIGGER exists, every fdatasync fails. It takes a second over that, which is time
+// Once the file TRIGGER exists, every fdatasync fails. It takes SECONDS over that, which is time
 // enough for a reply that does not wait for the disk to reach its client.
 
 #include <errno.h>
@@ -9,7 +9,9 @@ int fdatasync(int file) {
     if (access(TRIGGER, F_OK) != 0) {
         return syscall(SYS_fdatasync, file);
     }
-    sleep(1);
+    for (unsigned left = SECONDS; left > 0;) {
+        left = sleep(left);
+    }
     errno = EIO;
     return -1;
 }

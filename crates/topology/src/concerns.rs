@@ -96,6 +96,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(unreachable(topology))
         .chain(ailments)
         .chain(sick(topology))
+        .chain(failed_check(topology))
         .chain(topology.damage())
         .chain(topology.long_hold())
         .chain(spared_leases(topology))
@@ -141,6 +142,11 @@ fn restarting(topology: &Topology) -> Option<Concern> {
         "The torc at {} keeps restarting, so its replicas go to other nodes until it stays up. Its log may say why.",
         name_some(nodes, NODES_NAMED)
     );
+    Some(Concern { severity: Notice, text })
+}
+
+fn failed_check(topology: &Topology) -> Option<Concern> {
+    let text = format!("The node that was asked cannot serve a read: {}", topology.failed_check.as_ref()?);
     Some(Concern { severity: Notice, text })
 }
 
@@ -549,6 +555,14 @@ mod tests {
 
     use super::*;
     use crate::fixtures::{node, seat, thin_seat, topology};
+
+    #[test]
+    fn all_is_not_well_if_the_node_that_was_asked_cannot_serve() {
+        let mut ring = topology([1, 2, 3].map(|number| node(number, [seat("", "", 1, [1, 2, 3])])));
+        assert_eq!(ring.verdict().severity, Well);
+        ring.failed_check = Some("overloaded".into());
+        assert!(ring.verdict().severity > Well && ring.verdict().concerns[0].text.contains("overloaded"));
+    }
 
     #[test]
     fn members_that_answer_but_do_not_hear_each_other_are_not_well() {

@@ -46,6 +46,8 @@ pub struct Topology {
     pub entrance: NodeId,
     /// The address at which a command reached that node. It need not be the one that the node advertises.
     pub endpoint: Option<String>,
+    /// Why that node has failed its `/health`, if a command has asked. The reports do not show every overload.
+    pub failed_check: Option<String>,
     /// The nodes that answered, in order of client address.
     pub nodes: Vec<Report>,
     /// The gateways that answered, in order of peer address. They are not among `nodes`, even if the entrance is one.
@@ -141,6 +143,7 @@ impl Topology {
         let mut topology = Self {
             entrance,
             endpoint: None,
+            failed_check: None,
             nodes,
             gateways,
             relayed: HashSet::new(),

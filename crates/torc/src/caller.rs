@@ -55,7 +55,7 @@ impl Caller {
         self.check_health(node).await.is_ok()
     }
 
-    pub async fn check_health(&self, node: SocketAddr) -> Result<()> {
+    pub async fn check_health(&self, node: impl Display) -> Result<()> {
         soon(self.0.get(node, "/health")).await.map(drop)
     }
 

@@ -46,7 +46,13 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let topology = caller.look(&args.entrance.endpoint, args.once).await?;
+    let mut topology = caller.look(&args.entrance.endpoint, args.once).await?;
+    if topology.verdict().severity == Severity::Well {
+        let check = || caller.check_health(topology.endpoint.as_deref().unwrap_or_default());
+        // One failure may be a moment's.
+        let health = if check().await.is_ok() { Ok(()) } else { check().await };
+        topology.failed_check = health.err().map(|error| format!("{error:#}"));
+    }
     let last_backup = caller.last_backup(topology.endpoint.as_deref().unwrap_or_default()).await;
     let last_backup = last_backup.ok().flatten().map(Timestamp);
     let text = match args.locate {

@@ -45,7 +45,8 @@ impl Layout {
             self.settings.display()
         );
         if torc_node::has_data(&self.data)
-            && let Ok(former) = Invitation::read(&self.invitation)
+            && let Ok(former) =
+                torc_node::Surroundings::recall(Some(&self.data)).with_invitation(&self.invitation, Ok)
         {
             ensure!(
                 former.is_for_same_ring(invitation),

@@ -159,3 +159,14 @@ async fn a_node_that_joins_in_plain_text_without_a_site_says_so() {
     let fleet = Fleet::found(5).await;
     assert!(fleet[1].log().contains("no site was given"), "{}", fleet[1].log());
 }
+
+#[tokio::test]
+async fn another_ring_is_refused_although_the_installed_invitation_is_gone() {
+    let mut fleet = crate::support::fleet::Fleet::found_with_tls(5).await;
+    fleet.kill([4]).await;
+    let folder = invitations(&["alice --site north --join localhost:1"]);
+    fs::create_dir(folder.path().join("home")).unwrap();
+    std::os::unix::fs::symlink(&fleet[4].data, folder.path().join("home/data")).unwrap();
+    let join = format!("{} alice.invitation --replace", join_on_free_ports());
+    assert_refused(folder.path(), &join, "another ring");
+}

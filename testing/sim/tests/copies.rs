@@ -72,13 +72,17 @@ fn a_restarted_member_catches_up_although_few_large_writes_outrun_its_bandwidth(
     ring.crash(VICTIM);
     write_for(&mut ring, 4 * SECOND);
     ring.start(VICTIM);
-    let before = copied(&ring);
-    write_for(&mut ring, 8 * SECOND);
-    assert!(copied(&ring) - before < 10 * BANDWIDTH, "{} bytes were copied", copied(&ring) - before);
-    write_for(&mut ring, 22 * SECOND);
-    assert!(copied(&ring) - before < 33 * BANDWIDTH, "{} bytes were copied", copied(&ring) - before);
-    let seats = ring.report(VICTIM).unwrap().seats;
-    assert!(!seats.is_empty() && seats.iter().all(|seat| seat.voting), "it is still behind");
+    let (before, began) = (copied(&ring), ring.now());
+    let votes = |ring: &Scenario| {
+        let seats = ring.report(VICTIM).unwrap().seats;
+        !seats.is_empty() && seats.iter().all(|seat| seat.voting)
+    };
+    while ring.now() < began + 30 * SECOND {
+        write_for(&mut ring, SECOND / 10);
+        let allowed = ((ring.now() - began).as_secs() + 3) * BANDWIDTH;
+        assert!(votes(&ring) || copied(&ring) - before < allowed, "the catch-up exceeds its bandwidth");
+    }
+    assert!(votes(&ring), "it is still behind");
     ring.judge().unwrap();
 }
 

@@ -143,10 +143,10 @@ async fn sigint_ends_a_node_whose_disk_hangs() {
     fleet[4].preload = Some(library);
     fleet.start(4);
     fleet.await_whole().await;
-    let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 4));
+    let id = id_of(&fleet, 4);
 
     fs::write(&trigger, "").unwrap();
-    receipts.await_more().await;
+    let receipts = Receipts::collect(&fleet).await;
     assert!(fleet[4].stop(Signal::SIGINT).await.success());
     fs::remove_file(trigger).unwrap();
     fleet.start(4);

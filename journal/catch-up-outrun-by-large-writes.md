@@ -18,6 +18,6 @@
 
 **Fix.** The pulls of a catch-up now end at a fixed time. A vote vouches only for the commits of earlier epochs. A source passes each of those on as an intent, or has applied it below the clock that it sends with its intents. So the highest of those clocks is enough, and anti-entropy brings the rest at its own pace. A head start that is outrun simply ends.
 
-**Test.** The same one, which now also counts the bytes.
+**Test.** The same one, which now also counts the bytes until the member votes. A first try waited for each source's resolved timestamp too, and so never ended.
 
-**What is left.** No pull can end below its source's history, since a collected version is made up for only by a later one. One that lags by the whole history still hurries. So do thin seats, and segments with hundreds of commits a second, for the writes that they have missed.
+**What is left.** No pull can end below its source's history, since a collected version is made up for only by a later one. One that lags by the whole history still hurries. So do thin seats, and segments with hundreds of commits a second, for the writes that they have missed. Anti-entropy is paced only after a chunk of over 64 KiB.

@@ -12,9 +12,11 @@
 
 ## Rings that already have one
 
-Their backups worked again, but every heartbeat still named the border. Segments merged only if they were small and had the same members, so it stayed.
+Their backups still failed, because the command sent the border as a bound, in a body that was refused before any cut. And every heartbeat still named the border. Segments merged only if they were small and had the same members, so it stayed.
 
-**The fix.** A segment that begins at a border which no key could give is split just behind it, unless it is tiny. The sliver moves to its left neighbour's nodes and merges with that, however large or busy the neighbour is.
+**The fix.** The commands cut the borders that they are told of. A segment that begins at a border which no key could give is split just behind it, unless it is tiny. The sliver moves to its left neighbour's nodes and merges with that, however large or busy the neighbour is.
 These are all ordinary changes of view. To rewrite the border in place would have needed a new kind, for two groups at once.
 
-**The test** is `an_overlong_border_is_merged_away`. **The cost** is up to five moves of a nearly empty segment. Like any merge, it waits until both groups are healthy.
+A ring that the last release had given such a border lost it 30 s after its upgrade, and its idle traffic fell from 44 MB a second to 0.1.
+
+**The tests** are `an_overlong_border_is_merged_away` and `borders_that_are_longer_than_any_key_are_cut`. **The cost** is up to five moves of a nearly empty segment. Like any merge, it waits until both groups are healthy.

@@ -10,8 +10,8 @@
 | A body in 170,000 frames of one byte | 6 MiB for each connection, and 43 by `h2`'s own bound | `h2` queues all that has come before it hands any frame over, and keeps that room too. | It reads 32 KiB at a time. |
 | Hoarding on very many connections | | Each looked modest, so an honest slow reader was closed in their place. | The connections of one certificate, or else of one address, count together when one is chosen. |
 
-The same went for a plan of a presplit whose caller had hung up while its range had no majority. Those now share 16 MiB until they end.
+The same went for a plan of a presplit whose caller had hung up while its range could not be looked up: a hundred took 489 MiB. Those now share 16 MiB until they end.
 
-**The tests** are in `crates/torc/tests/memory/streams.rs`, with `connections_cannot_all_keep_the_room_of_their_bursts`, `a_hoarder_gains_nothing_by_many_connections` and `plans_whose_callers_have_hung_up_do_not_pile_up_while_a_majority_is_away`.
+**The tests** are in `crates/torc/tests/memory/streams.rs`, with `connections_cannot_all_keep_the_room_of_their_bursts`, `a_hoarder_gains_nothing_by_many_connections` and `plans_whose_callers_have_hung_up_do_not_pile_up_while_the_ring_is_away`.
 
 **The cost.** A node takes fewer streams. If over 36 connections have each had 8,192 calls at once, some are closed although they are honest.

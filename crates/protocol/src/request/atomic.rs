@@ -1,6 +1,6 @@
 //! Evaluates atomic operations. Each is a read and a put of its key, so the replicas see an ordinary transaction.
 
-use super::evaluate::Evaluator;
+use super::evaluate::{AT_COMMIT, Evaluator};
 use crate::read::Need;
 use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys, parse_number};
 use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Value};
@@ -17,6 +17,9 @@ impl Evaluator<'_> {
             return Ok(Page::default());
         }
         let before = self.live_rows(need, 1).0.pop();
+        let stored =
+            before.as_ref().filter(|row| row.version.at != AT_COMMIT && matches!(atomic, Atomic::Append(_)));
+        self.implied_bytes += stored.map_or(0, |row| row.value.len());
         let mut value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
         if matches!(atomic, Atomic::PutNext(_)) && self.may_have_lost_writes(key, before.as_ref()) {
             let Some(last) = self.last_number(key) else { return Ok(Page::default()) };

@@ -173,3 +173,14 @@ fn the_results_of_appends_count_towards_the_answers_limit() {
     let appends = vec![Atomic::Append(Value::new()); MAX_ANSWER_BYTES / MAX_APPENDED_BYTES];
     assert_eq!(evaluate(&on_n(appends), &facts).result.err(), Some(Refusal::TooLarge));
 }
+
+#[test]
+fn appends_stop_copying_values_once_the_commit_is_too_large() {
+    let (keys, stored) = (Vec::from_iter((0..1000).map(|it| Key::from(it.to_string()))), "x".repeat(60_000));
+    let facts = Facts::from_iter(keys.iter().flat_map(|key| facts([(key, Some(&stored))])));
+    let then =
+        keys.into_iter().map(|key| Operation::Atomic { key, atomic: Atomic::Append("y".into()) }).collect();
+    let evaluation = evaluate(&Transaction { then, ..Transaction::default() }, &facts);
+    assert_eq!(evaluation.result.err(), Some(Refusal::TooLarge));
+    assert!(evaluation.writes.len() < 500, "{} values were copied", evaluation.writes.len());
+}

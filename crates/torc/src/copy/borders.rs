@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 use torc_node::backup_calls::{BORDERS, BordersQuery};
-use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::keys::{End, Key, KeyRange, MAX_KEY_BYTES};
 use torc_protocol::reserved::{CLIENT_KEYS, escape_range, unescape};
 use torc_topology::{ReplicaStatus, Segment, Topology};
 
@@ -41,7 +41,9 @@ pub fn of_segments(topology: &Topology, range: &KeyRange) -> Vec<Key> {
     in_order(range, starts.filter(|start| CLIENT_KEYS.contains(start)).map(|start| unescape(start).into()))
 }
 
+/// A segment's border may be too long for a bound, and any key near it does as well.
 fn in_order(range: &KeyRange, borders: impl Iterator<Item = Key>) -> Vec<Key> {
+    let borders = borders.map(|border| Key::copy_from_slice(&border[..border.len().min(MAX_KEY_BYTES)]));
     BTreeSet::from_iter(borders).into_iter().filter(|border| range.is_divided_by(border)).collect()
 }
 
@@ -68,4 +70,15 @@ pub fn sizes(topology: Option<&Topology>, ranges: &[KeyRange]) -> Vec<u64> {
         sizes[first..][..count].iter_mut().for_each(|size| *size += segment.bytes / count as u64);
     }
     sizes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn borders_that_are_longer_than_any_key_are_cut() {
+        let borders = [700_000, 5000].map(|length| Key::from("x".repeat(length)));
+        assert!(in_order(&KeyRange::ALL, borders.into_iter()) == [Key::from("x".repeat(MAX_KEY_BYTES))]);
+    }
 }

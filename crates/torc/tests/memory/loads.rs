@@ -13,7 +13,7 @@ use torc_protocol::api::MAX_KEY_BYTES;
 
 use super::{MIB, SMALL_NODE, assert_takes_less_than, serving_ring};
 use crate::support::client::Client;
-use crate::support::fleet::eventually;
+use crate::support::fleet::{Fleet, eventually};
 
 /// A `TxnRequest` with a field that the node does not know.
 #[derive(Clone, prost::Message)]
@@ -71,16 +71,18 @@ async fn files_that_compress_very_well_are_not_all_unpacked_at_once() {
 }
 
 #[tokio::test]
-async fn plans_whose_callers_have_hung_up_do_not_pile_up_while_a_majority_is_away() {
-    let (mut fleet, _) = serving_ring(&[]).await;
-    fleet.kill(2..5).await;
+async fn plans_whose_callers_have_hung_up_do_not_pile_up_while_the_ring_is_away() {
+    let mut fleet = Fleet::without_nodes(&[]);
+    let [_, lone] = [(); 2].map(|()| fleet.prepare());
+    fleet.start(lone);
+    fleet[lone].await_log("listening").await;
     let border = |number| format!("{number:03}{}", "x".repeat(4000));
     let planned = |it| json!({"range": {"start": border(it), "end": {"Before": border(it + 1)}}, "bytes": 0});
     let plan = json!({"segments": Vec::from_iter((0..500).map(planned)), "phase": "Spread"}).to_string();
     let head = "POST /presplit HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json";
     let call = format!("{head}\r\ncontent-length: {}\r\n\r\n{plan}", plan.len());
     let hang_up = async |_| {
-        let mut socket = TcpStream::connect(fleet[0].client).await.unwrap();
+        let mut socket = TcpStream::connect(fleet[lone].client).await.unwrap();
         socket.write_all(call.as_bytes()).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     };

@@ -8,4 +8,4 @@
 
 **Why the node cannot mend it.** The error comes from the client's side, so no other code would help. The repeat has the same bytes as a second add, and no mark. To refuse unnamed adds from that library would break the programs that use it rightly.
 
-**What was done.** The manual names the library and the setting that turns its repeats off, and counts a library's own errors as unknown outcomes. `crates/torc/tests/clients/node/atomics.js` uses that setting. With the defaults an add can still count twice.
+**What was done.** The manual names the library and the setting that turns its repeats off, and counts a library's own errors as unknown outcomes. `crates/torc/tests/clients/node/atomics.js` uses that setting. With the defaults an add can still count twice (`an_add_through_etcd3_counts_once_although_its_answer_is_lost`, which first checks that the setting works).

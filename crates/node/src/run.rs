@@ -31,6 +31,8 @@ const ERRANDS_TIME: Duration = Duration::from_millis(200);
 const CLOSING_TIME: Duration = Duration::from_millis(250);
 /// A gateway has nothing to hand over, but the requests in hand.
 const DRAINING_TIME: Duration = Duration::from_secs(5);
+/// A shutdown sends SIGTERM to every process. A launcher has this long to answer its own by stopping its nodes.
+const WAIT_FOR_LAUNCHER: Duration = Duration::from_secs(8);
 const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +154,10 @@ async fn serve(
                     break Ok(drain(&node, open_port).await);
                 }
                 tracing::info!("handing over; SIGINT stops at once");
+                if settings.has_launcher && timeout(WAIT_FOR_LAUNCHER, signals.interrupt.recv()).await.is_ok() {
+                    wind_down_after(&node, ERRANDS_TIME, has_errands).await;
+                    break Ok(Outcome::Ended(Ending::Interrupted));
+                }
                 (may_move, *is_leaving) = (false, true);
                 node.leave().await;
             }

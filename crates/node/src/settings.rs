@@ -52,6 +52,8 @@ pub struct Settings {
     pub log_slow_requests: Option<Duration>,
     /// The file of this node's certificate. With it, both ports speak only TLS.
     pub invitation: Option<PathBuf>,
+    /// Whether a launcher has started it, and will stop it.
+    pub has_launcher: bool,
     /// Shifts the wall clock, for fault drills.
     pub clock_offset_ms: i64,
     /// Ignores the boot token at the start, for fault drills.

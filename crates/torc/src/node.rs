@@ -326,6 +326,7 @@ impl CommonArgs {
             invitation: self.invitation.clone(),
             clock_offset_ms: self.clock_offset_ms,
             after_power_cut: false,
+            has_launcher: self.die_with_parent.is_some(),
             vmclock: self.vmclock.clone(),
             drill_file: self.drill_file.clone(),
             release_memory: crate::allocator::release_memory,

@@ -4,6 +4,13 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::support::Ring;
 
 const NODE: &str = "node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 
@@ -66,4 +73,23 @@ fn up_starts_no_node_while_one_of_its_ports_is_taken() {
     let (dir, base) = (tempfile::tempdir().unwrap(), crate::support::free_ports(10));
     let _other_ring = TcpListener::bind(("127.0.0.1", base + 9)).unwrap();
     assert_refused(dir.path(), &format!("up --data . --nodes 5 --base-port {base}"), "cannot listen");
+}
+
+/// A shutdown sends SIGTERM to every process, in any order.
+#[test]
+fn a_shutdown_that_reaches_up_after_its_nodes_makes_none_of_them_leave() {
+    let ring = Ring::start(9);
+    let launcher = ring.server.pid();
+    let children = fs::read_to_string(format!("/proc/{launcher}/task/{launcher}/children")).unwrap();
+    let nodes = Vec::from_iter(children.split_whitespace().map(|id| Pid::from_raw(id.parse().unwrap())));
+    assert_eq!(nodes.len(), 9);
+    nodes.iter().for_each(|&node| kill(node, Signal::SIGTERM).unwrap());
+    sleep(Duration::from_secs(3));
+    kill(launcher, Signal::SIGTERM).unwrap();
+    while nodes.iter().any(|&node| kill(node, None).is_ok()) {
+        sleep(Duration::from_millis(100));
+    }
+    let folders = fs::read_dir(ring.server.folder().join("ring")).unwrap().map(|entry| entry.unwrap().path());
+    let logs = folders.filter_map(|path| fs::read_to_string(path).ok());
+    assert_eq!(logs.filter(|log| log.contains("keeps its place in the ring")).count(), 9);
 }

@@ -11,7 +11,7 @@ use crate::{Server, child_command, free_ports};
 pub struct LocalRing {
     /// The client address of every node.
     pub endpoints: Vec<SocketAddr>,
-    _server: Server,
+    pub server: Server,
 }
 
 impl LocalRing {
@@ -26,6 +26,6 @@ impl LocalRing {
             let endpoints: Vec<_> = text.lines().map_while(|line| line.parse().ok()).collect();
             (endpoints.len() == usize::from(nodes)).then_some(endpoints)
         })?;
-        Ok(Self { endpoints, _server: server })
+        Ok(Self { endpoints, server })
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use tempfile::TempDir;
 
 use crate::Process;
@@ -27,6 +28,10 @@ impl Server {
         let folder = TempDir::new()?;
         let process = Process::spawn(command.current_dir(&folder), &folder.path().join("log"))?;
         Ok(Self { process, folder })
+    }
+
+    pub fn pid(&self) -> Pid {
+        self.process.pid()
     }
 
     pub fn folder(&self) -> &Path {

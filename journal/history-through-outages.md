@@ -29,3 +29,11 @@ The first version of that sweep took the silent pieces out of its range with a f
 **The cost.** Two or three bytes in each packet, and one optional row in the table `Meta`, which older releases ignore. A spare or gateway sees a hold end a few seconds after the members do. A majority that comes back cut off from a serving ring prolongs its holds too, so a compacted revision that had been held can be read again, rightly, for up to five minutes.
 
 **What remains.** A watch whose own node is cut off from a serving ring for longer than the history is cancelled, since nobody can tell any more that its range was quiet.
+
+## Two regressions
+
+A model testing the fix found the first on real processes. It suspected the second, which has shown only in the simulator.
+
+**Stalled sweeps filled the readers' memory.** Thirty watches that spanned a lost segment each gathered 16 MiB from the busy ones, and large reads of healthy keys at that node failed. The extensions of a sweep now end at 2 KiB of changes, since only a quiet range needs them (`watchers_that_wait_for_a_lost_segment_gather_little_from_the_busy_ones`).
+
+**A member took its own stall for the ring's outage.** After a pause of just under two seconds its served timestamp was over two seconds old, and what the others had said before the pause still counted as fresh. Such pauses in turn kept the history from expiring. A gap now counts only if the majority's own clocks had got that far when they were heard (`short_pauses_of_one_member_after_another_prolong_no_history`).

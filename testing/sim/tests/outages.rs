@@ -121,6 +121,23 @@ fn a_gateway_or_member_that_was_away_alone_prolongs_no_history() {
     }
 }
 
+/// Each pause is just too short for the node's clock to take it for one.
+#[test]
+fn short_pauses_of_one_member_after_another_prolong_no_history() {
+    for seed in SEEDS {
+        let (mut ring, members, _, revision) = ring_with_a_past(seed);
+        for &node in members[1..].iter().cycle().take(30) {
+            ring.pause(node);
+            lose(&mut ring, move |envelope| envelope.to == node);
+            ring.run_for(SECOND * 197 / 100);
+            ring.resume(node);
+            heal(&mut ring);
+            overwrite(&mut ring, members[0], "z");
+        }
+        assert_eq!(revision_read(&mut ring, members[0], Some(revision)), None);
+    }
+}
+
 fn follow(ring: &mut Scenario, via: MachineId, range: KeyRange, position: FollowFrom) -> CallId {
     let topic = Topic { range, with_previous: true, with_ranges: false };
     ring.follow_unrecorded(via, Follow { topic, position }, WATCH_TIMEOUT)
@@ -216,5 +233,24 @@ fn new_watchers_of_a_lost_segment_keep_out_none_of_a_healthy_one() {
             let has_begun = ring.next_progress().is_some_and(|(call, _)| call == healthy);
             assert!(has_begun || round < 2, "a watcher of a healthy key is kept out in round {round}");
         }
+    }
+}
+
+#[test]
+fn watchers_that_wait_for_a_lost_segment_gather_little_from_the_busy_ones() {
+    for seed in SEEDS {
+        let (mut ring, [_, lost], via) = ring_with_groups_apart(seed);
+        read(&mut ring, via, Span::new("a", "zz"));
+        let after = Timestamp(revision_read(&mut ring, via, None).expect("the ring is calm") as u64);
+        let mut watcher = Watcher { via, range: KeyRange::new("a", "zz"), after };
+        lost.iter().for_each(|&node| ring.kill(node));
+        watcher.keep_asking(&mut ring, 5 * SECOND, |_| {});
+        let held = |ring: &Scenario| ring.node(via).expect("it runs").bytes_held_by_readers();
+        let before = held(&ring);
+        watcher.keep_asking(&mut ring, HISTORY, |ring| {
+            let now = ring.now();
+            write(ring, via, |attempt| Request::of([put("a", format!("{now:?} {attempt:05000}"))]));
+        });
+        assert!(held(&ring) < before + 20_000, "a stalled sweep holds {} bytes", held(&ring));
     }
 }

@@ -277,7 +277,7 @@ fn a_crowd_of_watches_gets_in_by_asking_again_at_nodes_that_know_no_views() {
     ring.start_watchers((0..900).map(|n| Span::new(key(n % 600), key(KEYS - 1 - n * 7 % 600))).collect(), 1);
     // Otherwise the first few may have found every view before the others come.
     lose(&mut ring, |envelope| envelope.carries(MessageKind::Lookup));
-    ring.run_for(SECOND);
+    ring.await_that(SECOND, |ring| ring.demand_watchers_at(first)).unwrap_err();
     heal(&mut ring);
     ring.await_that(PROMISE - SECOND, |ring| ring.demand_watchers_at(first)).unwrap();
     assert!(ring.watchers_crowded_out() > 0, "nobody was refused");

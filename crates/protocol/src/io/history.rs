@@ -132,12 +132,15 @@ impl Io {
         self.clock.hear(self.now, theirs);
     }
 
-    /// A majority of one of this node's groups votes, and has just been heard. So if there is a gap since the served
-    /// timestamp, none of them knows of any service in it.
-    pub fn note_service(&mut self) {
+    /// A majority of one of this node's groups votes, and has lately been heard, at `heard_at`. So none of them knows of any
+    /// service from the served timestamp up to then. A gap after that is only this node's own stall.
+    pub fn note_service(&mut self, heard_at: Timestamp) {
         let now = self.clock.present(self.now);
-        if self.last_served < Some(now) {
-            self.skip_to(now, Timestamp::ZERO);
+        if self.last_served < Some(now) && !self.clock.has_jumped_since(heard_at) {
+            let unserved = Duration::from_micros(heard_at.0.saturating_sub(self.served_ts().0));
+            if self.is_outage(unserved) {
+                self.skip_to(now, Timestamp::ZERO);
+            }
             self.last_served = Some(now);
             // The next ceiling brings the end of the gap to the disk, and must not get there first.
             self.store_holds();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::state::Maintenance;
 use crate::io::Io;
 use crate::quorum::Context;
@@ -14,14 +16,15 @@ impl Maintenance {
         self.reconcilers.get(&replica.range.start).map_or(0, |reconciler| reconciler.healthy(cx).len())
     }
 
-    /// Whether this member and enough others vote, and those have been heard at `since` or later by the ring's time.
-    pub fn has_majority(&self, cx: &Context, replica: &Replica, since: Timestamp) -> bool {
-        let Some(reconciler) = self.reconcilers.get(&replica.range.start) else { return false };
-        let mut voters = replica.view.members.iter().filter(|member| {
-            member.peer.id == cx.io.me.peer.id
-                || reconciler.is_voting(cx, member.peer.id) && cx.peers.detector.clock_of(member) >= since
-        });
-        replica.is_serving(cx.io.me) && voters.nth(replica.view.majority() - 1).is_some()
+    /// The latest of the ring's times from which on enough other voters have been heard to make a majority with this one.
+    pub fn majority_heard_at(&self, cx: &Context, replica: &Replica) -> Option<Timestamp> {
+        let reconciler =
+            self.reconcilers.get(&replica.range.start).filter(|_| replica.is_serving(cx.io.me))?;
+        let others = replica.view.members.iter().filter(|member| member.peer.id != cx.io.me.peer.id);
+        let voters = others.filter(|member| reconciler.is_voting(cx, member.peer.id));
+        let mut clocks: SmallVec<[_; 6]> = voters.map(|member| cx.peers.detector.clock_of(member)).collect();
+        clocks.sort_unstable();
+        clocks.into_iter().nth_back(replica.view.majority() - 2)
     }
 
     /// The time since each member's last heartbeat, in the order of the arcs.

@@ -78,11 +78,11 @@ impl Server {
     }
 
     /// The segment's group has a majority.
-    pub fn note_service(&mut self, io: &mut Io, key: &Key) {
+    pub fn note_service(&mut self, io: &mut Io, key: &Key, heard_at: Timestamp) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
         let now = io.clock.present(io.now);
         replica.grace = Grace { served_at: now, left: replica.grace.left_at(io, now) };
-        io.note_service();
+        io.note_service(heard_at);
     }
 
     /// Once a tick, for each segment that this node serves.

@@ -26,6 +26,8 @@ const NARROW_WAVE: usize = 4;
 const MAX_SWEEP: Duration = Duration::from_secs(2);
 /// What a call takes without its replies.
 const CALL_BYTES: usize = 1 << 10;
+/// The most that the extensions of a sweep gather. Thousands may be waiting for one lost segment, and can hand nothing out.
+const EXTENSION_BYTES: usize = 2 << 10;
 /// What a row takes in a half-full tree without its key and value. For a deletion, that is nearly all.
 const ROW_BYTES: usize = 2 * size_of::<((Timestamp, Key), Row)>();
 
@@ -85,6 +87,7 @@ pub(super) struct Sweep {
     pub began: Instant,
     extended_at: Option<Instant>,
     after: Timestamp,
+    first_goal: Timestamp,
     /// It only falls, unless the sweep is extended.
     until: Timestamp,
     limit: Limit,
@@ -115,6 +118,7 @@ impl Sweep {
             began: now,
             extended_at: None,
             after,
+            first_goal: goal,
             until: goal,
             limit: Limit::Goal,
             unread: ranges
@@ -189,13 +193,11 @@ impl Sweep {
     /// have collected what comes next by the time that the silent ones are back.
     pub fn extend_if_stalled(&mut self, cx: &mut Context, whole: &KeyRange) {
         let due = self.extended_at.unwrap_or(self.began) + stall_of_sweep(&cx.io);
-        if self.limit != Limit::Goal || cx.io.sleep_until(due).is_pending() {
+        if self.limit != Limit::Goal || !self.dropped.is_empty() || cx.io.sleep_until(due).is_pending() {
             return;
         }
         // A segment that is merely slow must not keep the changes from ever being handed out.
-        if self.rows.len() + self.dropped.len() > 0
-            && self.open_pieces().all(|piece| piece.after > self.after)
-        {
+        if !self.rows.is_empty() && self.open_pieces().all(|piece| piece.after > self.after) {
             return;
         }
         let mut silent = Vec::from_iter(self.unanswered().filter(|range| !range.is_empty()));
@@ -248,6 +250,11 @@ impl Sweep {
             (chunk * CHUNKS_PER_BATCH / pieces.len()).clamp(least, 4 * chunk)
         };
         for (piece, view) in pieces {
+            let max_bytes = if piece.after > self.after && piece.after >= self.first_goal {
+                max_bytes.min(2 * EXTENSION_BYTES)
+            } else {
+                max_bytes
+            };
             let call = self.ask(cx, &piece, &view, max_bytes);
             self.wave.push((UnreadRange { asked_until: self.until, ..piece }, call));
             self.calls += 1;
@@ -312,11 +319,14 @@ impl Sweep {
             }
             listed.extend(keys);
         }
+        self.cut_extension();
+        let reached = reached.min(self.until);
         let lacks_values = listed.into_iter().any(|(key, at)| {
             let is_covered = at <= reached && stops_before.as_ref().is_none_or(|end| key < *end);
             is_covered && !self.rows.contains_key(&(at, key))
         });
-        self.has_found_too_much |= is_cut_short || lacks_values || self.bytes > frugal_bytes(&cx.io);
+        self.has_found_too_much |=
+            is_cut_short && self.extended_at.is_none() || lacks_values || self.bytes > frugal_bytes(&cx.io);
         if lacks_values {
             cx.io.count(Event::ValueRefetched);
             self.unread.push_back(UnreadRange { values_from_all: true, ..piece });
@@ -325,6 +335,17 @@ impl Sweep {
         }
         self.cut_down_to(cx.io.tuning.chunk_bytes * CHUNKS_PER_BATCH);
         Ok(())
+    }
+
+    fn cut_extension(&mut self) {
+        let mut bytes = 0;
+        let too_much = self.rows.range((self.first_goal.next(), Key::new())..).find(|(_, row)| {
+            bytes += row.weight();
+            bytes > EXTENSION_BYTES
+        });
+        if let Some((&(at, _), _)) = too_much {
+            self.end_at(at.previous(), Limit::Size);
+        }
     }
 
     /// Keeps the first transaction in any case. The largest rows may all be early ones, so one halving may not do.

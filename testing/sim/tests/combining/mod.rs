@@ -8,11 +8,12 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Request, Span};
 use torc_protocol::api::{Effect, Operation, Read, Refusal, Transaction};
+use torc_protocol::atomic::Atomic;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::room::{Room, Space};
-use torc_protocol::{MessageKind, ReplyKind};
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::scenes::{UNTIL_IT_SHOWS, first_scene, scenes};
 use torc_sim::script::{self, PROMISE, SECOND, heal, lose, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
@@ -370,6 +371,28 @@ fn writers_that_collide_do_without_the_tickets_segment() {
     let mut adders = first_scene(|seed| adders_with_z_apart_from(TICKETS, seed));
     collide_at_z(&mut adders);
     do_without_the_tickets_segment(adders);
+}
+
+/// The tickets' segment locks, and is then lost to all who would have it decide something.
+#[test]
+fn a_busy_key_is_not_left_locked_by_members_that_write_only_their_tickets() {
+    let mut adders = first_scene(|seed| adders_with_z_apart_from(TICKETS, seed));
+    collide_at_z(&mut adders);
+    let tickets = members(&adders, TICKETS);
+    lose(&mut adders.ring, move |it| {
+        tickets.contains(&it.to)
+            && script::carries_any(it, &[RequestKind::AcceptStamps, RequestKind::PromiseVotes])
+    });
+    let overflow = Operation::Atomic { key: "z".into(), atomic: Atomic::Add(i64::MAX) };
+    for _ in 0..20 {
+        adders.send("add", [add("z")]);
+        (0..3).for_each(|_| adders.send("overflow", [overflow.clone()]));
+        adders.run_for(SECOND / 20);
+    }
+    assert!(adders.slowest("add") < 5 * SECOND);
+    let mut overflows = adders.ended.iter().filter(|call| call.kind == "overflow");
+    assert!(overflows.all(|call| matches!(call.result, Err(Refusal::Overflow))));
+    adders.check_sum("z").unwrap();
 }
 
 /// An open bug: only its ticket can tell what has become of a write that was sent to a dead combiner.

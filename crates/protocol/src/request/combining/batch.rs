@@ -157,6 +157,12 @@ impl Batch {
         TxnPart::whole(reads.collect(), writes)
     }
 
+    /// How many members it has, without those at its end that write nothing but their tickets.
+    pub fn up_to_last_writer(&self) -> usize {
+        let mut by_member = self.writes.chunk_by(|one, next| one.0 == next.0);
+        by_member.rfind(|writes| writes.len() > 1).map_or(0, |writes| writes[0].0 + 1)
+    }
+
     /// A key that is written at the commit timestamp. If possible it is in `contended`, which every member needs anyway.
     pub fn anchor(&self, contended: &KeyRange) -> Key {
         let of_last = self.writes.iter().filter(|(place, _)| self.ticks_early(*place) == 0);

@@ -282,7 +282,8 @@ impl Combiner {
                 has_news = true;
             }
         }
-        if !has_news && self.batch.unread.is_empty() && self.batch.set_back.is_none() {
+        let keeps_all = self.batch.set_back.is_none() && self.batch.up_to_last_writer() == self.batch.len();
+        if !has_news && self.batch.unread.is_empty() && keeps_all {
             return Stage::Committing(Commit::begin(cx, locked, self.batch.key_metas()));
         }
         let batch = self.evaluate(cx);
@@ -313,6 +314,18 @@ impl Combiner {
         // The later members have built on the first one's result.
         if let Some(first) = batch.set_back {
             self.members.drain(first..).for_each(|writer| writer.answer(&mut cx.io, Combined::Unsuited));
+            batch = self.evaluate(cx);
+        }
+        // The anchor is a key that the last member writes. If that were its ticket, an outage of the tickets' segment could
+        // leave the contended key locked. So such members begin the next batch, or read by themselves if nobody writes.
+        let kept = batch.up_to_last_writer();
+        if batch.unread.is_empty() && kept < batch.len() {
+            let readers = self.members.split_off(kept);
+            if kept == 0 {
+                readers.into_iter().for_each(|reader| reader.answer(&mut cx.io, Combined::Unsuited));
+            } else {
+                self.queue.put_back(readers);
+            }
             batch = self.evaluate(cx);
         }
         let fits = batch.unread.is_empty() && batch.fits(&self.batch);

@@ -26,6 +26,22 @@ and all that it can reach may have seen the same in both. A read of the key must
 **A segment cannot free a read lock by itself.** The first idea was to let each vote name the highest timestamp that it allows, and to put later writes above that. But the segment does not know whether the transaction has its other locks yet.
 Let it read `a` and be slow to lock `z`. A client overwrites `a`, and another then reads the old `z`. If the transaction now locks `z` and commits, it comes before the write, which comes before the read, which comes before the transaction.
 The model refutes this as `ReleaseByUpperBound`. So a read lock stays if the coordinator dies before it has sent the release. To have every release confirmed before the proposal would close that gap, at the price of a further round in each such commit.
-`a_healthy_segment_is_written_while_an_orphan_that_has_read_there_is_in_doubt` is expected to fail.
+`a_healthy_segment_is_written_while_an_orphan_that_has_read_there_is_in_doubt` was expected to fail, until the change below.
 
 **Two cases could be mended in the same way, and have not been.** Only the sequencer knows the timestamp of a stamped transaction, and it sends no release. And an intent that has writes keeps its read locks too.
+
+## Revocable read locks
+
+The gap for a dead coordinator has since been closed. A prepare for a segment that is only read now calls its locks *revocable*. Once the coordinator has every lock, it asks the replicas whose votes it has counted to confirm those, and to mark the timestamp.
+It proposes the commit only if a majority has held them ever since its vote. So a replica may let go of such a lock whenever it likes. If it has confirmed, later writers come above the commit. If not, it never will, and the commit needs a majority without it.
+It does so after 3.2 s, if a recovery has not ended by then. That timer decides nothing about safety.
+
+To send the release at once, without a confirmation, would have passed the test at no cost. It would only have made the gap shorter.
+
+`a_healthy_segment_is_written_while_an_orphan_that_has_read_there_is_in_doubt` now passes. `a_transaction_whose_read_locks_were_revoked_does_not_commit` shows the other side, and the model `read_locks` refutes four weaker rules.
+
+**It costs** one more round trip, mostly without a sync, in each commit that only reads some segment with other members than its anchor's. A put with a lease and a named write are such commits.
+If a view changes or a voter dies in that round, the transaction tries again with locks that cannot be revoked, so a wide one does not starve.
+
+**A read lock still stays** in that retry, in a stamped transaction, in a part that also writes, and at a replica that has restarted or inherited it, since the log does not say which locks are revocable.
+`a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock` is expected to fail.

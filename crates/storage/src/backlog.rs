@@ -67,7 +67,7 @@ impl Backlog {
     fn work_off(&self, tables: &Tables) {
         tables.or_stop("open", tables.finish_opening());
         self.first_work.call_once(|| parity::remove_incomplete(&tables.folder.store()));
-        tables.protect_files();
+        tables.protect_files_briefly();
         let mut state = self.state.lock();
         while let Some(file) = state.files.pop_front() {
             drop(state);

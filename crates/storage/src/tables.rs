@@ -162,7 +162,7 @@ impl Tables {
     }
 
     /// A compaction's files may take many seconds to read, and syncs soon wait for a checkpoint. The scrubber does the rest.
-    fn protect_files_briefly(&self) {
+    pub fn protect_files_briefly(&self) {
         let deadline = Instant::now() + PARITY_TIME_OF_CHECKPOINT;
         if let Some(alone) = self.protecting.try_lock_until(deadline) {
             self.protect_files_until(alone, || Instant::now() >= deadline);
@@ -359,13 +359,17 @@ mod tests {
         let (folder, sizes) = (Folder::claim(dir.path()).unwrap(), Sizes::default());
         let Recovered { engine, is_opening, lock, reserve, mut replayed, empty_ends, .. } =
             recovery::open(&folder, sizes).unwrap();
-        let tables = Tables::new((engine, lock), is_opening, reserve, empty_ends, sizes, folder).unwrap();
-        tables.finish_opening().unwrap();
+        let tables =
+            Arc::new(Tables::new((engine, lock), is_opening, reserve, empty_ends, sizes, folder).unwrap());
         let file = FullFile { logged: replayed.remove(0), is_busy: false, rests: Rests::default() };
         let (sender, ended) = mpsc::channel();
         thread::scope(|scope| {
             let _scrubber = tables.protecting.lock();
-            scope.spawn(|| sender.send(tables.checkpoint_when_there_is_room(&file).unwrap()));
+            Backlog::add(&tables, [file]).unwrap();
+            scope.spawn(|| {
+                tables.backlog.close();
+                sender.send(tables.checkpointed.load(Ordering::Acquire) > 0)
+            });
             assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(true));
         });
     }

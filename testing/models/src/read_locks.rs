@@ -4,6 +4,8 @@
 //! three replicas, which restart, are replaced, and get prepares and releases late or never. That of `z` stands for its
 //! majorities. No clock follows another. The managers choose what was proposed at ballot 0 or an abort, whoever recovers the
 //! transaction, as [`commit`](crate::commit) shows.
+//!
+//! If the lock is revocable, a replica may also let go of it at any time, and a majority has to confirm it before the proposal.
 
 use stateright::{Model, Property};
 
@@ -35,6 +37,11 @@ pub enum Flaw {
     ReleaseOfDirect,
     /// The segment releases the lock by itself, and marks a timestamp above which the transaction may not commit.
     ReleaseByUpperBound,
+    OneConfirmationIsEnough,
+    ConfirmWithoutMark,
+    ConfirmRevoked,
+    /// The coordinator asks for the confirmation before it has locked `z`, with a timestamp above which it will not commit.
+    ConfirmEarly,
 }
 
 /// What a replica of `a` has, in its memory or on its disk.
@@ -47,6 +54,10 @@ struct Held {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
+    is_revocable: bool,
+    /// Whether the replica has had the lock ever since its vote, in one run.
+    has_held_on: [bool; REPLICAS],
+    has_confirmed: [bool; REPLICAS],
     memories: [Held; REPLICAS],
     disks: [Held; REPLICAS],
     votes: [Option<u8>; REPLICAS],
@@ -71,6 +82,8 @@ pub enum Action {
     Lock(usize),
     CountWithout(usize),
     LockZ { at: u8 },
+    Revoke(usize),
+    Confirm(usize),
     Propose,
     SendRelease,
     Release(usize),
@@ -106,6 +119,7 @@ impl ReadLocks {
                 demand(!state.memories[replica].is_overwritten)?;
                 if state.votes[replica].is_none() {
                     state.votes[replica] = Some(state.tick(replica));
+                    state.has_held_on[replica] = state.is_revocable && state.vote_of_a.is_none();
                 }
                 state.memories[replica].is_locked = true;
                 self.sync(state, replica);
@@ -114,10 +128,29 @@ impl ReadLocks {
                 demand(state.vote_of_a.is_none())?;
                 let [one, other] = others(replica).map(|voter| state.votes[voter]);
                 state.vote_of_a = Some(one?.max(other?));
+                state.has_held_on[replica] = false;
             }
             Action::LockZ { at } => demand(state.vote_of_z.replace(at).is_none())?,
+            Action::Revoke(replica) => {
+                demand(state.is_revocable)?;
+                state.memories[replica].is_locked = false;
+                state.has_held_on[replica] &= self.flaw == Some(Flaw::ConfirmRevoked);
+            }
+            Action::Confirm(replica) => {
+                demand(std::mem::take(&mut state.has_held_on[replica]))?;
+                let mark = match self.flaw {
+                    Some(Flaw::ConfirmWithoutMark) => state.timestamp().and(Some(0))?,
+                    Some(Flaw::ConfirmEarly) => state.vote_of_a.and(Some(UPPER_BOUND))?,
+                    _ => state.timestamp()?,
+                };
+                state.memories[replica].clock = state.memories[replica].clock.max(mark);
+                state.has_confirmed[replica] = true;
+                self.sync(state, replica);
+            }
             Action::Propose => {
-                demand(state.proposed.is_none())?;
+                let needed = if self.flaw == Some(Flaw::OneConfirmationIsEnough) { 1 } else { 2 };
+                let confirmations = state.has_confirmed.into_iter().filter(|&it| it).count();
+                demand(state.proposed.is_none() && (!state.is_revocable || confirmations >= needed))?;
                 let at = state.timestamp()?;
                 state.proposed = match self.flaw {
                     Some(Flaw::ReleaseOfStamped) => Some(at + 1),
@@ -135,9 +168,12 @@ impl ReadLocks {
             Action::Release(replica) => {
                 let held = &mut state.memories[replica];
                 (held.clock, held.is_locked) = (held.clock.max(state.release?), false);
+                state.has_held_on[replica] = false;
             }
             Action::Sync(replica) => self.sync(state, replica),
-            Action::Restart(replica) => state.memories[replica] = state.disks[replica],
+            Action::Restart(replica) => {
+                (state.memories[replica], state.has_held_on[replica]) = (state.disks[replica], false)
+            }
             Action::Replace(replica) => self.replace(state, replica)?,
             Action::Decide { commits } => {
                 demand(state.has_committed.is_none() && (!commits || state.proposed.is_some()))?;
@@ -179,6 +215,7 @@ impl ReadLocks {
             is_overwritten: one.is_overwritten || other.is_overwritten,
         };
         state.disks[replica] = state.memories[replica];
+        state.has_held_on = [false; REPLICAS];
         state.votes = if state.vote_of_a.is_none() { [None; REPLICAS] } else { state.votes };
         Some(())
     }
@@ -189,12 +226,14 @@ impl Model for ReadLocks {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        [false, true].map(|is_revocable| State { is_revocable, ..State::default() }).into()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        for action in [Tick, Lock, CountWithout, Release, Sync, Restart, Replace, OverwriteWithout] {
+        for action in
+            [Tick, Lock, CountWithout, Revoke, Confirm, Release, Sync, Restart, Replace, OverwriteWithout]
+        {
             actions.extend((0..REPLICAS).map(action));
         }
         // Its clock is far behind those of `a`, or far ahead.
@@ -215,6 +254,9 @@ impl Model for ReadLocks {
             }),
             Property::always("whoever comes after that write sees it", |_: &Self, state: &State| {
                 state.has_committed != Some(true) || !state.was_missed
+            }),
+            Property::sometimes("the key is overwritten without a release", |_: &Self, state: &State| {
+                state.proposed.is_some() && state.release.is_none() && state.overwritten_at.is_some()
             }),
             Property::sometimes("the key is overwritten while it is in doubt", |_: &Self, state: &State| {
                 state.proposed.is_some() && state.has_committed.is_none() && state.overwritten_at.is_some()

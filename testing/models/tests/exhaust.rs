@@ -507,6 +507,10 @@ fn read_locks_can_go_once_every_lock_is_held_and_the_timestamp_is_fixed() {
         ReleaseOfStamped,
         ReleaseOfDirect,
         ReleaseByUpperBound,
+        OneConfirmationIsEnough,
+        ConfirmWithoutMark,
+        ConfirmRevoked,
+        ConfirmEarly,
     ];
     check(&flaws, |flaw| exhaust(ReadLocks { flaw }));
 }

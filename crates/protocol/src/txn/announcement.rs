@@ -279,6 +279,7 @@ mod tests {
             part: TxnPart::whole(Vec::new(), vec![write]),
             roots: Vec::new(),
             is_blind: true,
+            is_revocable: false,
             stamper: None,
             voting: None,
         });

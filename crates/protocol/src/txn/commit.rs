@@ -11,7 +11,7 @@ use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
 use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
-use super::read_locks::ReadLocks;
+use super::read_locks::{Confirmation, ReadLocks};
 use super::recovery::TxnRecovery;
 use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
@@ -31,6 +31,7 @@ pub(crate) enum Failure {
 
 #[derive(Debug)]
 enum Stage {
+    Confirming(Confirmation),
     Stamping(SequencerCall),
     Proposing(Box<Proposing>),
     Recovering(Box<TxnRecovery>),
@@ -64,7 +65,8 @@ impl Commit {
         let votes = Arc::new(if stamper.is_some() { votes } else { votes.raised_to(id.residue()) });
         let stage = match *stamper {
             Some(sequencer) => stamping(cx, sequencer, id, &anchor, &locked, &votes),
-            None => proposing(id, &anchor, &locked, &votes),
+            None => Confirmation::of(&mut cx.io, &locked, &votes)
+                .map_or_else(|| proposing(id, &anchor, &locked, &votes), Stage::Confirming),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
         Self { id, anchor, locked, votes, read_locks, first_attempt: None, stage }
@@ -77,7 +79,9 @@ impl Commit {
 
     /// Returns the outcome, and whatever is left to do about it.
     pub fn advance(&mut self, cx: &mut Context) -> Poll<(Result<Timestamp, Failure>, Option<Finisher>)> {
-        if let Some(read_locks) = &mut self.read_locks {
+        if let Some(read_locks) = &mut self.read_locks
+            && !matches!(self.stage, Stage::Confirming(_))
+        {
             read_locks.advance(cx);
         }
         let decision = match ready!(self.decide(cx)) {
@@ -116,6 +120,7 @@ impl Commit {
 
     pub fn waits_in(&self) -> trace::Stage {
         match &self.stage {
+            Stage::Confirming(_) => trace::Stage::Lock,
             Stage::Stamping(_) => trace::Stage::Stamp,
             Stage::Proposing(proposing) if proposing.lacks_view() => trace::Stage::ViewLookup,
             Stage::Proposing(_) => trace::Stage::Accept,
@@ -127,6 +132,13 @@ impl Commit {
     fn decide(&mut self, cx: &mut Context) -> Poll<Option<Decision>> {
         loop {
             match &mut self.stage {
+                Stage::Confirming(confirmation) => {
+                    if !ready!(confirmation.advance(cx, &self.locked)) {
+                        return Poll::Ready(Some(Decision::Abort));
+                    }
+                    self.stage = proposing(self.id, &self.anchor, &self.locked, &self.votes);
+                    continue;
+                }
                 Stage::Stamping(call) => {
                     if let Some(Reply::Committed(at)) = ready!(call.poll(cx)) {
                         cx.io.count(Event::CommitStamped);

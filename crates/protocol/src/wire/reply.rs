@@ -133,6 +133,8 @@ pub(crate) enum Reply {
     ResidueTaken,
     /// A member of the segment holds as many bytes as its owner allows.
     NoRoom,
+    /// Answers `ConfirmReads` with what the replica proposed when it granted the locks, unless it has let go of them since.
+    LockedSince(Option<Timestamp>),
     /// Answers `Room`, unless `NoRoom` does.
     HasRoom,
     /// Answers `AskBacklog` with the rights and the age of each report, and `ReportBacklog` with none.

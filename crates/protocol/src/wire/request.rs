@@ -83,6 +83,9 @@ pub(crate) enum Request {
     PrepareUploaded { upload: UploadId, prepare: Arc<Prepare> },
     /// Asks one member for a bulk write's permit. It may queue the request for `stay` before it says no.
     Permit { id: TxnId, cost: usize, stay: Duration },
+    /// Asks whether the revocable locks of the part that begins at the named key are still held. The transaction has had all its
+    /// locks, and can commit only at `at`.
+    ConfirmReads { id: TxnId, at: Timestamp },
     /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
     ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
     /// Brings a manager one vote of a direct commit. It replies only to the last.

@@ -1,3 +1,6 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
 use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -256,13 +259,62 @@ fn puts_that_need_a_lost_row_of_a_lease_wait_without_locks() {
     assert_eq!(leases_listed(&mut ring), [0; 4], "the puts go on when the segment is back");
 }
 
-/// An open bug: a range without a majority is meant to stop only the requests for its own keys.
 #[test]
-#[should_panic(
-    expected = "a healthy segment cannot be written while a commit that has read there is in doubt"
-)]
 fn a_healthy_segment_is_written_while_an_orphan_that_has_read_there_is_in_doubt() {
     write_where_a_commit_in_doubt_has_read(false, true);
+}
+
+/// An open bug: the log does not say which locks are revocable.
+#[test]
+#[should_panic(expected = "the read lock has outlasted the restarts")]
+fn a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock() {
+    let (mut ring, [healthy, anchor], coordinator) = ring_with_groups_apart(false);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+    ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "in doubt")]), PROMISE);
+    ring.run_for(SECOND / 3);
+    anchor[..2].iter().for_each(|&member| ring.kill(member));
+    for node in healthy.into_iter().chain([coordinator]) {
+        ring.kill(node);
+        ring.start(node);
+    }
+    heal(&mut ring);
+    let deadline = ring.now() + 3 * PROMISE;
+    let written = ring.insist(coordinator, deadline, |attempt| Request::of([put("a1", attempt.to_string())]));
+    assert!(written.is_some(), "the read lock has outlasted the restarts");
+}
+
+/// Nobody can recover it, so its read locks are revoked. Somebody writes there before it asks for a confirmation.
+#[test]
+fn a_transaction_whose_read_locks_were_revoked_does_not_commit() {
+    let (mut ring, [healthy, _], coordinator) = ring_with_groups_apart(false);
+    // The managers must not refuse it for its age.
+    ring.retune(|tuning| tuning.max_lateness = 2 * PROMISE);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    let has_asked = Rc::new(Cell::new(false));
+    let asks = has_asked.clone();
+    ring.intercept(move |envelope| {
+        if envelope.carries(RequestKind::ConfirmReads) {
+            asks.set(true);
+            return Fate::Hold;
+        }
+        if envelope.carries(RequestKind::PromiseVotes) { Fate::Drop } else { Fate::Deliver }
+    });
+    let call = ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "late")]), 6 * PROMISE);
+    assert!(ring.step_until(PROMISE, |_| has_asked.get()));
+    ring.pause(coordinator);
+    write(&mut ring, healthy[0], |attempt| Request::of([put("a1", format!("between {attempt}"))]));
+    ring.release(|_| true);
+    ring.run_for(SECOND / 5);
+    ring.resume(coordinator);
+    ring.run_for(SECOND);
+    heal(&mut ring);
+    ring.run_for(PROMISE);
+    let Some(torc_checker::Outcome::Answered(response)) = ring.outcome(call) else {
+        panic!("it has no answer")
+    };
+    assert_eq!(response.answers[0].entries().len(), 1, "it has overlooked the write");
+    ring.judge().unwrap();
 }
 
 /// The managers have chosen the commit, but nobody hears of that until its read lock has been released and used.

@@ -29,6 +29,8 @@ pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Box<Intent>>,
     /// Those of them that have expired, which are seldom any.
     expired: BTreeSet<IntentKey>,
+    /// Those that this run may revoke, each with the timestamp of its grant. One that has been divided is not among them.
+    revocable: BTreeMap<IntentKey, Timestamp>,
     write_locks: Locks,
     range_write_locks: Vec<(KeyRange, Lock)>,
     intention_locks: Locks,
@@ -258,6 +260,22 @@ impl Intents {
         self.index(intent);
     }
 
+    /// The same for one that a majority has to confirm before it commits.
+    pub fn insert_revocable(&mut self, io: &mut Io, intent: Intent) {
+        if !self.of(intent.id).any(|held| held.part.scope.overlaps(&intent.part.scope)) {
+            self.revocable.insert(intent.key(), intent.earliest);
+        }
+        self.insert(io, intent);
+    }
+
+    pub fn revocable_since(&self, key: &IntentKey) -> Option<Timestamp> {
+        self.revocable.get(key).copied()
+    }
+
+    pub fn revocable(&self) -> impl Iterator<Item = &Intent> {
+        self.revocable.keys().filter_map(|key| self.intents.get(key)).map(Box::as_ref)
+    }
+
     /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
     /// to, before it writes the returned deletions.
     pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
@@ -309,6 +327,7 @@ impl Intents {
     fn unindex(&mut self, intent: &Intent) {
         let key = intent.key();
         self.expired.remove(&key);
+        self.revocable.remove(&key);
         let Intent { id, part, stamper, .. } = intent;
         if let Entry::Occupied(mut holders) = self.residue_locks.entry(residue_bucket(*id, stamper)) {
             holders.get_mut().remove(&key);

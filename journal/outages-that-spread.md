@@ -1,0 +1,40 @@
+# One range's outage reached others
+
+A range without a majority is meant to stop only the requests that need it. [Locks of a commit in doubt](locks-of-a-commit-in-doubt.md) were one way round that, and these are five more.
+
+## Named writes crowded healthy ones out
+
+A model testing clients at 363cd6d6 sent a gateway 300 named puts a second for a lost range. It then refused over a third of the named puts of a healthy key.
+Admission did not look inside a named or nested transaction. So it never refused them for their stalled segment, and they filled the window of the receipts. It now looks inside.
+`nor_do_named_or_nested_writes_pile_up` shows it. A named write now also takes a place in the window of its own first key.
+
+## A doomed transaction held healthy keys for 1.6 s
+
+This was known from the simulator. A coordinator that has not heard of a loss locks the healthy segments, and waited four timeouts for the lost one. If it holds locks elsewhere, it now pings a segment that is late, and gives up if no majority answers within 0.2 s and two round trips. Batches and writes with uploads wait as before.
+Two earlier tries went by the failure detector, which does not doubt a member that hears nothing but is still heard.
+Its next attempts wait without locks. Each retry allows more time, so that lost pings starve nobody. `a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing` shows it.
+No coordinator can do without some such wait, since a segment may be lost just after it was last heard.
+
+## A ticket became the anchor of a batch
+
+A model testing commits at 363cd6d6 found this by reading. The anchor must be written at the commit timestamp, which is the last member's. If that member's condition failed, only its ticket was left.
+A loss of the tickets' segment during that commit kept the busy key locked for the whole outage.
+
+Such members now begin the next batch. If no member writes, they run by themselves, as reads. That costs a second round of locks for a batch that ended with one. `a_busy_key_is_not_left_locked_by_members_that_write_only_their_tickets` shows it.
+To anchor the batch at the busy key regardless would be free. But a restored member looks for the anchor's version to tell whether its group has the commit, and would call for a person when there is none.
+
+## Open: a write whose combiner dies together with the tickets' segment
+
+Its coordinator has sent the write, and hears nothing. In one run the combiner committed it just before both died, and in another it never got it. The busy key's versions do not say whose writes they are, so with other writers about, the two runs look alike.
+To run the write again could apply it twice, and only "outcome unknown" is true. Later writes do without that combiner.
+
+Asking first whether the combiner lives would cost each write a round, and only shorten the gap. A real fix keeps the ticket in the busy key's own segment. Segments are ranges of clients' keys, which leave no room for a hidden row,
+so that needs a new table that copies, splits and merges carry along. It was not built. `writers_that_collide_do_without_the_tickets_segment_and_their_combiner` is expected to fail.
+
+## Open: the root of a cover
+
+No safe fix keeps covers. Take a run in which the root's group is dead, and one in which it is cut off together with a reader. A writer elsewhere under the cover sees the same in both, for any length of time. If it commits in the first, it does in the second.
+There the reader afterwards asks only the root, which cannot have heard of the write, and may get an earlier revision. Its later pages then miss an acknowledged write. Only a bound on the clocks could make the root stop first.
+
+Without covers the first page of a listing must ask all its segments. Then the loss of any one of them stops every reader, where now the loss of one stops the writers, most of whom append in the root's segment anyway.
+So covers stay, and `a_healthy_segment_is_written_while_the_root_of_its_cover_is_down` is expected to fail.

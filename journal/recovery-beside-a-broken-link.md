@@ -11,3 +11,9 @@ To merge from a majority alone would avoid the wait, but members would then merg
 So a link that breaks after the check still holds those ranges up, until it is mended or one side is stopped and the command is run again.
 
 **The test** is `nothing_is_sealed_while_two_signers_do_not_reach_each_other`. The check takes two round trips, before the pause.
+
+## Links that break after the check
+
+If no member reaches every copy, none can have the plan's union, and to go on without one is a new plan, which only an operator may confirm. If one full member does reach them all, the others could copy from it alone. But they would also have to show that
+a majority of the seats has not voted in the new era, and a view does not record whether such a member's disk has been continuous since its seal. That would be a new rule of catch-ups, for a fault within a few seconds at which an operator is present. It was not built.
+`a_range_serves_although_links_between_its_members_break_during_a_recovery` is expected to fail.

@@ -3,8 +3,10 @@
 use super::*;
 
 /// Both keys exist, and the survivors are among those that will lock `a`.
-fn before_the_commit(note_bytes: usize) -> (Dispute, impl Fn(&Envelope) -> bool + Clone + use<>) {
-    let mut dispute = Dispute::any();
+fn before_the_commit(
+    mut dispute: Dispute,
+    note_bytes: usize,
+) -> (Dispute, impl Fn(&Envelope) -> bool + Clone + use<>) {
     dispute.ring.retune(|tuning| tuning.commit_note_bytes = note_bytes);
     write_both(&mut dispute.ring, dispute.coordinator);
     dispute.ring.run_for(PROMISE);
@@ -41,7 +43,7 @@ impl Dispute {
 
 /// The survivors of the lossy range have only the intent.
 fn applied_in_the_healthy_range(anchor: &str, note_bytes: usize) -> [i64; 2] {
-    let (mut dispute, is_lost) = before_the_commit(note_bytes);
+    let (mut dispute, is_lost) = before_the_commit(Dispute::any(), note_bytes);
     let survivors = dispute.survivors.clone();
     let told = Vec::from_iter(dispute.ring.running().into_iter().filter(|it| !survivors.contains(it)));
     dispute.commit_at(anchor, move |it| dropped_if(is_lost(it) || tells_others(it, &told)));
@@ -55,7 +57,7 @@ fn applied_in_the_healthy_range(anchor: &str, note_bytes: usize) -> [i64; 2] {
 
 /// The healthy range has only the intent.
 fn applied_by_a_survivor(note_bytes: usize) -> [i64; 2] {
-    let (mut dispute, is_lost) = before_the_commit(note_bytes);
+    let (mut dispute, is_lost) = before_the_commit(Dispute::any(), note_bytes);
     let told = dispute.survivors[0];
     dispute.commit_at("a", move |it| dropped_if(is_lost(it) || tells_others(it, &[told])));
     assert!(dispute.ring.step_until(SECOND, |ring| !has_lock(ring, told)));
@@ -120,36 +122,61 @@ fn a_commit_that_all_have_confirmed_leaves_no_note() {
     }
 }
 
-fn keeps_held_revision(afterwards: impl FnOnce(&mut Scenario)) {
-    let (mut dispute, is_lost) = before_the_commit(Tuning::default().commit_note_bytes);
+/// Gives a held revision of `z` from before an orphan that the recovery has dropped.
+fn held_through_a_recovery(dispute: Dispute) -> (Dispute, i64) {
+    let (mut dispute, is_lost) = before_the_commit(dispute, Tuning::default().commit_note_bytes);
     let via = dispute.healthy[0];
+    write(&mut dispute.ring, via, |_| Request::of([put("z", "held")]));
+    dispute.ring.run_for(PROMISE);
     let held = version_of_z(&dispute.ring, via).expect("it is written").0.cast_signed();
     dispute.ring.hold(via, held);
-    dispute.commit_at("a", move |it| dropped_if(is_lost(it) || tells_others(it, &[])));
+    // The other range is idle, and is not to resolve that revision now.
+    let survivors = dispute.survivors.clone();
+    let resolves = move |it: &Envelope| it.carries(MessageKind::Heartbeats) && survivors.contains(&it.to);
+    dispute.commit_at("a", move |it| dropped_if(is_lost(it) || resolves(it) || tells_others(it, &[])));
     dispute.lose_and_recover();
     dispute.ring.run_for(PROMISE);
-    assert_eq!(value_of_z(&mut dispute.ring, via).as_deref(), Some("z 0"));
-    afterwards(&mut dispute.ring);
-    for (span, count_only) in
-        [(Span::key("z"), false), (Span::new("y", "zz"), false), (Span::new("y", "zz"), true)]
-    {
-        let past = Read { revision: Some(held), count_only, ..Read::of(span) };
-        let outcome = dispute.ring.call(via, Request::of([Step::Read(past)]), PROMISE);
-        assert!(matches!(outcome, Outcome::Answered(_)), "the held revision is gone");
+    assert_eq!(value_of_z(&mut dispute.ring, via).as_deref(), Some("held"));
+    (dispute, held)
+}
+
+impl Dispute {
+    fn serves(&mut self, revision: i64, span: Span, count_only: bool) -> bool {
+        let past = Read { revision: Some(revision), count_only, ..Read::of(span) };
+        let outcome = self.ring.call(self.healthy[0], Request::of([Step::Read(past)]), PROMISE);
+        matches!(outcome, Outcome::Answered(_))
     }
-    dispute.ring.judge().unwrap();
+
+    fn assert_z_is_served_at(&mut self, held: i64) {
+        for (span, count_only) in
+            [(Span::key("z"), false), (Span::new("y", "zz"), false), (Span::new("y", "zz"), true)]
+        {
+            assert!(self.serves(held, span, count_only), "the held revision is gone");
+        }
+        self.ring.judge().unwrap();
+    }
 }
 
 #[test]
 fn a_healthy_range_keeps_a_held_revision_from_before_its_orphan() {
-    keeps_held_revision(|_| {});
+    let (mut dispute, held) = held_through_a_recovery(Dispute::any());
+    dispute.assert_z_is_served_at(held);
 }
 
 #[test]
 fn no_merge_with_the_lossy_range_takes_that_revision_away() {
-    keeps_held_revision(|ring| {
-        heal(ring);
-        ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
-        ring.run_for(12 * PROMISE);
-    });
+    let ended_next_door = |seed| {
+        let (mut dispute, held) = held_through_a_recovery(Dispute::cast(seed, None)?);
+        (!dispute.serves(held, Span::key("a"), false)).then_some((dispute, held))
+    };
+    let (mut dispute, held) = torc_sim::scenes::first_scene(ended_next_door);
+    let ring = &mut dispute.ring;
+    heal(ring);
+    ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (1 << 20, 1 << 20));
+    // Seats need spares to move through, until the two have the same members.
+    (0..6).for_each(|_| _ = ring.add_machine());
+    ring.run_for(18 * PROMISE);
+    dispute.assert_z_is_served_at(held);
+    dispute.ring.run_for(2 * Tuning::default().history);
+    assert_eq!(dispute.ring.settle().groups.len(), 1, "they do not merge even once that history has passed");
 }

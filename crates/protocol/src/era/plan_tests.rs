@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::findings::Obstacle;
 use super::plan::EraPlan;
+use super::recovery::losses_of_unfinished_plan;
 use super::signer::signers;
 use crate::types::{
     Coverage, Distrust, Era, Incarnation, KeyRange, LEAP, Location, LossKind, NodeId, Peer, ReplicaId,
@@ -629,4 +630,15 @@ fn spares_that_have_forgotten_the_time_still_leap_past_it() {
         SPARES.into_iter().for_each(|node| disks.inventory(node).wall_clock = NOW + LEAP * passed);
         assert!(disks.plan().summary.began_at > began + LEAP * passed + LEAP / 2);
     }
+}
+
+#[test]
+fn an_unfinished_plan_that_has_stored_no_losses_still_shows_them() {
+    let lossy_ranges = |members: &[u64]| {
+        let disks = Disks::of(&first_view(), members).installed(|_| true);
+        let losses =
+            losses_of_unfinished_plan(&Vec::from_iter(disks.0.values()), disks.1.era, &[KeyRange::ALL]);
+        Vec::from_iter(losses.into_iter().map(|it| it.range))
+    };
+    assert_eq!([lossy_ranges(&[0, 1]), lossy_ranges(&[0, 1, 2])], [vec![KeyRange::ALL], vec![]]);
 }

@@ -18,7 +18,9 @@ use super::inspection::IssuedPlan;
 use super::links::Links;
 use super::plan::EraPlan;
 use super::signer::signers;
-use crate::types::{End, Era, Instant, Key, KeyRange, Loss, NodeId, Peer, RingConfig, Sender};
+use crate::types::{
+    End, Era, Instant, Key, KeyRange, Loss, LossKind, NodeId, Peer, RingConfig, Sender, Timestamp,
+};
 use crate::wire::{Action, Holding, Order, PlanSummary, Response, Share};
 
 /// How often an order is repeated before its node counts as silent.
@@ -512,7 +514,7 @@ impl Recovery {
                 Err(obstacle) => return self.finish(now, RecoveryOutcome::Refused(obstacle)),
             };
         let signers: Vec<_> = signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect();
-        let earlier_losses = losses_of_unfinished_plan(&responses, self.last.era, &stuck).to_vec();
+        let earlier_losses = losses_of_unfinished_plan(&responses, self.last.era, &stuck);
         self.note_losses(&earlier_losses);
         let is_new = |range: &&KeyRange| !self.detailed.iter().any(|it| it.covers(range));
         let wanted = Vec::from_iter(plan.needs_details.iter().filter(is_new).cloned());
@@ -690,7 +692,7 @@ fn furthest_from<'a>(signer: &Response, all: impl Iterator<Item = &'a Response>)
 }
 
 /// What the plan of `era` has given up, if some signer has yet to install it, or some group to merge. Its command may have died.
-fn losses_of_unfinished_plan<'a>(responses: &[&'a Response], era: Era, stuck: &[KeyRange]) -> &'a [Loss] {
+pub(super) fn losses_of_unfinished_plan(responses: &[&Response], era: Era, stuck: &[KeyRange]) -> Vec<Loss> {
     let inventories = responses.iter().filter(|it| it.era == era).flat_map(|it| &it.inventory);
     let owes_merge = |it: &Holding| {
         it.view.old_quorum().is_some()
@@ -699,10 +701,18 @@ fn losses_of_unfinished_plan<'a>(responses: &[&'a Response], era: Era, stuck: &[
     };
     let is_unfinished = responses.iter().any(|it| it.era != era)
         || inventories.clone().flat_map(|it| &it.holdings).any(owes_merge);
-    inventories
-        .map(|it| &it.given_up.losses[..])
-        .find(|losses| is_unfinished && !losses.is_empty())
-        .unwrap_or_default()
+    if !is_unfinished {
+        return Vec::new();
+    }
+    if let Some(stored) = inventories.clone().map(|it| &it.given_up.losses).find(|it| !it.is_empty()) {
+        return stored.clone();
+    }
+    // A plan of disk format 11 has stored none. Its views show where it has made the time leap, but not how much it has kept.
+    let lossy = inventories
+        .flat_map(|it| it.holdings.iter().filter(|copy| copy.view.ancestry.lost_at() == it.summary.began_at));
+    let ranges = BTreeSet::from_iter(lossy.map(|it| it.view.range.clone()));
+    let loss = |range| Loss { range, kind: LossKind::RecentWrites, kept_to: Timestamp::ZERO, distrust: None };
+    ranges.into_iter().map(loss).collect()
 }
 
 /// The ranges in which fewer than a majority of `replicas` vote, in order.

@@ -7,46 +7,8 @@ use super::replicas::Replicas;
 use super::server::Server;
 use crate::io::Io;
 use crate::types::keys::successor;
-use crate::types::{Key, KeyRange, Space, Timestamp};
-use crate::wire::{CommitNote, Decision, Request, TxnId, ViewRef, Write};
-
-/// The keys whose versions of one commit are in the store.
-#[derive(Debug, Default)]
-pub(super) struct StoredAhead {
-    commit: (TxnId, Timestamp),
-    /// In order, and none overlaps another.
-    ranges: Vec<KeyRange>,
-}
-
-impl StoredAhead {
-    /// Commits in different segments may share a timestamp, so this has to come before [`has`](Self::has).
-    pub fn tell_apart_from(&mut self, id: TxnId, decision: &Decision) {
-        if self.commit.0 != id && self.has_timestamp_of(decision) {
-            self.ranges.clear();
-        }
-    }
-
-    fn has_timestamp_of(&self, decision: &Decision) -> bool {
-        matches!(*decision, Decision::Commit { at, .. } if at == self.commit.1)
-    }
-
-    pub fn has(&self, decision: &Decision, key: &[u8]) -> bool {
-        self.has_timestamp_of(decision)
-            && (self.ranges.get(self.ranges.partition_point(|range| !range.end.is_above(key))))
-                .is_some_and(|range| range.contains(key))
-    }
-
-    pub fn void(&mut self, wiped: &KeyRange) {
-        self.ranges.retain(|range| !range.overlaps(wiped));
-    }
-
-    fn note(&mut self, commit: (TxnId, Timestamp), range: KeyRange) {
-        if self.commit != commit || self.ranges.last().is_some_and(|last| last.end.is_above(&range.start)) {
-            *self = Self { commit, ranges: Vec::new() };
-        }
-        self.ranges.push(range);
-    }
-}
+use crate::types::{Key, KeyRange, Space};
+use crate::wire::{CommitNote, Decision, Request, ViewRef, Write};
 
 impl Replicas {
     /// Writes that were not locked here are taken only in the view that was named, since any other may be of another line.

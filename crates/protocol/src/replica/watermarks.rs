@@ -1,7 +1,5 @@
 //! How a serving replica's watermarks rise, from what the members of its group tell each other.
 
-use std::time::Duration;
-
 use super::server::Server;
 use super::state::Replica;
 use crate::io::Io;
@@ -12,29 +10,6 @@ use crate::wire::{Heartbeat, Merging, TxnId, Watermarks};
 
 /// An idle manager takes a commit for nine seconds, which with a tick is within the ten that are promised.
 const IDLE_LATENESS: f64 = 1.8;
-
-/// Connected watchers ask every few seconds, and then have a whole outage to read through.
-const LONGEST_GRACE: Duration = Duration::from_secs(30);
-
-/// The watchers of a segment stand still while it has no majority, although the rest of the ring goes on. So a replica
-/// that returns or is new serves for a while before it lets much history go at once.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Grace {
-    /// When its group was last seen to have a majority.
-    served_at: Timestamp,
-    left: Duration,
-}
-
-impl Grace {
-    fn left_at(self, io: &Io, now: Timestamp) -> Duration {
-        let gap = Duration::from_micros(now.0.saturating_sub(self.served_at.0));
-        if io.is_outage(gap) {
-            (self.left + gap).min(LONGEST_GRACE).min(io.tuning.history)
-        } else {
-            self.left.saturating_sub(gap)
-        }
-    }
-}
 
 /// What a node has lately heard from the members of one segment, itself included.
 pub(crate) struct GroupStatus<'a> {
@@ -81,7 +56,7 @@ impl Server {
     pub fn note_service(&mut self, io: &mut Io, key: &Key, heard_at: Timestamp) {
         let Some(replica) = self.replicas.get_mut(key) else { return };
         let now = io.clock.present(io.now);
-        replica.grace = Grace { served_at: now, left: replica.grace.left_at(io, now) };
+        replica.grace.note_served(io, now);
         io.note_service(heard_at);
     }
 

@@ -11,7 +11,6 @@ use super::bulk_file::BulkFile;
 use super::keys::{Direction, Key, KeyRange, Value};
 pub use super::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use super::reserved::LeaseId;
-pub use super::selection::{Selection, SortField};
 use super::time::Timestamp;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -274,6 +273,23 @@ pub struct Read {
     pub at: Option<Timestamp>,
     /// The ring leaves out what this is sure to, and the caller has to [apply](Selection::apply) it to the answer.
     pub selection: Option<Box<Selection>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub created: RangeInclusive<i64>,
+    pub modified: RangeInclusive<i64>,
+    /// Entries that tie, or all without an order, stay as they were read.
+    pub order: Option<(SortField, Direction)>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SortField {
+    Generation,
+    Created,
+    Modified,
+    Value,
 }
 
 impl Read {

@@ -1,30 +1,10 @@
 //! Filters, and orders other than that of keys. They apply to all that a read has found.
 
 use std::cmp::Ordering;
-use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
-
-use super::api::{Entry, Page};
+use super::api::{Entry, Page, Selection, SortField};
 use super::keys::Direction;
 use super::time::Timestamp;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Selection {
-    pub created: RangeInclusive<i64>,
-    pub modified: RangeInclusive<i64>,
-    /// Entries that tie, or all without an order, stay as they were read.
-    pub order: Option<(SortField, Direction)>,
-    pub limit: Option<usize>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SortField {
-    Generation,
-    Created,
-    Modified,
-    Value,
-}
 
 impl Selection {
     /// For a page of an answer, whose timestamps are final.

@@ -35,3 +35,5 @@ A copy inherits the earliest round among its chunks. Whoever has no vote yet, an
 **Cost.** A field in the replica's record, and a round trip and a sync for each page of a repair. A copy that has missed a round has its source read the whole segment once. A repair that leaves a member out now exits with 1.
 
 **What cannot be mended.** A late node may have the only copy of a file. If it still has its seat, the repair fails until it is back. If it has been replaced, and the group has collected tombstones since, nothing can tell a key that the others never got from one that was deleted. Those keys must be imported again.
+
+The same model noticed that only 10,000 repaired keys were listed, although the manual says to look through them. Further ones are now named on the standard error as they are repaired (`keys_beyond_the_list_are_handed_back`).

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use torc_protocol::digests::{Digest, DigestQuery, Digests, KeyDigest, NoDigest};
 use torc_protocol::identity::Peer;
 use torc_protocol::keys::{End, Key, KeyRange};
+use torc_protocol::reserved::unescape;
 use torc_protocol::time::Timestamp;
 use torc_tls::Forbidden;
 
@@ -127,7 +128,12 @@ impl Comparison<'_> {
                 walk.has_differences |= !left.is_empty();
                 // Fuller replicas end their digests sooner. The next step looks at the other keys again.
                 before_repair.retain(|it| left.binary_search_by(|other| other.key.cmp(&it.key)).is_err());
-                list(before_repair, &mut findings.repaired, &mut findings.repairs);
+                // Somebody has to look through all of them.
+                for Difference { key, .. } in
+                    list(before_repair, &mut findings.repaired, &mut findings.repairs)
+                {
+                    eprintln!("{} is repaired too", unescape(key).escape_ascii());
+                }
                 list(left, &mut findings.differing, &mut findings.differences);
                 return Ok(Some(first.end.clone()));
             }
@@ -177,10 +183,11 @@ impl Comparison<'_> {
     }
 }
 
-fn list(found: Vec<Difference>, count: &mut u64, listed: &mut Vec<Difference>) {
+/// Returns those for which the list has no room.
+fn list<T>(found: Vec<T>, count: &mut u64, listed: &mut Vec<T>) -> Vec<T> {
     *count += found.len() as u64;
     listed.extend(found);
-    listed.truncate(MOST_LISTED);
+    listed.split_off(listed.len().min(MOST_LISTED))
 }
 
 /// In the order of their keys.
@@ -198,4 +205,17 @@ fn differences(at: Timestamp, digests: &[(Peer, &Digest)]) -> Vec<Difference> {
         .into_iter()
         .map(|(key, copies)| Difference { key: key.clone(), at, copies: peers().zip(copies).collect() })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_beyond_the_list_are_handed_back() {
+        let (mut count, mut listed) = (0, Vec::new());
+        assert!(list(vec![0; MOST_LISTED - 1], &mut count, &mut listed).is_empty());
+        assert_eq!(list(vec![1, 2, 3], &mut count, &mut listed), [2, 3]);
+        assert_eq!((count as usize, listed.len()), (MOST_LISTED + 2, MOST_LISTED));
+    }
 }

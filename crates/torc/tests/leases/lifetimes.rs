@@ -141,3 +141,26 @@ async fn the_renewals_of_a_stream_share_commits_and_each_gets_its_own_answer() -
     assert!(commits < 225, "450 renewals have taken {commits} commits");
     Ok(())
 }
+
+#[tokio::test]
+async fn restarts_beside_expiring_leases_are_not_counted_as_a_lack_of_space() {
+    let mut fleet = Fleet::found(5).await;
+    let mut client = connect(fleet[0].client).await;
+    for number in 0..20 {
+        eventually(async || {
+            let lease = client.lease_grant(3 + number / 2, None).await.map_err(|it| it.to_string())?.id();
+            client.put(format!("k{number}"), "", with_lease(lease)).await.map_err(|it| it.to_string())
+        })
+        .await;
+    }
+    fleet.kill(1..5).await;
+    (1..5).for_each(|number| fleet.start(number));
+    eventually(async || match client.get("k", Some(GetOptions::new().with_prefix())).await {
+        Ok(left) if left.count() == 0 => Ok(()),
+        other => Err(format!("{other:?}")),
+    })
+    .await;
+    for node in fleet.running() {
+        assert_eq!(node.refusals("no_space").await, 0);
+    }
+}

@@ -176,3 +176,19 @@ fn an_hour_of_wrong_suspicion_costs_few_operations_and_few_bytes() {
     assert!(suspicions > 0 && missed < OPERATIONS / 1000 && moved < 5 * KEYS * VALUE_BYTES / 100);
     ring.judge().unwrap();
 }
+
+/// An open bug: only a chunk of many bytes makes it wait its turn.
+#[test]
+#[should_panic(expected = "anti-entropy exceeds its bandwidth")]
+fn anti_entropy_in_small_chunks_keeps_to_the_bandwidth() {
+    let tuning = Tuning { copy_bandwidth: BANDWIDTH, chunk_rows: 16, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    ring.settle();
+    torc_sim::script::lose(&mut ring, |it| it.to == VICTIM);
+    write(&mut ring, KEYS..2 * KEYS);
+    ring.run_for(10 * SECOND);
+    torc_sim::script::heal(&mut ring);
+    let before = copied(&ring);
+    ring.run_for(10 * SECOND);
+    assert!(copied(&ring) - before < 13 * BANDWIDTH, "anti-entropy exceeds its bandwidth");
+}

@@ -96,3 +96,21 @@ async fn a_folder_that_is_shared_and_resumed_is_one_instant_and_any_harm_to_it_i
     assert_eq!(dump(&[name, "--end=\x01"]).unwrap().len(), 1);
     run(node, &["restore", name, "--end=\x01", "--overwrite", "--yes"]).await.unwrap();
 }
+
+/// An open bug: a part reads only its own files.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a part of a damaged backup is restored")]
+async fn no_part_of_a_damaged_folder_is_restored() {
+    let ring = Fleet::found_with(5, &["--segment-kib=1024"]).await;
+    let (node, folder) = (ring.endpoint(), ring.folder().join("monday"));
+    bank::open(node).await;
+    eventually(async || ring.status()["segments"].get(7).map(drop).ok_or("it has to split".into())).await;
+    let name = &format!("{}/", folder.display());
+    run(node, &["backup", name]).await.unwrap();
+    let last = files(&folder, "range-").pop().unwrap();
+    let mut bytes = fs::read(&last).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&last, bytes).unwrap();
+    let outcome = run(node, &["restore", name, "--missing-only", "--part=1/2"]).await;
+    assert!(outcome.is_err_and(|it| it.contains("damaged")), "a part of a damaged backup is restored");
+}

@@ -9,6 +9,8 @@ Even their count began anew with each packet, since it took the clock's reading 
 
 **The fix.** A page says how much its values will grow, and counts by that. Stale reads and all rounds of pages wait for room to unpack, and the count begins with the turn.
 
-**The tests** are in `crates/torc/tests/memory/reads.rs`. The simulator's test of this had passed all along, since it asked the reader how much it held.
+A page from the reader's own node also kept all the room that had been made for it, often twice its length. It is now copied if much of that is unused.
+
+**The tests** are in `crates/torc/tests/memory/reads.rs`, with `a_page_keeps_little_more_room_than_it_uses`. The simulator's test of this had passed all along, since it asked the reader how much it held.
 
 **The cost.** A page is a byte or a few longer. Large reads of compressible values are refused, or made to ask four segments at a time, as soon as those of other values are.

@@ -10,6 +10,7 @@ use crate::types::{Key, Timestamp, Value};
 
 /// Room is made for this many rows at most before they have been seen.
 const EXPECTED_ROWS: usize = 256;
+const HARMLESS_SLACK: usize = 4 << 10;
 
 /// One replica's rows of one slice, in the slice's direction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,12 +108,39 @@ impl Packer {
 
     pub fn finish(self, last_key: Option<Key>, omitted: Timestamp) -> PackedPage {
         PackedPage {
-            heads: self.heads.into(),
-            values: self.values.into(),
+            heads: without_slack(self.heads),
+            values: without_slack(self.values),
             growth: self.growth,
             values_from: self.values_from,
             last_key,
             omitted,
+        }
+    }
+}
+
+/// A reader on the replica's own node keeps the page as it is, and counts only its length.
+fn without_slack(bytes: Vec<u8>) -> Bytes {
+    let is_wasteful = bytes.capacity() - bytes.len() > HARMLESS_SLACK.max(bytes.len() / 2);
+    if is_wasteful { Bytes::copy_from_slice(&bytes) } else { bytes.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_keeps_little_more_room_than_it_uses() {
+        const ROOM: usize = 256 << 10;
+        for rows in [1, 27] {
+            let mut packer = Packer::new(usize::MAX, Timestamp::ZERO);
+            (0..rows)
+                .for_each(|row| packer.push(&[row], Version::tombstone(Timestamp(1)), &[7; 10_000], ROOM));
+            let values = packer.finish(None, Timestamp::ZERO).values.try_into_mut().unwrap();
+            assert!(
+                values.capacity() <= values.len() * 3 / 2,
+                "{rows} rows keep {} bytes",
+                values.capacity()
+            );
         }
     }
 }

@@ -33,3 +33,28 @@ In the simulator, at 7 ms a message, 7,576 transfers still failed, since a node 
 
 **The cost.** A packet has one more byte. A member that dies in an overloaded group is replaced later. A steward needs two ticks to offer 384 thin seats, and four for 1,920.
 Spreading 3,500 tiny seats keeps one core busy for minutes.
+
+## A crowd of spares
+
+A node that hears no majority asks a group's members and six neighbours five times a second. After an outage all nodes do that at once, to the same few members, who then stay too late to be heard.
+The model that made the changes above saw nodes of 1,000 fall in and out of being cut off, and found the loop in the simulator. Rounds now allow for the members' queues, and slow to one in three seconds after thirty in which those were heard.
+The first alone did not help. `a_crowd_of_spares_lets_a_slow_group_come_back` fails without them. The cost is that a node may notice the end of an overload that much later.
+
+**It is only narrowed.** With 57 spares, a group that takes 3 ms over a message comes back on all of eight seeds, and one that takes 4.5 ms on none. `a_crowd_of_spares_lets_a_very_slow_group_come_back` is expected to fail.
+Leaving out a node's probes while it has a queue of its own, or those to a peer with a queue, did not help at 4.5 ms.
+
+## A fill beside a returning holder
+
+The changes reshuffled two stories in `returning_managers`, which then failed. Sixty milliseconds into a new view, a second member took itself for the steward, and had a thin seat filled whose holder was back.
+It had probably not heard enough heartbeats yet to think that the group could spare a voter. That now counts only after one probe interval, and both stories pass unchanged.
+
+## Large rings
+
+All ran on eight cores, of which compilers took up to half, as a build with assertions.
+
+| processes | result |
+|--:|---|
+| 100 | The audit of seed 94106 passed, with `torc verify`, through `coordinator,orphans-in-blackout,wipe,lost-site,replace,pause,blackout,freeze`. It was not run without the changes. |
+| 300 | The audit's own clients and its polling were too much. In three minutes there was no second in which all nodes were healthy, so no fault struck. No answer was wrong, and nobody was evicted. |
+| 400 | Idle on three cores, it served within about half a minute of a majority's pause, and at once after a site's. |
+| 1,000 | It never became whole. An idle node took 5.5 ms a second, so that is more than these cores had. |

@@ -21,7 +21,19 @@ At `6223dc66`, one segment of 14 KB had cost about 39 KB and was still not hande
 Two things waste that bandwidth. Urgent copies go first only at the node that receives them, so a source shares its ceiling with copies for balance. And sources are chosen without regard to their queues: one member sent nothing for 40 s.
 In `a_leave_goes_before_balance`, the ring copies 677 KB before a leaver with 375 KB can stop. With one newcomer in place of fifteen it copies 356 KB.
 
-This stays open, and the seed failed at both commits. Priorities at the source were not tried.
+The seed failed at both commits. Priorities at the source were not tried. Instead a node now gives nothing away for balance while it shares a group with a leaver, since it is a source of
+the leaver's copies. The story then passed on all of 14 seeds. The cost is that moves under way are begun again afterwards. Sources are still chosen without regard to their queues.
+
+## 740009503 and 44200082
+
+Both were run again on the simulator of 363cd6d6, and neither to its end. Their segments hold at most 288 and 328 bytes, and most writes are combined, so tickets fill one after another.
+Virtual time kept advancing. The first had 312 views by split after 10 s and 482 after 25 s, and the second 208 after 9 s and 422 after 19 s, when it had begun to merge. Leaving out the invariants did not make them end,
+and a short profile was flat, with the pass over all segments' jobs as its largest named part. Whether they would settle is not known.
+
+## The last spare
+
+`the_last_spare_replaces_a_dead_member_rather_than_a_restarter` failed on a sixth of its seeds. In the one that was traced, both spares had taken the dead members' seats. But the dead had been a whole site, whose copies rightly wait for ten minutes,
+and the story counted them as holders. With the spares at the dead members' sites it passes on 1,500 seeds. A rule that put a silent seat before a restarter's made no difference, and was not kept.
 
 ## Batches that starve
 

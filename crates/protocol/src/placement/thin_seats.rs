@@ -116,7 +116,11 @@ impl<'a, 'b> Group<'a, 'b> {
             Some(holder) if self.cx.peers.detector.is_lossy(holder.peer.id) => {
                 away_for >= self.patience(load)
             }
-            Some(holder) => !self.is_welcome(arc, holder) || !self.can_spare(arc),
+            // In a new view, votes may only seem to be lacking because their heartbeats have yet to come.
+            Some(holder) => {
+                !self.is_welcome(arc, holder)
+                    || !self.can_spare(arc) && io.now - self.reconciler.opened > io.tuning.probe_interval
+            }
             // A holder that has taken another seat cannot return to this one.
             None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
             None => {

@@ -12,6 +12,9 @@ use crate::types::{Instant, Key, KeyRange, Peer};
 use crate::wire::View;
 
 const ROUND: Duration = Duration::from_millis(200);
+/// A node that has lately asked live members in so many rounds goes on more slowly.
+const QUICK_ROUNDS: u32 = 30;
+const SLOW_ROUND: Duration = HEARD_WHILE_IDLE_WITHIN;
 /// For a node that has lost all its peers at once. Its clients will surely do better elsewhere.
 const ROUNDS: u32 = 3;
 /// In any other case the whole ring may be stalling or starting, and a late answer is better than none. A gateway's clients
@@ -20,6 +23,7 @@ const ROUNDS_IN_DOUBT: u32 = 50;
 /// How lately a peer must have been heard, while clients are waiting and while none is.
 const HEARD_WITHIN: Duration = Duration::from_millis(500);
 const HEARD_WHILE_IDLE_WITHIN: Duration = Duration::from_secs(3);
+const ALIVE_FOR: Duration = Duration::from_secs(5);
 const VIEWS_PER_ROUND: usize = 3;
 const NEIGHBOURS: usize = 6;
 static ALL_KEYS: KeyRange = KeyRange::ALL;
@@ -27,6 +31,10 @@ static ALL_KEYS: KeyRange = KeyRange::ALL;
 #[derive(Debug, Default)]
 pub(crate) struct Reach {
     next_round: Instant,
+    /// Lengthens the rounds. If all nodes of a large ring kept asking a few that are late, those would never catch up.
+    lateness: Duration,
+    /// When the rounds in which it has asked would have ended, had all been slow.
+    paid_until: Instant,
     failed_rounds: u32,
     /// In how many rounds in a row nobody at all was heard. A pause of its own costs only one.
     silent_rounds: u32,
@@ -54,24 +62,31 @@ impl Reach {
         if cx.io.now < self.next_round && !is_back {
             return;
         }
-        self.next_round = cx.io.now + ROUND;
+        let are_members_alive = self.are_members_alive(cx);
+        let has_asked_much = are_members_alive && self.paid_until - cx.io.now > SLOW_ROUND * QUICK_ROUNDS;
+        self.lateness =
+            (3 * self.backlog(cx)).max(if has_asked_much { SLOW_ROUND - ROUND } else { Duration::ZERO });
+        self.next_round = cx.io.now + ROUND + self.lateness;
         let reached = self.find_majority(cx);
         self.failed_rounds = if reached.is_some() { 0 } else { self.failed_rounds.saturating_add(1) };
         self.last_reached = reached.or(self.last_reached.take());
         if self.failed_rounds > 0 {
+            self.paid_until = self.paid_until.max(cx.io.now) + SLOW_ROUND * are_members_alive.into();
             self.ask_around(cx, ring);
         }
 
         let members = self.last_view(cx).into_iter().flat_map(View::peers);
         let hears_any = members
             .chain(self.neighbours.iter().copied())
-            .any(|peer| cx.peers.detector.answers(cx.io.now, peer.id, HEARD_WITHIN));
+            .any(|peer| cx.peers.detector.answers(cx.io.now, peer.id, HEARD_WITHIN + 2 * self.lateness));
         self.silent_rounds = if hears_any { 0 } else { self.silent_rounds.saturating_add(1) };
         let is_in_doubt = self.silent_rounds < ROUNDS || self.last_reached.is_none() || cx.io.is_gateway;
         let patience = if is_in_doubt && !cx.flow.is_cut_off { ROUNDS_IN_DOUBT } else { ROUNDS };
         let is_cut_off = self.failed_rounds > patience;
-        let near =
-            self.neighbours.iter().filter(|it| cx.peers.detector.answers(cx.io.now, it.id, ROUND * ROUNDS));
+        let near = self
+            .neighbours
+            .iter()
+            .filter(|it| cx.peers.detector.answers(cx.io.now, it.id, (ROUND + self.lateness) * ROUNDS));
         self.is_alone = is_cut_off
             && if self.neighbours.is_empty() {
                 !is_whole_site(cx)
@@ -83,6 +98,20 @@ impl Reach {
         }
     }
 
+    /// One slow member holds up no majority, so it does not count.
+    fn backlog(&self, cx: &Context) -> Duration {
+        let members = self.last_view(cx).into_iter().flat_map(View::peers);
+        let mut backlogs = Vec::from_iter(members.map(|peer| cx.backlog_of(peer.id)));
+        backlogs.sort_unstable();
+        backlogs.into_iter().nth_back(1).unwrap_or(cx.peers.detector.own_backlog())
+    }
+
+    /// If rounds fail all the same, the members are overloaded. The end of a partition must be noticed at once.
+    fn are_members_alive(&self, cx: &Context) -> bool {
+        let is_heard = |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, ALIVE_FOR);
+        self.last_view(cx).is_some_and(|view| view.peers().filter(is_heard).count() >= view.majority())
+    }
+
     fn find_majority(&self, cx: &Context) -> Option<Key> {
         let mut views = self.last_view(cx).into_iter().chain(cx.peers.views.views_in(&ALL_KEYS));
         views.find(|view| self.hears_majority(cx, view)).map(|view| view.range.start.clone())
@@ -90,7 +119,7 @@ impl Reach {
 
     fn hears_majority(&self, cx: &Context, view: &View) -> bool {
         let is_idle = cx.flow.open_requests.len() == 0 && self.failed_rounds == 0;
-        let span = if is_idle { HEARD_WHILE_IDLE_WITHIN } else { HEARD_WITHIN };
+        let span = if is_idle { HEARD_WHILE_IDLE_WITHIN } else { HEARD_WITHIN } + 2 * self.lateness;
         let is_heard =
             |peer: &Peer| peer.id == cx.io.me.peer.id || cx.peers.detector.answers(cx.io.now, peer.id, span);
         view.peers().filter(is_heard).count() >= view.majority()

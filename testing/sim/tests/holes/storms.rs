@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use torc_checker::Request;
 use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Processor, Scenario, Topology};
 
@@ -95,4 +96,32 @@ fn slow_nodes_get_over_a_kill_of_all() {
         nodes.iter().for_each(|&node| ring.kill(node));
         nodes.iter().for_each(|&node| ring.start(node));
     });
+}
+
+/// Every node that hears no majority keeps asking the same few members.
+fn pause_a_group_among_spares(cost: Duration) {
+    let mut ring = Scenario::calm(0, Layout::even(60, 3), Tuning::default());
+    ring.refuses_when_cut_off = true;
+    let members = ring.settle().groups[0].machines();
+    ring.processor =
+        Some(Processor { packet: cost / 4, message: cost, client_request: cost, kilobyte: cost });
+    ring.run_for(PROMISE);
+    write(&mut ring, MachineId(50), |attempt| Request::of([put("before", attempt.to_string())]));
+    members.iter().for_each(|&node| ring.pause(node));
+    ring.run_for(2 * PROMISE);
+    members.iter().for_each(|&node| ring.resume(node));
+    ring.run_for(6 * PROMISE);
+    write(&mut ring, MachineId(50), |attempt| Request::of([put("after", attempt.to_string())]));
+}
+
+#[test]
+fn a_crowd_of_spares_lets_a_slow_group_come_back() {
+    pause_a_group_among_spares(Duration::from_millis(3));
+}
+
+/// An open bug: they carry the calm ring, but not the probes that their lateness causes.
+#[test]
+#[should_panic(expected = "the write should succeed in time")]
+fn a_crowd_of_spares_lets_a_very_slow_group_come_back() {
+    pause_a_group_among_spares(Duration::from_millis(6));
 }

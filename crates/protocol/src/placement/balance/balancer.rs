@@ -23,7 +23,8 @@ use crate::types::transitions::OfferCause;
 use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space, Tuning};
 use crate::wire::{BalanceHints, Expected, Invitation, Load, Merging, NodeDescriptor, Reason, Reply};
 
-/// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds.
+/// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds,
+/// and the node keeps up with its ticks.
 const MOVES_AT_ONCE: RangeInclusive<usize> = 3..=16;
 /// In probe intervals: how long a move waits for its segment to be calm.
 const MOVE_TIMEOUT: u32 = 16;
@@ -125,6 +126,11 @@ impl Balancer {
         me: &NodeDescriptor,
         candidates: &Candidates,
     ) -> Vec<SeatOffer<'a>> {
+        // This node is a source of the leaver's copies, which need all its bandwidth.
+        let has_leaver = |seat: &Replica| seat.view.peers().any(|peer| candidates.leaving.contains(&peer.id));
+        if replicas.seats(&cx.io).any(|(seat, _)| has_leaver(seat)) {
+            return Vec::new();
+        }
         let scale = &candidates.scale;
         let excess = self.prospect(&cx.io, replicas).work as f64 - scale.for_node(me).most_work();
         // Readers avoid an overloaded node, so the others are then busy with work that is not theirs.
@@ -145,7 +151,7 @@ impl Balancer {
         }
         // Balance can wait for a queue to drain.
         recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
-        while self.may_move_more(&cx.io)
+        while self.may_move_more(cx)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
         {
@@ -283,10 +289,14 @@ impl Balancer {
         seats.map(|seat| self.expectations.bytes_to_come(seat)).fold(0, u64::saturating_add)
     }
 
-    fn may_move_more(&self, io: &Io) -> bool {
-        let is_quick =
-            self.moves.iter().map(|planned| planned.load.bytes).sum::<u64>() / 3 < io.tuning.copy_bandwidth;
-        let limit = if is_quick { MOVES_AT_ONCE.end() } else { MOVES_AT_ONCE.start() };
+    fn may_move_more(&self, cx: &Context) -> bool {
+        let is_quick = self.moves.iter().map(|planned| planned.load.bytes).sum::<u64>() / 3
+            < cx.io.tuning.copy_bandwidth;
+        let limit = if is_quick && cx.flow.tick_overrun.is_zero() {
+            MOVES_AT_ONCE.end()
+        } else {
+            MOVES_AT_ONCE.start()
+        };
         self.moves.len() < *limit
     }
 

@@ -8,6 +8,8 @@
 
 **The fix.** `footprint` weighs every compare and operation at every level, and each request of over 32 KiB reserves that much. One request of any size is always admitted. A transaction may have 1,024 compares of ranges, as promise 36 says.
 
+The first guess was six copies of a long key, and a node of 512 MiB once grew by 574. One request with 8 MiB of keys was then measured at 240 MiB, so they count 28 times.
+
 Appends to thousands of long values also copied them all, up to 256 MiB, before the commit was refused as too large. The evaluation now stops at that limit.
 
 **The tests** are in `crates/torc/tests/memory/transactions.rs`, with `appends_stop_copying_values_once_the_commit_is_too_large`.

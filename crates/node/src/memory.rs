@@ -15,8 +15,8 @@ const USUAL_MOST: u64 = 2 << 30;
 const GIVE_WAY_EVERY: Duration = Duration::from_secs(2);
 /// This fraction of the memory is left for work that has been admitted when the budgets shrink.
 const MARGIN_DIVISOR: usize = 16;
-/// With less than this fraction to spare, the allocator keeps no freed memory, and the cache gives way sooner.
-const SHORT_DIVISOR: usize = 6;
+/// With less than this to spare, and less than half, the allocator keeps no freed memory, and the cache gives way sooner.
+const SHORT_BYTES: usize = 340 << 20;
 /// The memory is measured again before all that is spare can have been taken.
 const FASTEST_GROWTH_PER_MS: usize = 2 << 20;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
@@ -45,7 +45,7 @@ pub async fn keep_within(budget: usize, node: Handle, cache: Option<CacheLimit>,
         if mem::replace(&mut told, news) != news {
             node.note_spare_memory(news).await;
         }
-        let is_short = spare < budget / SHORT_DIVISOR;
+        let is_short = spare < SHORT_BYTES.min(budget / 2);
         if gave_way_at.elapsed() >= if is_short { GIVE_WAY_EVERY / 8 } else { GIVE_WAY_EVERY } {
             if let Some(cache) = cache.as_ref().filter(|cache| cache.matters()) {
                 cache.note_spare_memory((budget / 3 * 2) as isize - used as isize);

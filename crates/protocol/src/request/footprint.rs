@@ -11,15 +11,19 @@ const BLIND_BYTES: usize = 1 << 10;
 const KEY_BYTES: usize = 3 << 10;
 /// A round asks up to 32 segments for one range.
 const RANGE_BYTES: usize = 16 << 10;
-/// A long key is copied into its range's end, and into the packet for each member.
-const KEY_COPIES: usize = 6;
+/// Those figures include a key of this length.
+const SHORT_KEY_BYTES: usize = 64;
+/// A longer one is copied into its range's end and each member's packets. If the node is a member, it also goes into an intent,
+/// the log and three tables.
+const KEY_COPIES: usize = 28;
 
 pub(super) fn footprint(transaction: &Transaction) -> usize {
     let overhead = if transaction.only_puts() { BLIND_BYTES } else { KEY_BYTES };
-    let of_key = |key: &Key| overhead + KEY_COPIES * key.len();
+    let copies = |key: &Key| KEY_COPIES * key.len().saturating_sub(SHORT_KEY_BYTES);
+    let of_key = |key: &Key| overhead + copies(key);
     let of_range = |range: &KeyRange| match range.only_key() {
         Some(key) => of_key(key),
-        None => RANGE_BYTES + KEY_COPIES * (range.start.len() + range.end.key().map_or(0, |end| end.len())),
+        None => RANGE_BYTES + copies(&range.start) + range.end.key().map_or(0, copies),
     };
     let conditions = transaction.levels().flat_map(|level| &level.conditions).map(|condition| {
         of_range(&condition.range)

@@ -18,3 +18,9 @@ for three seconds, and no answer depends on it. It is lifted while some of the k
 **The test** is `a_large_lease_ends_while_a_client_overwrites_its_keys`.
 
 **The cost** is one more request between nodes. Writes to the keys of a large lease wait while it is being deleted, which takes some seconds on a slow link.
+
+## One put could still spoil a try
+
+The test then failed on two seeds of six. In the trace of one, a put that had begun just before the shield ended after the listing. From the end of the upload on the links were full for eight seconds, probably with the reads that follow a false
+condition, and the node took that for a lost range. It now counts the rows once more before it uploads, and lists them again if one is missing. And it gives a step up only if the closed row can be read while the keys cannot.
+On 36 seeds the first upload then went through.

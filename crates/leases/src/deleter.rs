@@ -6,8 +6,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
-use torc_protocol::api::{Condition, Entry, LeaseId, Operand, Page, Refusal, Relation, Transaction, Upkeep};
+use futures_util::future::{Either, join, select};
+use torc_protocol::api::{
+    Answer, Condition, Detail, Entry, LeaseId, Operand, Page, Read, Refusal, Relation, Transaction, Upkeep,
+};
 use torc_protocol::keys::{Key, KeyRange, successor};
 use torc_protocol::time::Timestamp;
 
@@ -16,7 +18,7 @@ use crate::call::Call;
 use crate::countdown::OUTAGE;
 use crate::host::Host;
 use crate::reach::check_reach;
-use crate::rows::{Closed, attached_keys, delete, is_attached, is_unchanged, span_of};
+use crate::rows::{Closed, Renewal, attached_keys, delete, is_attached, is_unchanged, span_of};
 
 pub(crate) const AFTER_FAILURE: Duration = Duration::from_millis(500);
 const SHIELD_RAISED_EVERY: Duration = Duration::from_millis(500);
@@ -58,11 +60,14 @@ impl<H: Host> Deleter<'_, H> {
         while let Some(last) = page.entries.last()
             && page.entries.iter().all(|row| row.created <= self.closed.at)
         {
-            match self.on_keys(&page.entries, self.call.execute(deletion(self.closed, &page.entries))).await {
-                Ok(answer) if !answer.outcome.conditions_held => _ = self.delete_stale(&page.entries).await?,
-                Ok(answer) if !page.more => return Ok(Some(answer.timestamp)),
+            match self.on_keys(&page.entries, self.delete_if_current(&page.entries)).await {
+                Ok(None) => {}
+                Ok(Some(answer)) if !answer.outcome.conditions_held => {
+                    _ = self.delete_stale(&page.entries).await?
+                }
+                Ok(Some(answer)) if !page.more => return Ok(Some(answer.timestamp)),
                 // The list can only shrink, so what has been dealt with need not be read again.
-                Ok(answer) => {
+                Ok(Some(answer)) => {
                     (deleted, left.start, batch) =
                         (Some(answer.timestamp), successor(&last.key), Batch::part(rows))
                 }
@@ -75,6 +80,17 @@ impl<H: Host> Deleter<'_, H> {
             page = self.list(batch, &left).await?;
         }
         Ok(deleted)
+    }
+
+    /// A write that was under way when the shield went up may have taken a key since the listing. A count shows that far more cheaply
+    /// than a deletion that fails.
+    async fn delete_if_current(&self, rows: &[Entry]) -> Result<Option<Answer>, Refusal> {
+        let span = span_of(rows).expect("there is something to delete");
+        let (left, _) = self.call.read(Read { detail: Detail::Count, ..Read::of(span) }).await?;
+        if left.count < rows.len() as u64 {
+            return Ok(None);
+        }
+        self.call.execute(deletion(self.closed, rows)).await.map(Some)
     }
 
     /// The rows of dropped keys must not keep the other keys from going together. Returns false once those are too many anyway.
@@ -125,7 +141,11 @@ impl<H: Host> Deleter<'_, H> {
         let loss = async {
             loop {
                 host.sleep(OUTAGE).await;
-                if check_reach(host, keys, self.patience).await == Err(Refusal::Unavailable) {
+                // The work itself may have filled the links, and then the closed row cannot be read either.
+                let closed_row = [Renewal::key_after_end(self.id())];
+                let checks =
+                    join(check_reach(host, keys, self.patience), check_reach(host, &closed_row, OUTAGE));
+                if checks.await == (Err(Refusal::Unavailable), Ok(())) {
                     return Err(Refusal::OutcomeUnknown);
                 }
             }

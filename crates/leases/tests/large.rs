@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use torc_leases::{Call, Error, Host};
 use torc_protocol::api::{
-    Answer, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction, Upkeep,
+    Answer, Detail, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction, Upkeep,
 };
 use torc_protocol::keys::{Key, Value};
 use torc_protocol::reserved::{CLIENT_KEYS, RENEWALS};
@@ -56,6 +56,9 @@ impl State {
         let attached = read.range.only_key().filter(|key| self.rows.contains(&LEASE.attachment(key)));
         let rows = self.rows.range(read.range.start.clone()..).take_while(|key| read.range.contains(key));
         let mut rows = rows.chain(attached);
+        if read.detail == Detail::Count {
+            return Page { count: rows.count() as u64, ..Page::default() };
+        }
         let entries = rows.by_ref().take(read.limit.unwrap_or(usize::MAX)).map(entry).collect();
         Page { entries, more: rows.next().is_some(), count: 0 }
     }

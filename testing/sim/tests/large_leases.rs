@@ -15,7 +15,11 @@ const TTL: Duration = Duration::from_secs(30);
 
 /// Its lease has the keys `a` and `b`, and so many of 500 bytes under `m`, which do not compress.
 fn ring_with_lease(keys: usize, keys_per_commit: usize) -> Scenario {
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+    ring_of_seed(1, keys, keys_per_commit)
+}
+
+fn ring_of_seed(seed: u64, keys: usize, keys_per_commit: usize) -> Scenario {
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
     ring.lease_settings.keys_per_commit = keys_per_commit;
     for id in ring.machines() {
         ring.kill(id);
@@ -122,5 +126,5 @@ fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
 
 #[test]
 fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
-    overwrite_as_it_ends(ring_with_lease(1000, 10_000), 200, SECOND / 10);
+    (1..=6).for_each(|seed| overwrite_as_it_ends(ring_of_seed(seed, 1000, 10_000), 200, SECOND / 10));
 }

@@ -28,3 +28,5 @@ A client library's own mutex sends plain transactions, which take no turns.
 
 These now take the same turns. They are known by their shape: a put of a waiter's key, on the sole condition that it is absent. A put without that condition takes no turn, since it may be an update, and those need not wait for each other.
 The test is `a_crowd_joins_by_the_transactions_of_its_library`.
+
+On five processes that shared three cores of a busy machine, 300 to 346 of 500 such transactions joined within ten seconds, in three runs. Before, 161 and 172 did, in one. Joins still commit one after another, so a large crowd needs a long deadline.

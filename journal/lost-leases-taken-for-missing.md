@@ -21,3 +21,5 @@ the first renewals watch them even if there are none. The search ends with a pas
 **The cost.** A ring that has had a recovery scans for leases twice a second on five nodes, even if it has none.
 
 **What stays.** A combiner does not know of losses. So a named request that it runs can still record that *another* lease than the name's does not exist. That comes from reading.
+
+The row of that search then showed in the count of `torc verify`, on a ring without leases. It still compares the hidden rows, but now counts only the keys of clients.

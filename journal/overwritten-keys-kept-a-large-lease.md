@@ -23,4 +23,4 @@ for three seconds, and no answer depends on it. It is lifted while some of the k
 
 The test then failed on two seeds of six. In the trace of one, a put that had begun just before the shield ended after the listing. From the end of the upload on the links were full for eight seconds, probably with the reads that follow a false
 condition, and the node took that for a lost range. It now counts the rows once more before it uploads, and lists them again if one is missing. And it gives a step up only if the closed row can be read while the keys cannot.
-On 36 seeds the first upload then went through.
+That seed then did list them again, and on all of 36 the first upload went through.

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use torc_protocol::digests::{Digest, DigestQuery, Digests, KeyDigest, NoDigest};
 use torc_protocol::identity::Peer;
 use torc_protocol::keys::{End, Key, KeyRange};
-use torc_protocol::reserved::unescape;
+use torc_protocol::reserved::{CLIENT_KEYS, unescape};
 use torc_protocol::time::Timestamp;
 use torc_tls::Forbidden;
 
@@ -95,6 +95,11 @@ impl Comparison<'_> {
     async fn step(&self, range: &KeyRange, walk: &mut Walk) -> Result<Option<End>> {
         let mut query =
             DigestQuery { range: range.clone(), at: None, lists_keys: false, repairs: false, round: None };
+        // The store's own rows are compared too, but a count with them would match no client's.
+        let is_hidden = range.start < CLIENT_KEYS.start;
+        if is_hidden {
+            query.range.end = query.range.end.min(End::Before(CLIENT_KEYS.start));
+        }
         let mut before_repair = Vec::new();
         loop {
             let Some(Digests { at, members, segment, latecomers }) =
@@ -115,7 +120,7 @@ impl Comparison<'_> {
                 (query.repairs, before_repair) = (true, differences(at, &digests));
             } else {
                 let findings = &mut *self.findings.borrow_mut();
-                if walk.is_first {
+                if walk.is_first && !is_hidden {
                     findings.keys += digests.iter().map(|(_, digest)| digest.count).fold(0, Ord::max);
                     findings.bytes += first.bytes;
                 }

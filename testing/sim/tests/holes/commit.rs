@@ -287,7 +287,7 @@ fn a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orp
 /// Nobody can recover it, so its read locks are revoked. Somebody writes there before it asks for a confirmation.
 #[test]
 fn a_transaction_whose_read_locks_were_revoked_does_not_commit() {
-    let (mut ring, [healthy, _], coordinator) = ring_with_groups_apart(false);
+    let (mut ring, [healthy, anchor], coordinator) = ring_with_groups_apart(false);
     // The managers must not refuse it for its age.
     ring.retune(|tuning| tuning.max_lateness = 2 * PROMISE);
     read(&mut ring, coordinator, Span::new("a", "zz"));
@@ -302,12 +302,17 @@ fn a_transaction_whose_read_locks_were_revoked_does_not_commit() {
     });
     let call = ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "late")]), 6 * PROMISE);
     assert!(ring.step_until(PROMISE, |_| has_asked.get()));
-    ring.pause(coordinator);
+    // The managers would otherwise begin to recover it, and refuse its proposal.
+    let paused = [&anchor[..], &[coordinator]].concat();
+    paused.iter().for_each(|&node| ring.pause(node));
     write(&mut ring, healthy[0], |attempt| Request::of([put("a1", format!("between {attempt}"))]));
     ring.release(|_| true);
     ring.run_for(SECOND / 5);
-    ring.resume(coordinator);
+    // Only the answers, and no timer, are to stop the coordinator.
+    ring.retune(|tuning| tuning.commit_timeout *= 100);
+    paused.iter().for_each(|&node| ring.resume(node));
     ring.run_for(SECOND);
+    ring.retune(|tuning| tuning.commit_timeout /= 100);
     heal(&mut ring);
     ring.run_for(PROMISE);
     let Some(torc_checker::Outcome::Answered(response)) = ring.outcome(call) else {

@@ -82,6 +82,6 @@ fn so_is_one_that_is_deleted_there() {
     let mut ring = ring_with_a_late_drop();
     write(&mut ring, VIA, |attempt| Request::of([put("k", format!("old {attempt}"))]));
     ring.run_for(PROMISE);
-    let rival = Request::of([Step::Delete(Span::key("k")), put("z", "first")]);
+    let rival = Request::of([Step::Delete(Span::key("k")), put("y", "first")]);
     assert_eq!(keys_read_beside(ring, rival), 0, "the deletion was overlooked");
 }

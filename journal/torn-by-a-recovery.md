@@ -29,3 +29,9 @@ the same as after an abort.
 
 That last case is `a_holdout_keeps_a_commit_that_it_has_only_accepted`, which still fails. Three members have accepted the votes there, but two adopt the rival's view and are wiped. The one signer's disk is then what it would be
 had the others aborted the transaction and the client been told so, as in `a_recovery_does_not_commit_at_one_member_what_the_lost_managers_have_aborted`.
+
+## A part that is kept without a word
+
+A model testing recoveries at c2315083 cut two members off while 60,000 puts committed, and killed all five about a second after the cut had ended. In three runs of five, the recovery kept between 32,768 and 57,369 of the keys, and logged no `orphan_dropped`.
+9c0982de tore it in two of five. By reading, the survivors had pulled some of the versions and never had an intent, and a version does not say whose it is. No fix was tried, and no test shows it. To drop all above the resolved timestamp
+would tear the transactions that the survivors do have whole, and that other ranges keep.

@@ -15,3 +15,10 @@ plain use. Survivors cannot work the metadata out themselves, since they may lac
 **The cost.** Disk format 13. Such a note has up to 12 more bytes a key, and goes to only two parts if it exceeds 64 KiB. Only the coordinator's notes have the list. It is of no use for an intent that has been split since.
 
 **The tests** are `an_overwrite_that_has_locked_twice_is_kept_whole_by_its_first_intents` and `a_part_of_the_first_attempt_gets_the_rows_of_the_commit`.
+
+## Any put that is tried again
+
+The case that first showed [torn transactions](torn-by-a-recovery.md) then failed in one run of three, with small puts. That run was not traced. But a put is also aborted and tried again if its voters pause, which leaves the survivors just such an intent.
+So the note now names the first blind attempt, whyever that was aborted, if the commit is sure to write the same: it is blind too, or only puts. The test is `a_put_that_was_tried_again_is_kept_whole_by_its_first_intents`.
+Any other transaction may write something else the second time, and one that goes to a combiner is committed by another node. Their first intents are still dropped.
+Naming the attempt was not enough. Notes do not wait for a member that was silent before the transaction began, and that must count from the first attempt.

@@ -51,11 +51,11 @@ impl Unconfirmed {
     }
 
     /// A member that was silent before the transaction began is left out, or one that is down would make every note stay.
-    fn lockers_in(&self, cx: &mut Context, view: &View, id: TxnId) -> Lockers {
+    fn lockers_in(&self, cx: &mut Context, view: &View, first: TxnId) -> Lockers {
         let mut lockers = Lockers::from_iter(view.peers().map(|peer| peer.id));
         if let Some((_, locked)) = &self.prepare {
             let (now, detector) = (cx.io.now, &cx.peers.detector);
-            let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(id.at.0));
+            let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(first.at.0));
             let lately = age + cx.io.tuning.commit_timeout;
             lockers.retain(|node| locked.id() != view.id() || !self.bystanders.contains(node));
             lockers.retain(|node| !detector.is_doubtful(*node) || detector.heard_within(now, *node, lately));
@@ -102,6 +102,8 @@ impl Unconfirmed {
 #[derive(Debug)]
 pub(crate) struct Announcement {
     id: TxnId,
+    /// The earliest attempt that its notes name.
+    first: TxnId,
     pub(super) decision: Decision,
     parts: Vec<Unconfirmed>,
     /// Whether some part was confirmed by other nodes than those that locked it.
@@ -111,13 +113,15 @@ pub(crate) struct Announcement {
 
 impl Announcement {
     pub(super) fn new(id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
-        let mut new = Self { id, decision, parts, straddled: false, stragglers: Stragglers::default() };
+        let mut new =
+            Self { id, first: id, decision, parts, straddled: false, stragglers: Stragglers::default() };
         new.attach_notes(None);
         new
     }
 
     /// It must not have begun.
     pub(super) fn attach_notes(&mut self, first: Option<FirstAttempt>) {
+        self.first = first.as_ref().map_or(self.id, |first| first.id);
         let Self { id, decision, parts, .. } = self;
         // Only the coordinator knows for sure that there is no other part.
         let is_alone = parts.iter().filter(|it| it.may_write()).count() < 2
@@ -162,7 +166,7 @@ impl Announcement {
 
     /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        let Self { id, decision, parts, straddled, stragglers } = self;
+        let Self { id, first, decision, parts, straddled, stragglers } = self;
         let mut index = 0;
         while let Some(part) = parts.get_mut(index) {
             let Some(call) = &mut part.call else {
@@ -177,7 +181,7 @@ impl Announcement {
                         let prepare = whole.prepare.clone();
                         parts.push(Unconfirmed {
                             note: whole.note.clone(),
-                            lockers: whole.lockers_in(cx, &tile.view, *id),
+                            lockers: whole.lockers_in(cx, &tile.view, *first),
                             scope: tile.range,
                             prepare,
                             bystanders: Bystanders::new(),

@@ -9,7 +9,7 @@ use std::task::{Poll, ready};
 
 use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
-use super::locking::{Locked, LockedPart};
+use super::locking::{Attempt, Locked, LockedPart};
 use super::proposing::Proposing;
 use super::read_locks::{Confirmation, ReadLocks};
 use super::recovery::TxnRecovery;
@@ -166,9 +166,11 @@ impl Commit {
     }
 }
 
-impl From<&Locked> for FirstAttempt {
-    fn from(locked: &Locked) -> Self {
-        Self::new(locked.id(), locked.parts.iter().map(|it| it.prepare.part.scope.clone()))
+impl Attempt {
+    /// One of a single part cannot be torn.
+    pub fn as_first(&self) -> Option<FirstAttempt> {
+        let scopes = self.parts.iter().map(|(_, prepare)| prepare.part.scope.clone());
+        (self.parts.len() > 1).then(|| FirstAttempt::new(self.parts[0].1.id, scopes))
     }
 }
 

@@ -24,11 +24,11 @@ enum NotedKeyMetas {
     WithFirstAttempt(Vec<KeyMeta>, FirstAttempt),
 }
 
-/// A blind attempt that found too much metadata for its votes, and so was aborted in favour of one that logs it. A member that
+/// A blind attempt that was aborted in favour of another, as when it found too much metadata for its votes. A member that
 /// has missed all the rest has the commit's values in the intent of this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FirstAttempt {
-    id: TxnId,
+    pub id: TxnId,
     /// For each part, what its writes inherit, in their order and run-length encoded. Their keys would be too large.
     parts: Vec<(KeyRange, Vec<InheritedRun>)>,
 }

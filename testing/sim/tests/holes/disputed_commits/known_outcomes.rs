@@ -98,6 +98,32 @@ fn an_overwrite_that_has_locked_twice_is_kept_whole_by_its_first_intents() {
     }
 }
 
+/// The majority stands still until the first attempt has been aborted, and the survivors hear nothing after its prepare.
+#[test]
+fn a_put_that_was_tried_again_is_kept_whole_by_its_first_intents() {
+    let retried = torc_sim::scenes::scenes(|seed| {
+        let mut dispute = Dispute::cast(seed, None)?;
+        let Dispute { ring, lost, survivors, coordinator, .. } = &mut dispute;
+        write_both(ring, *coordinator);
+        ring.run_for(PROMISE);
+        let aborts = |ring: &Scenario| ring.events().get(torc_protocol::events::Event::Aborted);
+        let earlier = aborts(ring);
+        lost.iter().for_each(|&node| ring.pause(node));
+        let call = ring.submit(*coordinator, 0, Request::of([put("a", "new a"), put("z", "new z")]), PROMISE);
+        ring.step_until(SECOND, |ring| survivors.iter().all(|&node| has_lock(ring, node))).then_some(())?;
+        let is_cut = crosses(survivors);
+        lose(ring, move |it| is_always_lost(it) || is_cut(it));
+        ring.step_until(PROMISE / 2, |ring| aborts(ring) > earlier).then_some(())?;
+        lost.iter().for_each(|&node| ring.resume(node));
+        ring.run_for(2 * PROMISE);
+        matches!(ring.outcome(call), Some(Outcome::Answered(_))).then_some(dispute)
+    });
+    for mut dispute in retried.take(6) {
+        dispute.lose_and_recover();
+        assert_eq!(dispute.versions(), [2, 2]);
+    }
+}
+
 #[test]
 fn without_notes_it_would_be_torn() {
     assert_eq!(applied_in_the_healthy_range("a", 0), [1, 2]);

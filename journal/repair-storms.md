@@ -21,7 +21,9 @@ the simulator, once a message cost time there: it could count the messages by ki
 | Gossip and repairs counted as load, so the nodes shut their windows and declined the few reads. | Only work for clients counts. |
 | Jobs that failed in a healthy group began again within 0.6 s, however many they were. | They are spaced out, and each success wakes two. |
 
-The balancer moved no seat under 4% of a share. It now moves any that has a quarter of the largest size, but none to a node behind a queue.
+The balancer gives nothing to a node behind a queue. **It still moves no seat under 4% of a share**, so `small_segments_are_spread_over_the_nodes` is expected to fail. Moving any with a quarter of the largest size
+brought the real ring to 96 to 209 seats a node. But counts then missed their deadlines in `every_count_gets_through_while_segments_split`, so that was taken out again. They also did if only idle seats moved, or if a node
+with clients moved them only above 1.75 shares. So the spread itself may slow them, and not the moves. The large rings below ran with these moves.
 
 **What each gained.** These are single runs of a build with assertions, on a crowded machine. With the measured round trips, the short answers and the cheaper passes, the paused ring answered 0 to 20 of 20 reads, and had mended a sixth of
 its thin seats after 100 s. With the pings, the paced ticks and the windows too, it answered all, and was whole after about 100 s. Without the limit on first offers it answered 2 of 20 for the first 25 s.
@@ -29,10 +31,9 @@ In the simulator, at 7 ms a message, 7,576 transfers still failed, since a node 
 
 **What was tried in vain.** An earlier attempt only limited retries and offers, and moved small seats. The real ring still answered 2 or 3 of 20 reads, since most of the work grows with the seats and not with the jobs.
 
-**The tests.** `slow_nodes_get_over_a_pause`, `slow_nodes_get_over_a_death`, `slow_nodes_get_over_a_kill_of_all`, `a_node_tries_only_a_few_failed_catch_ups_again_at_a_time` and `small_segments_are_spread_over_the_nodes` fail at 363cd6d6.
+**The tests.** `slow_nodes_get_over_a_pause`, `slow_nodes_get_over_a_death`, `slow_nodes_get_over_a_kill_of_all` and `a_node_tries_only_a_few_failed_catch_ups_again_at_a_time` fail at 363cd6d6.
 
 **The cost.** A packet has one more byte. A member that dies in an overloaded group is replaced later. A steward needs two ticks to offer 384 thin seats, and four for 1,920.
-Spreading 3,500 tiny seats keeps one core busy for minutes.
 
 ## A crowd of spares
 

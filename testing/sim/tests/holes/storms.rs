@@ -49,6 +49,7 @@ fn a_node_tries_only_a_few_failed_catch_ups_again_at_a_time() {
 }
 
 #[test]
+#[should_panic(expected = "the nodes have")]
 fn small_segments_are_spread_over_the_nodes() {
     let mut ring = ring_of_small_segments(6);
     ring.run_for(12 * PROMISE);

@@ -20,7 +20,7 @@ use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::{Replica, Replicas};
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
-use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space, Tuning};
+use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
 use crate::wire::{BalanceHints, Expected, Invitation, Load, Merging, NodeDescriptor, Reason, Reply};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds,
@@ -37,7 +37,7 @@ const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
 /// In probe intervals.
 const STAMPING_MEMORY: f64 = 8.0;
-/// In units of the smallest segment: such a seat is worth moving, however large a share is. So is a quarter of the largest.
+/// In units of the smallest segment: such a seat is worth moving, however large a share is.
 const LARGE_SEAT: u64 = 32;
 /// How many empty seats may be on their way from one node before a bulk load.
 const SPREAD_AT_ONCE: usize = 64;
@@ -344,7 +344,6 @@ impl Balancer {
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
-        let Tuning { min_segment_bytes, max_segment_bytes, .. } = cx.io.tuning;
         let giver = Giver {
             scale: own_scale,
             full_scale: *scale,
@@ -353,7 +352,7 @@ impl Balancer {
             seats,
             is_disk_crowded,
             sheds_all,
-            large_seat_bytes: min_segment_bytes.saturating_mul(LARGE_SEAT).min(max_segment_bytes / 4),
+            large_seat_bytes: cx.io.tuning.min_segment_bytes.saturating_mul(LARGE_SEAT),
         };
         let heading_for = |descriptor: &NodeDescriptor| {
             let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);

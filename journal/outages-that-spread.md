@@ -38,3 +38,7 @@ There the reader afterwards asks only the root, which cannot have heard of the w
 
 Without covers the first page of a listing must ask all its segments. Then the loss of any one of them stops every reader, where now the loss of one stops the writers, most of whom append in the root's segment anyway.
 So covers stay, and `a_healthy_segment_is_written_while_the_root_of_its_cover_is_down` is expected to fail.
+
+## How long a ping may take
+
+A coordinator's pings first had 200 ms. A pause of half a second then aborted a transaction that would have committed, and the healthy segment released its intent. If the paused group was lost just afterwards, a recovery had no part of the retry to keep. The pings now have 600 ms.

@@ -20,3 +20,8 @@ A counting allocator was not tried. It would cost something for each allocation,
 **The cost.** Above about 1,400 of its 2,048 MiB, a node refuses large requests sooner. One with a small `--memory-mib` refuses answers that do not fit into that.
 
 **What is left.** This is feedback, and no proof. The incoming packets and the queues of waiting steps keep their fixed bounds, and one request of any size is always admitted.
+
+## One stuck request kept modest ones out
+
+A model testing this fix sent one transaction of 50,000 keys to a range without a majority. It took the whole pool for large requests, so that node refused 98% of puts of 40 KiB to healthy ranges. Requests that reserve up to 4 MiB now have
+32 MiB to themselves (`a_huge_request_leaves_room_for_some_modest_ones`). Larger ones are still refused until the stuck one's deadline.

@@ -41,4 +41,4 @@ So covers stay, and `a_healthy_segment_is_written_while_the_root_of_its_cover_is
 
 ## How long a ping may take
 
-A coordinator's pings first had 200 ms. A pause of half a second then aborted a transaction that would have committed, and the healthy segment released its intent. If the paused group was lost just afterwards, a recovery had no part of the retry to keep. The pings now have 600 ms.
+A coordinator's pings first had 200 ms. A pause of half a second then aborted a transaction that would have committed, and the healthy segment released its intent. If the paused group was lost just afterwards, a recovery had no part of the retry to keep. The pings now have 450 ms, after a wait of at least 50. With 500 ms the healthy listing was held up for too long.

@@ -59,3 +59,8 @@ All ran on eight cores, of which compilers took up to half, as a build with asse
 | 300 | The audit's own clients and its polling were too much. In three minutes there was no second in which all nodes were healthy, so no fault struck. No answer was wrong, and nobody was evicted. |
 | 400 | Idle on three cores, it served within about half a minute of a majority's pause, and at once after a site's. |
 | 1,000 | It never became whole. An idle node took 5.5 ms a second, so that is more than these cores had. |
+
+## One slow member held up the replacement of dead ones
+
+A model testing this fix let one member's link build a queue of seconds. Dead members were then replaced only after three of its round trips, and three deaths ten seconds apart cost the majority beside idle spares.
+The allowance for silence had gone by the latest of the other members. It now goes by most of them (`one_slow_member_does_not_hold_up_the_replacement_of_a_dead_one`).

@@ -22,6 +22,9 @@ const MAX_STUCK: usize = 16;
 const STALLED_FOR: Duration = Duration::from_secs(2);
 /// For all large requests together.
 const MAX_RESERVED_BYTES: usize = 256 << 20;
+/// Requests of up to the first size have the second to themselves, so that one huge request that is stuck does not keep them out.
+const MODEST_BYTES: usize = 4 << 20;
+const BYTES_FOR_MODEST: usize = 32 << 20;
 /// A node with fewer requests in each tick for this long has no clients to speak of.
 const REQUESTS_WHEN_BUSY: usize = 12;
 const QUIET_AFTER: Duration = Duration::from_secs(4);
@@ -39,6 +42,10 @@ struct OpenRequest {
     reserved_bytes: usize,
 }
 
+fn if_modest(bytes: usize) -> usize {
+    if bytes <= MODEST_BYTES { bytes } else { 0 }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct OpenRequests {
     requests: FxHashMap<RequestId, OpenRequest>,
@@ -50,6 +57,7 @@ pub(crate) struct OpenRequests {
     busy_until: Instant,
     bulk: usize,
     reserved_bytes: usize,
+    reserved_by_modest: usize,
     /// The segments in which a call has lately failed to reach a majority, and when.
     stalled: BTreeMap<ViewRef, Instant>,
 }
@@ -91,8 +99,12 @@ impl OpenRequests {
     pub fn reserve(&mut self, request: RequestId, bytes: usize, spare: SpareMemory) -> bool {
         let Some(open) = self.requests.get_mut(&request) else { return true };
         let others = self.reserved_bytes - open.reserved_bytes;
-        let has_room = others == 0 || others.max(bytes) < spare.budget(MAX_RESERVED_BYTES);
+        let modest_others = self.reserved_by_modest - if_modest(open.reserved_bytes);
+        let has_room = others == 0
+            || others.max(bytes) < spare.budget(MAX_RESERVED_BYTES)
+            || bytes <= MODEST_BYTES && modest_others < spare.budget(BYTES_FOR_MODEST);
         if has_room {
+            self.reserved_by_modest = modest_others + if_modest(bytes);
             open.reserved_bytes = bytes;
             self.reserved_bytes = others + bytes;
         }
@@ -109,6 +121,7 @@ impl OpenRequests {
         self.shared_pages -= usize::from(open.is_shared_page);
         self.bulk -= usize::from(open.is_bulk);
         self.reserved_bytes -= open.reserved_bytes;
+        self.reserved_by_modest -= if_modest(open.reserved_bytes);
         self.free_places(open.segments);
     }
 
@@ -176,5 +189,21 @@ impl OpenRequests {
         if !self.stalled.is_empty() {
             self.stalled.remove(&view.name());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_huge_request_leaves_room_for_some_modest_ones() {
+        let mut open = OpenRequests::default();
+        let mut reserve = |number, bytes| {
+            open.begin(Instant(0), RequestId(number));
+            open.reserve(RequestId(number), bytes, SpareMemory::PLENTY)
+        };
+        assert!(reserve(0, MAX_RESERVED_BYTES) && !reserve(1, 2 * MODEST_BYTES));
+        assert_eq!((2..100).filter(|&number| reserve(number, 1 << 20)).count(), BYTES_FOR_MODEST >> 20);
     }
 }

@@ -91,12 +91,15 @@ impl<'a, 'b> Group<'a, 'b> {
         is_mute.then_some((Absence::Silent, unheard_for))
     }
 
-    /// How much longer a member may be silent. If others lag too, the cause is an overload, to which an eviction would add.
+    /// How much longer a member may be silent. If most others lag too, the cause is an overload, to which an eviction would add.
     fn allowance_for(&self, arc: usize) -> Duration {
         let others = self.arcs().filter(|&other| other != arc);
         let announced = self.cx.peers.detector.tick_overrun_of(self.member(arc).peer.id);
-        let lateness = others.map(|other| self.cx.lateness_of(self.member(other).peer.id));
-        lateness.fold(announced.min(self.cx.io.tuning.repair_after), Duration::max)
+        let mut lateness =
+            Vec::from_iter(others.map(|other| self.cx.lateness_of(self.member(other).peer.id)));
+        lateness.sort_unstable_by_key(|&late| std::cmp::Reverse(late));
+        let of_most = lateness.get(lateness.len() / 2).copied().unwrap_or_default();
+        of_most.max(announced.min(self.cx.io.tuning.repair_after))
     }
 
     /// In a new view, a member first gets the time for a heartbeat that waits for two slow syncs.

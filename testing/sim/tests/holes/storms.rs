@@ -126,3 +126,31 @@ fn a_crowd_of_spares_lets_a_slow_group_come_back() {
 fn a_crowd_of_spares_lets_a_very_slow_group_come_back() {
     pause_a_group_among_spares(Duration::from_millis(6));
 }
+
+#[test]
+fn one_slow_member_does_not_hold_up_the_replacement_of_a_dead_one() {
+    let mut ring = Scenario::calm(0, Layout::even(9, 5), Tuning::default());
+    let [dead, .., slow] = ring.settle().group_of("a").machines()[..] else { unreachable!("five members") };
+    // What it sends in each tenth of a second is let go later and later, so that it never seems silent.
+    let (held, mut queue) = (Rc::new(Cell::new(0_usize)), std::collections::VecDeque::new());
+    let counted = held.clone();
+    ring.intercept(move |it| {
+        counted.set(counted.get() + usize::from(it.from == slow && it.to != slow));
+        if it.from == slow && it.to != slow { torc_sim::Fate::Hold } else { torc_sim::Fate::Deliver }
+    });
+    for tick in 0..500 {
+        ring.run_for(SECOND / 10);
+        queue.push_back(held.take());
+        if tick % 5 != 0 || tick >= 250 {
+            let left = Cell::new(queue.pop_front().unwrap());
+            ring.release(|_| left.replace(left.get().saturating_sub(1)) > 0);
+        }
+        if tick == 380 {
+            ring.crash(dead);
+        }
+    }
+    assert!(
+        !Topology::of(&ring).group_of("a").machines().contains(&dead),
+        "it still has its seat after 12 s"
+    );
+}

@@ -167,7 +167,13 @@ impl Store {
     pub async fn grant(&self, ttl: Duration, when_refused: WhenRefused) -> Result<i64, Status> {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
         self.persist(async |node, patience| {
-            match node.lease().lease_grant(with_deadline(&grant, patience)).await.map(Response::into_inner) {
+            // A refusal comes only at the deadline, and has to arrive before the attempt is given up.
+            match node
+                .lease()
+                .lease_grant(with_deadline(&grant, patience / 2))
+                .await
+                .map(Response::into_inner)
+            {
                 Ok(answer) => self.check_ring(node, answer.header).await.map(|()| Ok(answer.id)),
                 Err(failure) => when_refused.sort(failure),
             }

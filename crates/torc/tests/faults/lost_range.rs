@@ -94,6 +94,6 @@ async fn healthy_keys_are_deleted_in_bulk_while_the_leases_have_no_majority() {
     let (client, write) = (Client::new(node), put(key.clone(), ""));
     eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
     command.args(["delete-range", "--yes", &format!("--endpoint={node}"), "--prefix", &key]);
-    let ended = tokio::time::timeout(std::time::Duration::from_secs(60), command.kill_on_drop(true).output());
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(15), command.kill_on_drop(true).output());
     assert!(ended.await.is_ok_and(|output| output.unwrap().status.success()), "it waits for its lease");
 }

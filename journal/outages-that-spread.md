@@ -42,3 +42,8 @@ So covers stay, and `a_healthy_segment_is_written_while_the_root_of_its_cover_is
 ## How long a ping may take
 
 A coordinator's pings first had 200 ms. A pause of half a second then aborted a transaction that would have committed, and the healthy segment released its intent. If the paused group was lost just afterwards, a recovery had no part of the retry to keep. The pings now have 450 ms, after a wait of at least 50. With 500 ms the healthy listing was held up for too long.
+
+## A busy key can still stay locked
+
+A model testing these fixes found two cases that remain. A named write with a false compare writes its receipt, which then anchors the batch (6 of 12 rounds). And a batch's first round of locks is still anchored at a ticket, which matters if the combiner dies too (3 of 8).
+Counting only members that write in the contended range, and anchoring the first round there, was not tried. Compare-and-swaps by value on a busy key now get under half as many answers as at 9c0982de.

@@ -1,6 +1,6 @@
 # A quiet watch starved beside a busy one that was read slowly
 
-**Found by** a model testing the clients' side at 363cd6d6, as a lead.
+**Found by** a model testing the clients' side at 363cd6d6, as a suspicion.
 
 **How it showed.** Two watches shared a stream, whose client read just as fast as one of their ranges was written. The quiet one heard no progress for up to 29 s. After a whole history of that it would have been cancelled.
 

@@ -47,3 +47,8 @@ These have been seen, but not explained or not confirmed.
 - A restore of 125 MiB right after `torc delete-range` took 82 s, and 8 s into a fresh range, on crowded cores. Replicas take the files row by row there, but used little processor time.
 - `scripts/cost 25 85000` takes 20 s longer since the benchmark loads by files. The wait for the spread of the segments is suspected.
 - Beside 400 wide watches at one gateway, a third of all requests were refused for a full window (`363cd6d6`). The ring shared three cores with other work, and the run was not repeated.
+- Seed 6600018 ends with "nodes were only killed, but an operator is needed" (`5d9ec4ce`). It has a wiped and a rolled-back disk, so the check may be wrong. It was not traced.
+- Some seeds with a planted bug run for over a quarter of an hour (`a368ad24`), and were not run to their end.
+- Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
+- Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
+- By reading alone: a full member that restarts may skip a repair that it has missed, and not fetch it later. On a full ring, the search for the keys of lost leases waits for room.

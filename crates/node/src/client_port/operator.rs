@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -31,7 +31,9 @@ pub fn routes(node: Handle) -> Router {
         .with_state(node)
 }
 
-async fn health(State(node): State<Handle>) -> impl IntoResponse {
+async fn health(State(node): State<Handle>, headers: HeaderMap) -> impl IntoResponse {
+    // `torc status` must not add to the clients' operations that it shows.
+    let node = if headers.contains_key(torc_tls::FROM_COMMAND) { node.for_own_use() } else { node };
     match node.health().await {
         Ok(()) => (StatusCode::OK, Json(json!({ "health": "true" }))),
         Err(reason) => {

@@ -12,3 +12,13 @@ A value is still compressed by itself, and so is a bulk file, which one client m
 **What was rejected.** Entropy coding without matches still shows which bytes are frequent in the other data. Padding only makes the guesser repeat itself. Compressing each message by itself is not enough, since a page or a batch has rows of many clients.
 
 **The test** is `values_that_are_alike_take_no_less_of_an_encrypted_link`.
+
+**The cost.** Five nodes with TLS held 5,000 articles of `torc bench`. These are their own counts of bytes sent, from one run each.
+
+| MB sent | 9c0982de | c6bac7b9 |
+|---|--:|--:|
+| to peers, in 15 s at 500 operations a second | 11.1 | 20.9 |
+| to one backup | 11.6 | 25.7 |
+| in copies, to replace one node | 14.5 | 17.0 |
+
+The simulator's days still model compressed packets, so their use of links holds only for a plain ring. Compressing each value of a shared page by itself would win some of it back.

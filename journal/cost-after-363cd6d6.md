@@ -10,3 +10,14 @@
 All operations were on time, and no answer was wrong. By the medians a bulk load takes 16% longer. The cause was not isolated, but anti-entropy now compares the rows of bulk files. Ordinary traffic shows no cost beyond the spread of the runs.
 
 In three other pairs of runs, on shared cores and with the new code in the default profile, blind overwrites of over 64 KiB of keys that contended with each other committed 30 to 45% less often. They now lock twice.
+
+## At a368ad24
+
+The method was the same.
+
+| build | load, s | nodes' CPU in the load, s | server CPU for an operation, µs |
+|---|--:|--:|--:|
+| 363cd6d6 | 24.3, 28.0, 28.1 | 70.2, 59.3, 63.8 | 457, 435, 427 |
+| a368ad24 | 24.0, 26.3, 23.0 | 73.3, 74.5, 75.5 | 370, 400, 435 |
+
+All operations were on time, and no answer was wrong. The load takes 17% more processor time. The old build's runs waited longer for the host's processors, so the other figures show no gain.

@@ -16,14 +16,4 @@ In the controls `a_dead_minority_keeps_no_leaver_in_a_large_ring` and `a_dead_mi
 
 **The cost.** The answer to a resignation has another format. More leavers keep their folders while most of a group is stopped or has just restarted.
 
-## What stays open
-
-**Each leaver spends a group's whole slack by itself.** This showed in a ring of seven. One spare is cut off from two members, and the other spare from two others. Both leave, and each is heard by a majority. If the power fails before the members have
-heard of the resignations from each other, which took up to about five seconds, four of them wait for a witness that is gone. A rolling restart during the two leaves can do the same. `torc recover` ends the wait, and loses nothing.
-`two_spares_that_are_cut_off_from_different_members_are_not_missed` shows it, and is expected to fail.
-
-If a leaver waited for all the members, one dead member would keep it from wiping its disk. Nor is it enough for a member to report its silent witnesses, since it may not suspect the other leaver yet. The member that has heard both leavers would have to
-remember who has missed the first, and hold back the second. That has not been tried.
-
-**A leaver learns of a group only from a member that it witnesses or has as a contact.** In a large ring, a group whose running members are neither is to it like [one that is all silent](unheard-resignations.md). This was found during the fix.
-`spares_that_know_no_running_member_of_a_group_are_not_missed` shows it in a simulated ring of 300, and is expected to fail. Only some seeds do, and none did with 200 nodes or fewer.
+Two further cases [were mended later](leavers-and-unheard-groups.md).

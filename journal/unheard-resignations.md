@@ -17,12 +17,4 @@ and `a_spare_is_not_released_by_members_that_wait_for_a_roll_call` failed before
 
 **The cost.** A new message. A leave that is not heard takes five seconds instead of one, and the folder stays.
 
-## What stays open
-
-A leaver knows nothing of a group whose members are all silent. If every other group that it hears of has a majority, it goes. With five replicas, that takes at least three running nodes outside the silent group besides the leaver, and the
-group misses the leavers only if they were half of its witnesses outside the view. A spare that has kept its folder must be started again, or given up, like [any other that is away](last-witness.md).
-
-This was found during the fix. `spares_that_leave_while_one_whole_group_is_stopped_are_not_missed` shows it, and is expected to fail. In its control the spares only stop, and the group serves again.
-
-To the leaver, the silent members look like spares that are dead for good, whose rows [it keeps as well](witness-rows.md). If it waited for those, one dead node would keep every later leaver from wiping its disk. Milestones could name their senders' groups,
-but the leaver would also have to learn when such a group has been replaced or recovered. That has not been tried.
+A leaver still knew nothing of a group whose members were all silent. That [was mended later](leavers-and-unheard-groups.md).

@@ -1,17 +1,20 @@
 //! The nodes that have said that they are leaving, for the sake of those that were down when they said it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::io::{Disk, Io};
 use crate::quorum::Context;
 use crate::replica::Replicas;
 use crate::types::{Change, Incarnation, NodeId, Sender, Table, Timestamp};
-use crate::wire::{Message, Reliance};
+use crate::wire::{Message, Reliance, ResignationAck};
 use crate::witness::Witness;
 
 const KEY: &[u8] = b"resignations";
 /// To forget one is safe. At worst, a node that has missed it waits for that witness after a power cut.
 const MAX_RESIGNATIONS: usize = 512;
+/// By then a live node that has missed a resignation has heard of it from others.
+const TIME_TO_SPREAD: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Resignations {
@@ -55,21 +58,29 @@ impl Resignations {
     /// Comes after the turn's milestone, which writes the list of witnesses that no longer has the leavers.
     pub(super) fn answer(&mut self, cx: &mut Context, replicas: &Replicas) {
         for leaver in std::mem::take(&mut self.to_answer) {
-            let (mut runs, mut groups) = (BTreeSet::new(), BTreeSet::new());
+            let (mut runs, mut groups, mut ranges) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
             for (seat, arc) in replicas.seats(&cx.io) {
                 runs.insert(seat.view.members[arc].incarnation);
                 let present = seat.view.members.iter().filter(|member| !member.is_lost());
                 let mut group = Vec::from_iter(present.map(|member| member.peer));
                 group.sort();
                 groups.insert(group);
+                ranges.push(seat.view.range.clone());
             }
             let lists = runs.into_iter().filter_map(|run| cx.witness_state.lineage.witnesses_since(run));
             let reliance_on = |witness: &Witness| {
                 if witness.peer.id == leaver.peer.id { Reliance::OnLeaver } else { Reliance::OnOthers }
             };
             let reliance = lists.flatten().flatten().map(reliance_on).max().unwrap_or(Reliance::None);
-            let answer = Message::WitnessResignationAck { leaver: leaver.incarnation, reliance, groups };
-            cx.io.send_synced(leaver.peer, answer);
+            let lately = cx.io.timestamp() - TIME_TO_SPREAD;
+            let is_one_of_many =
+                self.heard.iter().any(|(&node, &(_, at))| node != leaver.peer.id && at > lately);
+            let members = groups.iter().flatten().map(|member| member.id);
+            let must_hear =
+                members.filter(|&node| is_one_of_many && !cx.peers.detector.suspects(node)).collect();
+            let ack = Box::new(ResignationAck { reliance, groups, ranges, must_hear });
+            cx.io
+                .send_synced(leaver.peer, Message::WitnessResignationAck { leaver: leaver.incarnation, ack });
         }
     }
 

@@ -128,9 +128,8 @@ impl Node {
         // Its other contacts are told too, so that they can pass it on.
         let mut peers = BTreeSet::from_iter(self.ring.contacts.live(&self.cx).iter().map(|it| it.peer));
         let witnessed = self.witnessed_nodes();
-        peers.extend(
-            self.resignation_acks.members_to_ask(&witnessed).map(|peer| locate(&self.cx, &self.ring, peer)),
-        );
+        let members = self.resignation_acks.members_to_ask(&mut self.cx, &witnessed);
+        peers.extend(members.into_iter().map(|peer| locate(&self.cx, &self.ring, peer)));
         peers.extend(witnessed);
         peers.into_iter().for_each(|peer| self.cx.io.send(peer, Message::WitnessResignation));
     }

@@ -1,8 +1,10 @@
 //! What a node and its witnesses say to each other, and what that is worth in a roll call.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Incarnation, Peer, Timestamp};
+use crate::types::{Incarnation, KeyRange, NodeId, Peer, Timestamp};
 
 /// A point in the life of one disk. The count rises from each to the next, through all the disk's runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,18 @@ pub(crate) enum Standing {
     Copied,
     /// Enough witnesses have confirmed it, but they are so few that other nodes still get time to object.
     Provisional,
+}
+
+/// What a node tells a witness that has resigned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ResignationAck {
+    pub reliance: Reliance,
+    /// The groups in which it has a seat, without their lost members.
+    pub groups: BTreeSet<Vec<Peer>>,
+    /// The ranges of those seats.
+    pub ranges: Vec<KeyRange>,
+    /// If another node has lately resigned too, the members of those groups that seem alive.
+    pub must_hear: BTreeSet<NodeId>,
 }
 
 /// Which witnesses a node cannot drop, because its seats name earlier runs, and those keep the witnesses that they had.

@@ -90,9 +90,8 @@ fn a_dead_minority_keeps_no_leaver_after_a_rolling_restart() {
     assert_eq!(ring.machines().len(), 20, "a leaver has kept its disk");
 }
 
-/// An open bug: each spare is missed by a minority, but four members miss one of them.
+/// Each spare is missed by a minority, but four members miss one of them.
 #[test]
-#[should_panic(expected = "the members wait for witnesses that have left")]
 fn two_spares_that_are_cut_off_from_different_members_are_not_missed() {
     let (mut ring, members, spares) = ring_of(1, 7, Tuning::default());
     ring.run_for(PROMISE);
@@ -102,8 +101,18 @@ fn two_spares_that_are_cut_off_from_different_members_are_not_missed() {
     assert_serves_after_a_power_cut(&mut ring);
 }
 
-/// Stops two of the three members of one group in a ring of 300, has the spares `end`, and then cuts the power.
-fn end_the_spares_of_a_large_ring(seed: u64, end: fn(&mut Scenario, MachineId)) {
+#[test]
+fn a_lone_leaver_gets_away_although_it_is_cut_off_from_two_members() {
+    let (mut ring, members, spares) = ring_of(1, 7, Tuning::default());
+    ring.run_for(PROMISE);
+    let cuts = [0, 1].map(|index| (spares[0], members[index]));
+    lose(&mut ring, move |it| cuts.contains(&(it.from, it.to)) || cuts.contains(&(it.to, it.from)));
+    leave(&mut ring, &spares[..1]);
+    assert_eq!(ring.machines().len(), 6, "the leaver has kept its disk");
+}
+
+/// A ring of 300 with many segments, the members of one group, and the spares.
+fn large_ring(seed: u64) -> (Scenario, Vec<MachineId>, Vec<MachineId>) {
     let tuning =
         Tuning { sample_bytes: 16, min_segment_bytes: 512, max_segment_bytes: 512, ..Tuning::default() };
     let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(300, 3) }, tuning);
@@ -114,17 +123,33 @@ fn end_the_spares_of_a_large_ring(seed: u64, end: fn(&mut Scenario, MachineId)) 
     let seated = Vec::from_iter(topology.groups.iter().flat_map(|group| group.machines()));
     let spares = Vec::from_iter(ring.running().into_iter().filter(|node| !seated.contains(node)));
     ring.run_for(PROMISE);
-    topology.group_of("first").machines()[..2].iter().for_each(|&node| ring.crash(node));
+    (ring, topology.group_of("first").machines(), spares)
+}
+
+/// Each leaver has to hear of every range before it can tell that the dead had no seats.
+#[test]
+fn dead_spares_keep_no_leaver_in_a_ring_of_many_segments() {
+    let (mut ring, _, spares) = large_ring(2);
+    let (dead, leavers) = spares.split_at(spares.len() / 4);
+    dead.iter().for_each(|&node| ring.destroy(node));
+    ring.run_for(PROMISE);
+    leave(&mut ring, &leavers[..20]);
+    assert_eq!(ring.machines().len(), 280 - dead.len(), "a leaver has kept its disk");
+}
+
+/// Stops two of the three members of one group, has the spares `end`, and then cuts the power.
+fn end_the_spares_of_a_large_ring(seed: u64, end: fn(&mut Scenario, MachineId)) {
+    let (mut ring, members, spares) = large_ring(seed);
+    members[..2].iter().for_each(|&node| ring.crash(node));
     spares.iter().for_each(|&spare| end(&mut ring, spare));
     await_stop(&mut ring, &spares);
     println!("seed {seed}: {} disks are kept", ring.machines().len());
     assert_serves_after_a_power_cut(&mut ring);
 }
 
-/// An open bug: one member of the group still runs, but many leavers do not know it, and other groups let them go.
-/// Chance picks the witnesses and the contacts, so only some seeds show it.
+/// One member of the group still runs, but many leavers do not know it, and other groups let them go.
+/// Chance picks the witnesses and the contacts, so only some seeds have that case.
 #[test]
-#[should_panic(expected = "the members wait for witnesses that have left")]
 fn spares_that_know_no_running_member_of_a_group_are_not_missed() {
     (2..30).for_each(|seed| end_the_spares_of_a_large_ring(seed, |ring, spare| ring.leave(spare)));
 }

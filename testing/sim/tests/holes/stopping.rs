@@ -348,9 +348,8 @@ fn end_spares_while_one_group_is_stopped(end: fn(&mut Scenario, MachineId)) {
     assert!(answer.is_some(), "a group waits for witnesses that have left");
 }
 
-/// An open bug: the spares hear only from the group that still runs, and that one lets them go.
+/// The spares hear only from the group that still runs, and that one lets them go.
 #[test]
-#[should_panic(expected = "a group waits for witnesses that have left")]
 fn spares_that_leave_while_one_whole_group_is_stopped_are_not_missed() {
     end_spares_while_one_group_is_stopped(|ring, spare| ring.leave(spare));
 }

@@ -28,7 +28,10 @@ impl Activity {
     pub fn rest(&mut self, now: Instant, count: u64, page_took: Duration, scans: usize) -> Duration {
         let elapsed = now - self.since;
         if elapsed >= MEASURED_OVER {
-            let level = ((count - self.count) as f64 / elapsed.as_secs_f64() / BUSY).min(1.0);
+            // The count begins anew when a recovery restarts the node within its process.
+            let level =
+                (count.checked_sub(self.count).unwrap_or(count) as f64 / elapsed.as_secs_f64() / BUSY)
+                    .min(1.0);
             *self = Self { since: now, count, level };
         }
         page_took.mul_f64(self.level * (READS_FOR_ONE_IN * scans.max(1) as f64 - 1.0)).min(LONGEST_REST)
@@ -49,5 +52,14 @@ mod tests {
         assert_eq!(rest(2, 500, 1), 2 * page);
         assert_eq!(rest(3, 1000, 3), 8 * page);
         assert_eq!(rest(4, 1000, 3), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_count_may_begin_anew() {
+        let (began, page) = (Instant::now(), Duration::from_millis(100));
+        assert_eq!(
+            Activity::new(began, 1000).rest(began + Duration::from_secs(1), 0, page, 1),
+            Duration::ZERO
+        );
     }
 }

@@ -40,4 +40,4 @@ No fix can close the last two seconds, since a node cannot tell a command that h
 The tests are `a_write_whose_answer_is_lost_with_its_lease_undoes_no_later_write`, `an_addition_that_arrives_after_its_command_was_killed_does_nothing` and
 `healthy_keys_are_deleted_in_bulk_while_the_leases_have_no_majority`. The cost is one more read of one key for each page of a megabyte.
 
-A model testing this found a price. If a client calls `Compact` while the command's link is down for seconds, the history cannot answer, and the command fails where the long lease let it go on. A hold, as a backup takes, was not tried.
+A model testing this found a price. If a client calls `Compact` while the command's link is down for seconds, the history cannot answer, and the command fails where the long lease let it go on. [That is mended](restore-beside-a-compaction.md).

@@ -39,6 +39,9 @@ pub struct Query {
     pub after: i64,
     pub until: i64,
     pub keeps_leased: bool,
+    /// For a command that looks for its own write. A compaction deletes nothing, so the changes are still there.
+    #[serde(default)]
+    pub ignores_compactions: bool,
     pub level: u8,
     /// For each item, and [`LONGEST_WAIT`] at the most.
     pub timeout: Duration,

@@ -12,7 +12,6 @@ use tonic::transport::{Channel, Endpoint};
 use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::lease_client::LeaseClient;
-use torc_etcd_api::pb::watch_client::WatchClient;
 use torc_etcd_api::pb::{MemberListRequest, MemberListResponse, ResponseHeader};
 use torc_tls::Connector;
 use torc_topology::Topology;
@@ -66,10 +65,6 @@ impl Node {
 
     pub fn lease(&self) -> LeaseClient<Channel> {
         LeaseClient::new(self.lease_channel.clone())
-    }
-
-    pub fn watch(&self) -> WatchClient<Channel> {
-        WatchClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
     }
 
     /// Its ring and era, and the client addresses that it knows of.

@@ -209,6 +209,11 @@ impl Store {
         self.check_ring(node, node.lease().lease_time_to_live(question).await?.into_inner().header).await
     }
 
+    /// There is none for an etcd.
+    pub fn caller(&self) -> Option<Caller> {
+        self.nodes.caller()
+    }
+
     pub fn any_node(&self) -> Rc<Node> {
         self.nodes.choose()
     }

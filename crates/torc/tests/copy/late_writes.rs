@@ -42,13 +42,30 @@ async fn an_addition_that_arrives_after_its_command_was_killed_does_nothing() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_whose_answer_is_lost_with_its_lease_undoes_no_later_write() {
+    lose_answers_with_their_leases(async |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn such_a_write_is_found_although_a_client_compacts() {
+    lose_answers_with_their_leases(async |client| {
+        let revision = client.put("k2", "", None).await.unwrap().header().unwrap().revision();
+        client.delete("k2", None).await.unwrap();
+        client.compact(revision, None).await.unwrap();
+    })
+    .await;
+}
+
+async fn lose_answers_with_their_leases(meanwhile: impl AsyncFn(&mut Client)) {
+    // A backup's hold would outrank any compaction of its own ring.
+    let source = Fleet::found(5).await;
+    let file = &source.folder().join("backup").display().to_string();
+    let mut client = Client::connect([source.endpoint().to_string()], None).await.unwrap();
+    client.put("k", "restored", None).await.unwrap();
+    run(source.endpoint(), &["backup", file]).await.unwrap();
+
     let (fleet, proxy, taps) = tapped_ring(&[]).await;
     let node = fleet.endpoint();
     let mut client = Client::connect([node.to_string()], None).await.unwrap();
-    let file = &fleet.folder().join("backup").display().to_string();
-    client.put("k", "restored", None).await.unwrap();
-    run(node, &["backup", file]).await.unwrap();
-
     let value = async || contents(node, 0).await.remove(&b"k"[..]);
     let set = async |client: &mut Client, value: Option<&str>| match value {
         Some(value) => drop(client.put("k", value, None).await.unwrap()),
@@ -67,6 +84,7 @@ async fn a_write_whose_answer_is_lost_with_its_lease_undoes_no_later_write() {
             taps.lock().unwrap().is_down = true;
             set(&mut client, later).await;
             await_end_of_leases(&mut client).await;
+            meanwhile(&mut client).await;
             let mut taps = taps.lock().unwrap();
             (taps.mutes, taps.is_down) = (None, false);
         });

@@ -76,7 +76,8 @@ impl Span {
         }
         let swept = self.node.sweep(self.unread.clone(), self.query.timeout.min(LONGEST_WAIT)).await;
         // The sweep has brought the news of any compaction.
-        let batch = match (swept, self.node.compaction_above(after.next()).await) {
+        let compaction = self.node.compaction_above(after.next()).await;
+        let batch = match (swept, compaction.filter(|_| !self.query.ignores_compactions)) {
             (Err(FollowError::Collected { .. }), _) | (_, Some(_)) => {
                 self.unread.after = until;
                 return Ok(Some(Changes::Compacted));

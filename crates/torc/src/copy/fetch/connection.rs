@@ -33,32 +33,49 @@ impl Connection {
         query: &Query,
         longest_silence: Duration,
     ) -> Result<Self> {
-        let ask_on = async |mut visit: Visit, socket| {
-            let answer = visit.post_for_pieces(path, "application/json", serde_json::to_vec(query)?).await?;
-            Ok(Self {
-                visit,
-                socket,
-                answer,
-                unparsed: BytesMut::new(),
-                count: 0,
-                longest_silence,
-                silent_since: None,
-            })
-        };
         let ask = async {
             // The node may have closed it meanwhile.
             if let Some(Self { visit, socket, mut answer, .. }) = slot.take_connection()
                 && let Ok(None) = answer.next().await
-                && let Ok(connection) = ask_on(visit, socket).await
+                && let Ok(connection) = Self::ask_on(visit, socket, path, query, longest_silence).await
             {
                 return Ok(connection);
             }
-            let stream = connector.http1_stream(slot.address()).await?;
-            let socket = stream.socket().as_fd().try_clone_to_owned()?;
-            widen_receive_buffer(&socket)?;
-            ask_on(Visit::begin(stream, slot.address().to_owned()).await?, socket).await
+            Self::open(connector, slot.address(), path, query, longest_silence).await
         };
         timeout(longest_silence, ask).await.ok().context("it does not answer")?
+    }
+
+    pub async fn open(
+        connector: &Connector,
+        node: &str,
+        path: &str,
+        query: &Query,
+        longest_silence: Duration,
+    ) -> Result<Self> {
+        let stream = connector.http1_stream(node).await?;
+        let socket = stream.socket().as_fd().try_clone_to_owned()?;
+        widen_receive_buffer(&socket)?;
+        Self::ask_on(Visit::begin(stream, node.to_owned()).await?, socket, path, query, longest_silence).await
+    }
+
+    async fn ask_on(
+        mut visit: Visit,
+        socket: OwnedFd,
+        path: &str,
+        query: &Query,
+        longest_silence: Duration,
+    ) -> Result<Self> {
+        let answer = visit.post_for_pieces(path, "application/json", serde_json::to_vec(query)?).await?;
+        Ok(Self {
+            visit,
+            socket,
+            answer,
+            unparsed: BytesMut::new(),
+            count: 0,
+            longest_silence,
+            silent_since: None,
+        })
     }
 
     /// Dropping the call loses nothing.

@@ -29,7 +29,7 @@ use super::pager::pages_at;
 use super::store::Store;
 use super::{Tally, count_keys, full};
 use crate::caller::Caller;
-use connection::Connection;
+pub use connection::Connection;
 pub use rounds::{Broken, Rounds};
 use sources::{Slot, Sources};
 
@@ -179,6 +179,7 @@ impl<Sink: AsyncFn(usize, PackedPage) -> Result<()>> Fetcher<'_, Sink> {
             after: 0,
             until: self.origin.revision,
             keeps_leased: self.args.keep_leased,
+            ignores_compactions: false,
             level: self.args.compression,
             timeout: READ_TIMEOUT,
         };

@@ -124,6 +124,7 @@ impl<'a> Rounds<'a> {
             after,
             until,
             keeps_leased: self.args.keep_leased,
+            ignores_compactions: false,
             level: self.args.compression,
             timeout: FIRST_TIMEOUT,
         }

@@ -53,7 +53,7 @@ async fn dump(args: Args) -> Result<()> {
         describe(&wanted)
     );
     // The lines have no end mark, so a dump that stopped at damage could pass for a whole one.
-    let (keys, _) = input.check(&mut reader, &wanted).context(refused)?;
+    let (keys, _) = input.check(&mut reader, &wanted, &wanted).context(refused)?;
     let mut changes = None;
     if let Some(past) = past {
         let overlay = changes.insert(Arc::new(Overlay::new()?));

@@ -130,8 +130,8 @@ impl Input {
         Ok(Reader::Stream(reader.into()))
     }
 
-    /// Reads to the end, and gives the number and the sizes of the keys that are `wanted`. Of a folder it reads only the files with those.
-    pub fn check(&self, reader: &mut Reader, wanted: &KeyRange) -> Result<(u64, Sizes)> {
+    /// Reads to the end, and gives the number and the sizes of the keys in `own`. Of a folder it reads only the files with `wanted` keys.
+    pub fn check(&self, reader: &mut Reader, wanted: &KeyRange, own: &KeyRange) -> Result<(u64, Sizes)> {
         let length = match &self.manifest {
             Some(manifest) => Some(manifest.files(wanted)?.iter().map(|file| file.length).sum()),
             None => self.length,
@@ -139,8 +139,10 @@ impl Input {
         let progress = length.map_or_else(|| Progress::without_end("check"), |it| Progress::new("check", it));
         let (mut keys, mut sizes) = (0, Sizes::default());
         while let Some(page) = reader.next_page(wanted)? {
-            keys += page.pairs.len() as u64;
-            page.pairs.iter().for_each(|pair| sizes.add(&pair.key, pair.size() as u64));
+            for pair in page.pairs.iter().filter(|pair| own.contains(&pair.key)) {
+                keys += 1;
+                sizes.add(&pair.key, pair.size() as u64);
+            }
             progress.show(reader.position(), String::new());
         }
         progress.finish(String::new());

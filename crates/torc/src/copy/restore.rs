@@ -125,12 +125,12 @@ pub async fn run(args: Args) -> Result<()> {
         part == Part::WHOLE || past.is_none() || args.moment.is_given(),
         "all parts must restore the same moment, so --part needs --until or --until-revision"
     );
-    let (mut checked, mut changes) = (None, None);
+    let (whole, mut checked, mut changes) = (wanted.clone(), None, None);
     if part != Part::WHOLE {
         let own = match &input.manifest {
             Some(manifest) => part.of_ranges(manifest.ranges_in(&wanted)),
             None => {
-                let (keys, sizes) = check(&input, reader, &wanted).context(refused.clone())?;
+                let (keys, sizes) = check(&input, reader, &whole, &wanted).context(refused.clone())?;
                 reader = input.reader()?;
                 let (_, sizes) = checked.insert((keys / part.of as u64, sizes));
                 match &past {
@@ -151,7 +151,7 @@ pub async fn run(args: Args) -> Result<()> {
         wanted = own;
     }
     if args.check {
-        let outcome = check(&input, reader, &wanted).context(refused).and_then(|_| match &past {
+        let outcome = check(&input, reader, &whole, &wanted).context(refused).and_then(|_| match &past {
             Some(past) => past.read_changes(&wanted, None).map(|what| println!("{what}")),
             None => Ok(()),
         });
@@ -165,7 +165,7 @@ pub async fn run(args: Args) -> Result<()> {
     let glance = loader.check(&wanted, ADVICE).await?;
     let origin = reader.origin();
     if checked.is_none() && !args.streaming {
-        checked = Some(check(&input, reader, &wanted).context(refused)?);
+        checked = Some(check(&input, reader, &whole, &wanted).context(refused)?);
         reader = input.reader()?;
     }
     let (mut keys, sizes) = checked.unzip();
@@ -216,9 +216,9 @@ async fn sample(pages: impl Stream<Item = Result<Page>>) -> Result<Sample> {
     Ok(sample)
 }
 
-/// Reads the backup to its end, says what it is, and gives the number and the sizes of its keys that are `wanted`.
-fn check(input: &Input, mut reader: Reader, wanted: &KeyRange) -> Result<(u64, Sizes)> {
-    let checked = input.check(&mut reader, wanted)?;
+/// Checks what any part has `wanted`, says what the backup is, and gives the number and the sizes of this part's `own` keys.
+fn check(input: &Input, mut reader: Reader, wanted: &KeyRange, own: &KeyRange) -> Result<(u64, Sizes)> {
+    let checked = input.check(&mut reader, wanted, own)?;
     let Summary { revision, tally } = reader.summary().context("it has no end")?;
     if input.manifest.is_some() && wanted != reader.range() {
         println!(

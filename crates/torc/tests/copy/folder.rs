@@ -97,9 +97,7 @@ async fn a_folder_that_is_shared_and_resumed_is_one_instant_and_any_harm_to_it_i
     run(node, &["restore", name, "--end=\x01", "--overwrite", "--yes"]).await.unwrap();
 }
 
-/// An open bug: a part reads only its own files.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a part of a damaged backup is restored")]
 async fn no_part_of_a_damaged_folder_is_restored() {
     let ring = Fleet::found_with(5, &["--segment-kib=1024"]).await;
     let (node, folder) = (ring.endpoint(), ring.folder().join("monday"));

@@ -21,10 +21,15 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// They lie inside `range` and are in order, however out of date the topology is.
 pub async fn borders(caller: &Caller, topology: &Topology, range: &KeyRange) -> Vec<Key> {
+    let total = sizes(Some(topology), std::slice::from_ref(range))[0];
+    let bytes = LEAST_BYTES.max(total / RANGES_PER_NODE / topology.nodes.len().max(1) as u64);
+    borders_every(bytes, caller, topology, range).await
+}
+
+/// The same for ranges of about so many bytes. A segment of up to twice that stays whole.
+pub async fn borders_every(bytes: u64, caller: &Caller, topology: &Topology, range: &KeyRange) -> Vec<Key> {
     let stored = escape_range(range);
     let segments = topology.segments.iter().filter(|segment| segment.range.overlaps(&stored));
-    let total: u64 = segments.clone().map(|segment| segment.bytes).sum();
-    let bytes = LEAST_BYTES.max(total / RANGES_PER_NODE / topology.nodes.len().max(1) as u64);
     let borders_of = async |segment: &Segment| {
         let KeyRange { start, end } = segment.range.intersect(&stored);
         let end = end.key().map_or(End::Open, |end| End::Before(unescape(end.clone()).into()));
@@ -55,9 +60,15 @@ async fn ask_a_replica(
 ) -> Option<Vec<Bytes>> {
     let in_reach =
         segment.with(ReplicaStatus::Voting).filter(|member| !topology.relayed.contains(&member.peer.id));
-    let node = fastrand::choice(Vec::from_iter(in_reach))?.client?;
-    let answer = caller.0.post(node, BORDERS, "application/json", serde_json::to_vec(query).ok()?);
-    serde_json::from_slice(&timeout(TIMEOUT, answer).await.ok()?.ok()?).ok()
+    let mut nodes = Vec::from_iter(in_reach.filter_map(|member| member.client));
+    fastrand::shuffle(&mut nodes);
+    for node in nodes {
+        let answer = caller.0.post(node, BORDERS, "application/json", serde_json::to_vec(query).ok()?);
+        if let Ok(Ok(borders)) = timeout(TIMEOUT, answer).await {
+            return serde_json::from_slice(&borders).ok();
+        }
+    }
+    None
 }
 
 /// A guess at the bytes in each of the `ranges`, which are in key order. Those that lie in one segment share it evenly.

@@ -1,3 +1,4 @@
+use etcd_client::WatchOptions;
 use tonic::Code;
 use torc_etcd_api::pb::DeleteRangeRequest;
 
@@ -58,4 +59,52 @@ async fn deletes_what_one_request_cannot_while_a_node_dies_and_nothing_beside_it
     run(endpoint, &["delete-range", "--start=m", "--end=n", "--yes"]).await.unwrap();
     others.remove(&b"m"[..]);
     assert!(contents(endpoint, 0).await == others);
+}
+
+/// `delete` is given a revision at which one segment has 72 MB of keys under `log/`.
+async fn watch_a_large_deletion(delete: impl AsyncFnOnce(&Fleet, i64)) {
+    const KEYS: usize = 18_000;
+    let fleet = Fleet::found_with(5, &["--segment-kib=262144"]).await;
+    let client = Client::new(fleet.endpoint());
+    for first in (0..KEYS).step_by(200) {
+        let puts = txn((first..first + 200).map(|number| put(format!("log/{number:<4000}"), "")));
+        eventually(async || client.call(Transport::Grpc, &puts).await.map_err(|it| it.message)).await;
+    }
+    fleet.await_whole().await;
+    let mut client = etcd_client::Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
+    let revision = client.put("log/last", "", None).await.unwrap().header().unwrap().revision();
+    let options = WatchOptions::new().with_prefix().with_fragment().with_start_revision(revision + 1);
+    let mut watch = client.watch("log/", Some(options)).await.unwrap();
+    delete(&fleet, revision).await;
+    let mut deletions = 0;
+    while deletions <= KEYS {
+        let response = watch.message().await.unwrap().unwrap();
+        assert!(!response.canceled(), "a prompt watch is cancelled");
+        deletions += response.events().len();
+    }
+}
+
+#[tokio::test]
+async fn a_watch_gets_all_the_keys_that_the_command_deletes() {
+    watch_a_large_deletion(async |fleet, _| {
+        run(fleet.endpoint(), &["delete-range", "--prefix=log/", "--yes"]).await.unwrap();
+    })
+    .await;
+}
+
+/// An open bug: a node holds all the events of one revision at once.
+#[tokio::test]
+#[should_panic(expected = "a prompt watch is cancelled")]
+async fn a_watch_gets_all_the_keys_of_one_large_drop() {
+    watch_a_large_deletion(async |fleet, unchanged_since| {
+        let drop = DeleteRangeRequest {
+            key: "log/".into(),
+            range_end: "log0".into(),
+            prev_kv: false,
+            unchanged_since,
+        };
+        let drop = Request::RequestDeleteRange(drop);
+        Client::new(fleet.endpoint()).call_until_admitted(Transport::Grpc, &drop).await.unwrap();
+    })
+    .await;
 }

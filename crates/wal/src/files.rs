@@ -17,7 +17,9 @@ const READ_AT_ONCE: usize = 256 << 10;
 /// To pack a file is worth its while if this fraction of the other stays free.
 const FREE_AFTER_PACKING_DIVISOR: u64 = 8;
 /// Entries are not compressed merely to find that they are far too long.
-const BEST_COMPRESSION: u64 = 8;
+const BEST_COMPRESSION: u64 = 255;
+/// They are all in memory, and are copied at each packing.
+const MOST_PACKED: u64 = 64 << 20;
 
 pub fn path(folder: &Path, start: Lsn) -> PathBuf {
     folder.join(format!("changes-{start:016x}.log"))
@@ -57,7 +59,7 @@ pub fn pack(
 ) -> io::Result<Option<Writer<DirectFile>>> {
     let file = File::options().write(true).open(other)?;
     let (start, length) = (contents.start(), file.metadata()?.len());
-    if !(1..=BEST_COMPRESSION * length).contains(&(contents.end() - start)) {
+    if !(1..=MOST_PACKED.min(BEST_COMPRESSION * length)).contains(&(contents.end() - start)) {
         return Ok(None);
     }
     let entries = contents.to_buffer();
@@ -99,4 +101,39 @@ pub fn remove_spare(folder: &Path, kept_bytes: u64) {
 
 fn start_in_name(name: &str) -> Option<Lsn> {
     Lsn::from_str_radix(name.strip_prefix("changes-")?.strip_suffix(".log")?, 16).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use torc_protocol::store::Table;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+    use crate::frame::{Action, Entry, EntryBuffer};
+
+    #[test]
+    fn the_smallest_kept_file_takes_a_day_of_the_rows_that_reads_rewrite() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut entries, mut contents) =
+            (folder.path(), EntryBuffer::default(), Contents::default());
+        for (table, operand) in [(Table::Meta, b"own"), (Table::Current, b"old"), (Table::Current, b"new")] {
+            entries.add(Entry { action: Action::Put, table, key: b"other", operand });
+        }
+        for second in 0..24 * 3600_u32 {
+            let operand = &xxh3_128(&second.to_le_bytes()).to_le_bytes();
+            for key in [&b"ceiling"[..], b"runs"] {
+                entries.add(Entry { action: Action::Update, table: Table::Meta, key, operand });
+            }
+        }
+        contents.take_from(&mut entries);
+        create(folder, 0).unwrap();
+        fs::write(folder.join("kept"), [0; 128 << 10]).unwrap();
+        let packed = pack(folder, &contents, &folder.join("kept"), 0).unwrap().expect("they do not fit");
+
+        let stored = read(folder, 0).unwrap();
+        assert_eq!([packed.end(), stored.end()], [contents.end(); 2]);
+        let [was, is] =
+            [&contents, &stored].map(|it| Vec::from_iter(it.entries().map(|entry| entry.operand)));
+        assert_eq!((&is[..3], is.last_chunk::<2>()), (&was[..3], was.last_chunk()));
+    }
 }

@@ -1,6 +1,9 @@
 //! Finds the frames of a file again.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
+
+use torc_protocol::store::Table;
 
 use crate::block_file::BLOCK_BYTES;
 use crate::frame::{self, Entry, EntryBuffer, Lsn};
@@ -62,8 +65,22 @@ impl Contents {
         frame::entries(&self.entries)
     }
 
+    /// Entries of the same size and effect, which compress far better if the node has mostly rewritten its own few rows, as it does
+    /// for reads. The values that those have had before are made zeros.
     pub(crate) fn to_buffer(&self) -> EntryBuffer {
-        EntryBuffer(self.entries.clone())
+        let is_own_row = |entry: &Entry| entry.table == Table::Meta && entry.action.is_put();
+        let puts = self.entries().enumerate().filter(|(_, entry)| is_own_row(entry));
+        let mut last = BTreeMap::new();
+        last.extend(puts.map(|(index, entry)| (entry.key, index)));
+        let mut buffer = EntryBuffer(Vec::with_capacity(self.entries.len()));
+        for (index, entry) in self.entries().enumerate() {
+            buffer.add(entry);
+            if is_own_row(&entry) && index < last[entry.key] {
+                let end = buffer.size();
+                buffer.0[end - entry.operand.len()..].fill(0);
+            }
+        }
+        buffer
     }
 
     pub fn start(&self) -> Lsn {
@@ -85,8 +102,6 @@ impl Contents {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::store::Table;
-
     use super::*;
     use crate::frame::Action;
 

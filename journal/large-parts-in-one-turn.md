@@ -26,7 +26,16 @@ To apply the decision stretch by stretch looked simpler, and was not built. It w
 | The collector's search passed deleted rows inside RocksDB | A dry run leaves it to a loader after 8,192 deleted rows, or if it spans seconds of a timeline that take over 512 KiB | `those_that_were_deleted_one_by_one`, `the_expired_buckets_of_a_timeline` |
 | Any number of requests for a digest's rows, repairs and sleeping watches shared a turn | They count against the turn's visits | `requests_that_visit_many_rows_wait_for_a_turn_with_room` |
 
+## Three more scans
+
+These passed all that one range was written in one second. Each needs an exact answer, or so we thought, and had nowhere to keep a cursor.
+
+| scan | what it does now | test |
+|---|---|---|
+| The check of a drop | It goes on in later turns, in the queue of unfinished validations. Whatever is stored in its range meanwhile makes the replica object. | `a_drop_passes_the_rows_of_a_busy_second_in_short_turns`, `it_spares_a_key_that_is_written_behind_it_meanwhile` |
+| The search for the stretches that a drop has emptied | It gives up after 65,536 rows. The first reader then walks the hidden rows, in steps. | the first of those |
+| A comparison's search for the newest versions | It passes 65,536 rows at each tick. | `the_newest_version_of_a_busy_second_is_found_in_steps` |
+
 ## What is left
 
-Three scans still pass all that one range was written in one second: the check of a drop, the search for the stretches that a drop has emptied, and a comparison's search for the newest versions. Each needs an exact answer,
-and has nowhere to keep a cursor. To give up would refuse a valid drop. A bulk file that meets rows is stored in one turn, but has at most 32,768 keys. A part's locks are still taken and released at once, which reads no rows.
+A bulk file that meets rows is stored in one turn, but has at most 32,768 keys. A part's locks are still taken and released at once, which reads no rows.

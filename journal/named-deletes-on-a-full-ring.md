@@ -12,9 +12,12 @@
 
 **The cost.** A full ring grows by one small receipt for each new label, until that label's lease ends.
 
-## What stays open
+## Large answers
 
-A receipt holds the whole answer, so a named delete that returns over 16 KiB of previous values is still refused, without effect. A replica sees only its own part of a transaction, and cannot tell that receipt from one of a request that only reads.
-To take them all would let such requests add 4 MiB each to a disk that is already beyond its quota. The test is `a_full_ring_takes_the_receipt_of_a_large_answer`.
+A receipt holds the whole answer, so a named delete that returned over 16 KiB of previous values was still refused. A replica sees only its own part of a transaction, and cannot tell that receipt from one of a request that only reads.
+To take them all would let such requests add 4 MiB each to a disk that is already beyond its quota.
+
+The coordinator now says in each prepare whether the transaction deletes a client's key and stores nothing but its receipt. The test is `a_full_ring_takes_the_receipt_of_a_large_answer`. It had stood in for a delete with a
+request that only read, which is still refused, and now deletes. The cost is that the deleted values keep their room until the label is used again, or its lease ends.
 
 A name also needs a lease, and a full ring grants none, as in etcd.

@@ -11,7 +11,7 @@ use torc_protocol::api::{
     Condition, Detail, Entry, LeaseId, Operand, Operation, Read, Refusal, Relation, Transaction, Upkeep,
 };
 use torc_protocol::keys::{Key, KeyRange, Value, prefix_range, successor};
-use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, ENDINGS, REATTACHED, RENEWALS, Search};
+use torc_protocol::reserved::{ATTACHMENTS, CLIENT_KEYS, ENDINGS, REATTACHED, REATTACHING, RENEWALS, Search};
 use torc_protocol::time::Timestamp;
 
 use crate::call::{Call, pages};
@@ -307,6 +307,7 @@ impl<H: Host> Call<'_, H> {
                 otherwise: Vec::new(),
             });
         }
+        mendings.push(Operation::Put { key: Key::from_static(REATTACHING), value: Value::new() }.into());
         self.execute(all_of(mendings)).await.map(drop)
     }
 }

@@ -112,7 +112,7 @@ fn fill_and_empty(seed: u64) -> u64 {
 
 #[test]
 fn a_full_ring_refuses_writes_until_something_is_deleted() {
-    let percents = [1, 2, 3, 4].map(fill_and_empty);
+    let percents = Vec::from_iter((1..=12).map(fill_and_empty));
     println!("{percents:?}");
     assert!(percents.iter().all(|&percent| percent < 110));
 }
@@ -159,6 +159,21 @@ fn a_full_ring_lets_a_waiters_key_be_pinned() {
     assert!(put(row, 17) && put("filler", 10_000));
     assert!(!put(row, 25) && !put(other, 0));
     assert!(put(row, 0), "the read is refused");
+}
+
+#[test]
+fn a_full_ring_takes_the_receipt_of_a_large_answer() {
+    let tuning = Tuning { max_bytes: 5000, sample_bytes: 1, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    let put = |key: &str| Step::Put { key: key.into(), value: "x".repeat(20_000), previous: false };
+    let mut is_taken = |steps: &[Step]| {
+        ring.run_for(MINUTE / 30);
+        matches!(ring.call(MachineId(0), Request::of(steps.to_vec()), MINUTE), Outcome::Answered(_))
+    };
+    let (receipt, delete) = (put("\0\0receipt/lease-idjob"), Step::Delete(Span::key("filler")));
+    assert!(is_taken(&[put("filler")]));
+    assert!(!is_taken(&[receipt.clone(), delete.clone(), put("more")]));
+    assert!(is_taken(&[receipt, delete]), "a named delete is refused");
 }
 
 #[test]

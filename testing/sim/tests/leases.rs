@@ -592,11 +592,9 @@ fn a_full_ring_takes_a_receipt_but_not_a_named_put() {
     assert_eq!(named_on_a_full_ring(10, true), Reply::Refused);
 }
 
-/// An open bug (`journal/named-deletes-on-a-full-ring.md`).
 #[test]
-#[should_panic(expected = "a large receipt is refused")]
-fn a_full_ring_takes_the_receipt_of_a_large_answer() {
-    assert!(matches!(named_on_a_full_ring(20_000, false), Reply::Ran { .. }), "a large receipt is refused");
+fn a_full_ring_refuses_the_large_receipt_of_a_request_that_deletes_nothing() {
+    assert_eq!(named_on_a_full_ring(20_000, false), Reply::Refused);
 }
 
 /// Also returns a majority of the residues' group, which the other segments of a creation in `z` can do without.

@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 
 use crate::quorum::Context;
-use crate::replica::{Replica, Server, Suspicion};
+use crate::replica::{NewestSearch, Replica, Server, Suspicion};
 use crate::types::{Key, NodeId, Peer};
 use crate::wire::{Finding, Message, Promisers, TICK, TxnId, VersionId, View};
 
@@ -25,6 +26,7 @@ pub(crate) struct Comparison {
     open: BTreeMap<VersionId, bool>,
     /// Whether the member's own versions have been put among those. The others are of commits that it has accepted.
     has_own_versions: bool,
+    search: NewestSearch,
     /// The newest of those, which vouches for all the others if the line has it.
     newest: Option<VersionId>,
     /// Where the keys begin that have yet to be asked for, if the line has not confirmed `newest`.
@@ -66,6 +68,7 @@ impl Comparison {
             suspicion,
             open,
             has_own_versions: false,
+            search: NewestSearch::default(),
             newest: None,
             unasked: None,
             versions_stored: replica.versions_stored,
@@ -99,14 +102,16 @@ impl Comparison {
             !is_strict
                 || anchored_elsewhere(server, replica).all(|(id, _)| server.disputed_commit(id).is_some())
         };
-        if !self.has_own_versions && is_settled() {
+        if !self.has_own_versions
+            && is_settled()
+            && let Poll::Ready(versions) = replica.newest_versions(&cx.io, &mut self.search)
+        {
             self.has_own_versions = true;
             // No outcome will come for these while their anchors compare too, so each is asked for like an accepted commit.
             for (id, key) in anchored_elsewhere(server, replica).filter(|_| is_strict) {
                 self.open
                     .extend(server.disputed_commit(id).map(|at| (VersionId { at, key: key.clone() }, true)));
             }
-            let versions = replica.newest_versions(&cx.io);
             self.newest = versions.first().cloned();
             if versions.is_empty() && replica.has_taken_writes() {
                 self.ask_for_all_keys(cx, replica);

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::task::Poll;
 
 use super::mvcc::layout::{Timeline, end_of_bucket, parse, whole_buckets};
 use super::mvcc::range_tombstones::RangeTombstones;
@@ -17,6 +18,7 @@ use crate::wire::{Ballot, Finding, Promisers, TxnId, VersionId, View};
 
 /// The newest version alone tells the lines apart, but a few more may still do so once it has been overwritten.
 const VERSIONS_COMPARED: usize = 16;
+const VERSIONS_SEARCHED_AT_ONCE: usize = 1 << 16;
 /// A view whose end takes more ballots than these is rare, and the later ones are told by their rounds.
 const PROMISES_KEPT: usize = 32;
 
@@ -30,6 +32,13 @@ pub(crate) enum Suspicion {
     /// It lacks that promise although it has run on, or has a good boot token. So either its memory was restored, or its
     /// disk has run twice.
     OldMemory,
+}
+
+/// How far [`Replica::newest_versions`] has got.
+#[derive(Debug, Default)]
+pub(crate) struct NewestSearch {
+    cursor: Vec<u8>,
+    found: BTreeSet<VersionId>,
 }
 
 impl Replica {
@@ -95,22 +104,31 @@ impl Replica {
     }
 
     /// The last few that it has stored, the newest first. There are none if a split has taken all those of the last second.
-    pub fn newest_versions(&self, io: &Io) -> Vec<VersionId> {
+    /// Pending if that second has so many that it has only moved `search` on.
+    pub fn newest_versions(&self, io: &Io, search: &mut NewestSearch) -> Poll<Vec<VersionId>> {
         if !self.has_taken_writes() {
-            return Vec::new();
+            return Poll::Ready(Vec::new());
         }
-        let at = self.newest_at;
+        let (at, found) = (self.newest_at, &mut search.found);
         let (after, until) = (whole_buckets(at.previous()), end_of_bucket(at));
-        let mut found = BTreeSet::from_iter(self.newest_key.clone().map(|key| VersionId { at, key }));
+        found.extend(
+            self.newest_key.clone().map(|key| VersionId { at, key }).filter(|_| search.cursor.is_empty()),
+        );
         let bucket = Timeline { table: Table::ChangeIndex, range: &self.range, after, until };
-        bucket.scan(io.disk.store(), &[], |entry| {
+        let mut allowance = 0..VERSIONS_SEARCHED_AT_ONCE;
+        let stopped_at = bucket.scan(io.disk.store(), &search.cursor, |entry| {
+            if allowance.next().is_none() {
+                return ControlFlow::Break(());
+            }
             found.insert(VersionId { at: entry.at, key: entry.key() });
             if found.len() > VERSIONS_COMPARED {
                 found.pop_first();
             }
             ControlFlow::Continue(())
         });
-        found.into_iter().rev().collect()
+        let Some(cursor) = stopped_at else { return Poll::Ready(found.iter().rev().cloned().collect()) };
+        search.cursor = cursor;
+        Poll::Pending
     }
 
     /// The newest version of each of so many keys. An older one is never denied by a line that admits this one.

@@ -3,19 +3,23 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::task::Poll;
 
-use super::mvcc::layout::Timeline;
+use super::locks::validations::DropCheck;
+use super::mvcc::layout::{Timeline, TimelineRow, key_at};
 use super::mvcc::versions;
 use super::participant::Participant;
 use super::replicas::Replicas;
 use super::state::{Contents, Replica};
-use crate::io::Io;
-use crate::types::{Direction, Key, KeyRange, Source, Space, Store, Table, Timestamp, Value};
+use crate::io::{Allowance, Io};
+use crate::types::{Direction, Key, KeyRange, Source, Space, Store, Table, Timestamp, Tuning, Value};
 use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
 
 /// One message may carry all of a segment's range tombstones, each with two of the longest keys. Until some have been collected,
 /// clients must delete key by key.
 const MAX_PER_SEGMENT: usize = 1024;
+/// After more pages of writes just before a drop, it is left to later walks to find out which stretches are empty.
+const PAGES_PASSED: usize = 32;
 
 impl Participant {
     /// The key's newest version, which may be a range's tombstone.
@@ -38,14 +42,28 @@ impl Participant {
         self.range_tombstones.within(segment, Timestamp::ZERO, Timestamp::MAX).count() < MAX_PER_SEGMENT
     }
 
-    pub(super) fn objection_to(&self, io: &Io, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
+    /// Pending if it has only moved `check` on.
+    pub(super) fn objection_to(
+        &self,
+        io: &Io,
+        replica: &Replica,
+        writes: &[RangeWrite],
+        check: &mut DropCheck,
+    ) -> Poll<Option<Reply>> {
+        if let Some(objection) = writes.iter().find_map(|write| self.plain_objection_to(io, replica, write)) {
+            return Poll::Ready(Some(objection));
+        }
+        may_have_changed(io.disk.store(), &io.tuning, writes, check)
+            .map(|it| it.then_some(Reply::HistoryCollected))
+    }
+
+    fn plain_objection_to(&self, io: &Io, replica: &Replica, write: &RangeWrite) -> Option<Reply> {
         if write.file.is_some() {
             return (io.disk.space() >= Space::Low).then_some(Reply::NoRoom);
         }
         let objects = write.since < replica.watermarks.tombstone_gc_ts
             || self.range_tombstones.within(&write.range, write.since, Timestamp::MAX).next().is_some()
-            || !self.has_room_for_drops(&replica.range)
-            || may_have_changed(io.disk.store(), write);
+            || !self.has_room_for_drops(&replica.range);
         objects.then_some(Reply::HistoryCollected)
     }
 
@@ -105,16 +123,33 @@ impl Participant {
     }
 }
 
-/// The search gives up after about a minute's worth of the change index.
-pub(super) fn may_have_changed(store: &dyn Store, write: &RangeWrite) -> bool {
-    let index = Timeline {
-        table: Table::ChangeIndex,
-        range: &write.range,
-        after: write.since,
-        until: Timestamp::MAX,
-    };
-    // To give up among the earlier rows of that second would refuse a valid drop.
-    index.scan_passing(usize::MAX, store, &[], |_| ControlFlow::Break(())).is_some()
+/// Whether a range that is to be dropped may have been written since the client looked. The search gives up after about a
+/// minute's worth of the change index. Pending if it has passed many earlier rows of the first second, and has moved `check` on.
+pub(super) fn may_have_changed(
+    store: &dyn Store,
+    tuning: &Tuning,
+    writes: &[RangeWrite],
+    check: &mut DropCheck,
+) -> Poll<bool> {
+    let allowance = Allowance::from_now(store, tuning);
+    while let Some(RangeWrite { range, since, file: None }) = writes.get(check.passed)
+        && !check.is_written
+    {
+        if allowance.is_used_up() {
+            return Poll::Pending;
+        }
+        let index = Timeline { table: Table::ChangeIndex, range, after: *since, until: Timestamp::MAX };
+        let found = |_: TimelineRow| {
+            check.is_written = true;
+            ControlFlow::Break(())
+        };
+        match index.scan_passing(tuning.page_rows, store, &check.cursor, found) {
+            Some(cursor) if key_at(&cursor).is_none() => return Poll::Ready(true),
+            Some(cursor) => check.cursor = cursor,
+            None => (check.passed, check.cursor) = (check.passed + 1, Vec::new()),
+        }
+    }
+    Poll::Ready(check.is_written)
 }
 
 /// The parts of `range` in which every stored version is below `at`, or none if that takes long to find out. The change
@@ -124,7 +159,7 @@ fn unwritten_since(io: &Io, mut range: KeyRange, at: Timestamp) -> Vec<KeyRange>
     let mut allowance = 0..io.tuning.page_rows;
     let index =
         Timeline { table: Table::ChangeIndex, range: &range, after: at.previous(), until: Timestamp::MAX };
-    let stopped_at = index.scan_passing(usize::MAX, io.disk.store(), &[], |entry| {
+    let stopped_at = index.scan_passing(PAGES_PASSED * io.tuning.page_rows, io.disk.store(), &[], |entry| {
         written.insert(entry.key());
         if allowance.next().is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });

@@ -13,12 +13,13 @@ use super::locks::waiters::WaitingPrepare;
 use super::mvcc::layout::parse;
 use super::mvcc::versions::newest_in;
 use super::participant::Participant;
+use super::range_writes::may_have_changed;
 use super::replicas::Replicas;
 use super::state::Replica;
 use crate::io::Io;
 use crate::types::keys::successor;
 use crate::types::{Bug, Direction, End, Heads, Key, KeyRange, Store, Timestamp, Tuning};
-use crate::wire::{Observation, Row, Version};
+use crate::wire::{Observation, Row, TxnPart, Version};
 
 /// One step passes the deleted rows of this many pages, and as many that were read.
 const PAGES_PER_STEP: usize = 2;
@@ -85,9 +86,12 @@ impl Participant {
         &self,
         store: &dyn Store,
         tuning: &Tuning,
-        reads: &[Observation],
-        validated: Validated,
+        TxnPart { reads, ranges, .. }: &TxnPart,
+        mut validated: Validated,
     ) {
+        if may_have_changed(store, tuning, ranges, &mut validated.drops).is_pending() {
+            return;
+        }
         let present = self.range_tombstones.mask(store, Timestamp::MAX);
         let mut step = Step::new(tuning);
         for (index, range) in validated.rest(reads) {
@@ -113,8 +117,8 @@ impl Participant {
     /// Takes one step for one unfinished validation, and serves its prepare if that was the last.
     pub fn go_on_validating(&mut self, io: &mut Io, replicas: &mut Replicas) {
         let Some(mut next) = self.validations.0.pop_front() else { return };
-        let reads = &next.request.prepare.part.reads;
-        let touch = |store: &dyn Store| self.touch_reads(store, &io.tuning, reads, next.validated.clone());
+        let part = &next.request.prepare.part;
+        let touch = |store: &dyn Store| self.touch_reads(store, &io.tuning, part, next.validated.clone());
         next.awaits_rows =
             next.prefetch.poll(&mut io.disk, PAGES_PER_STEP * io.tuning.page_rows, touch).is_some();
         if next.awaits_rows {

@@ -285,6 +285,7 @@ mod tests {
             is_blind: true,
             is_revocable: false,
             stamper: None,
+            makes_room: false,
             voting: None,
         });
         let part = Unconfirmed::prepared_in(&prepare, &view_of(1), Bystanders::from_iter([peer.id]));

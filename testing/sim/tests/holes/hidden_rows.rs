@@ -12,12 +12,17 @@ const OTHER: MachineId = MachineId(1);
 const LATE: MachineId = MachineId(2);
 const KEYS: usize = 20_000;
 
-fn ring_with_a_late_drop() -> Scenario {
+fn ring_of_one_segment() -> Scenario {
     let tuning =
         Tuning { page_rows: 64, min_segment_bytes: 1 << 29, light_work: 1 << 30, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
     ring.settle();
     ring.ignore_invariants();
+    ring
+}
+
+fn ring_with_a_late_drop() -> Scenario {
+    let mut ring = ring_of_one_segment();
     let fill = |ring: &mut Scenario, prefix: &str, first: usize| {
         let row = |attempt, n| put(&format!("{prefix}{n:05}"), format!("{prefix} {n} {attempt}"));
         write(ring, VIA, |attempt| Request::of((first..first + 200).map(|n| row(attempt, n))));
@@ -84,4 +89,38 @@ fn so_is_one_that_is_deleted_there() {
     ring.run_for(PROMISE);
     let rival = Request::of([Step::Delete(Span::key("k")), put("y", "first")]);
     assert_eq!(keys_read_beside(ring, rival), 0, "the deletion was overlooked");
+}
+
+/// Also gives a drop of all those keys, unless they have been written since.
+fn ring_after_a_busy_second() -> (Scenario, Request) {
+    let mut ring = ring_of_one_segment();
+    let rows = (0..KEYS).map(|number| (format!("k{number:05}"), number.to_string()));
+    let Outcome::Answered(loaded) = ring.call(VIA, Request::load(rows.collect()).unwrap(), PROMISE) else {
+        panic!("the keys are not loaded")
+    };
+    ring.run_for(SECOND / 100);
+    ring.max_rows_a_turn = KEYS / 2;
+    (ring, Request::of([Step::Drop { span: Span::new("k", "m"), since: loaded.revision }]))
+}
+
+#[test]
+fn a_drop_passes_the_rows_of_a_busy_second_in_short_turns() {
+    let (mut ring, drop) = ring_after_a_busy_second();
+    assert!(matches!(ring.call(VIA, drop, PROMISE), Outcome::Answered(_)), "a valid drop is refused");
+    ring.run_for(SECOND);
+    ring.max_rows_a_turn = usize::MAX;
+    assert_eq!(read(&mut ring, VIA, Span::new("k", "m")), [""; 0]);
+    ring.judge().unwrap();
+}
+
+#[test]
+fn it_spares_a_key_that_is_written_behind_it_meanwhile() {
+    let (mut ring, drop) = ring_after_a_busy_second();
+    ring.running().into_iter().for_each(|node| ring.overload(node, SECOND / 200, PROMISE));
+    ring.submit(VIA, 1, drop, PROMISE);
+    ring.run_for(SECOND / 50);
+    write(&mut ring, OTHER, |attempt| Request::of([put("k", format!("new {attempt}"))]));
+    ring.run_for(PROMISE);
+    ring.max_rows_a_turn = usize::MAX;
+    assert_eq!(read(&mut ring, VIA, Span::new("k", "k00001")), ["k", "k00000"]);
 }

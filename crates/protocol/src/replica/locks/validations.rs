@@ -16,6 +16,17 @@ pub(in crate::replica) struct Validated {
     pub from: Key,
     /// Of the versions that were read there, and whose keys this replica lacks.
     pub oldest_missing: Option<Timestamp>,
+    pub drops: DropCheck,
+}
+
+/// How far the search has got for writes to the ranges that are to be dropped.
+#[derive(Clone, Debug, Default)]
+pub(in crate::replica) struct DropCheck {
+    /// So many ranges had none.
+    pub passed: usize,
+    /// In the change index of the next.
+    pub cursor: Vec<u8>,
+    pub is_written: bool,
 }
 
 impl Validated {
@@ -70,8 +81,10 @@ impl Validations {
     pub(in crate::replica) fn set_back_for(&mut self, written: impl Iterator<Item = KeyRange> + Clone) {
         for Unfinished { request, validated, .. } in &mut self.0 {
             for range in written.clone() {
-                let walked = &request.prepare.part.reads[..=validated.read];
-                if let Some(read) = walked.iter().position(|read| read.range.overlaps(&range)) {
+                validated.drops.is_written |=
+                    request.prepare.part.ranges_over(&range).any(|it| it.file.is_none());
+                let mut walked = request.prepare.part.reads.iter().take(validated.read + 1);
+                if let Some(read) = walked.position(|read| read.range.overlaps(&range)) {
                     (validated.read, validated.from) =
                         (read, range.start).min((validated.read, validated.from.clone()));
                 }

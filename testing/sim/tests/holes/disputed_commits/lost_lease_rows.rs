@@ -1,6 +1,7 @@
 //! The range of `a` has the rows of all leases, and loses its last writes. The keys that they are about lie in the healthy one.
 
 use torc_checker::leases::{NamedRequest, Reply, Request};
+use torc_protocol::room::{Room, Space};
 
 use super::*;
 
@@ -75,6 +76,22 @@ fn a_lease_that_was_given_up_can_still_be_revoked_with_its_keys() {
     dispute.ring.run_for(PROMISE);
     assert_eq!(dispute.ask(Request::Inspect { lease: LOST }), Reply::Keys(vec!["z1".into(), "z2".into()]));
     dispute.demand(Request::Revoke { lease: LOST });
+    assert_eq!(["z1", "z2"].map(|key| dispute.version_of(key)), [None; 2]);
+}
+
+#[test]
+fn the_search_is_done_and_leases_end_although_the_ring_is_full() {
+    let mut dispute = recovered(600, |it| {
+        it.demand(Request::Grant { lease: LOST, seconds: 600 });
+        it.attach("z1", LOST);
+        it.attach("z2", OLD);
+        for node in it.ring.running() {
+            it.ring.set_room(node, Room { spare: 0, space: Space::Low });
+        }
+    });
+    dispute.ring.run_for(PROMISE);
+    assert_eq!(dispute.ask(Request::Grant { lease: 3, seconds: 600 }), Reply::Refused);
+    [OLD, LOST].into_iter().for_each(|lease| dispute.demand(Request::Revoke { lease }));
     assert_eq!(["z1", "z2"].map(|key| dispute.version_of(key)), [None; 2]);
 }
 

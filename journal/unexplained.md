@@ -51,5 +51,4 @@ These have been seen, but not explained or not confirmed.
 - Some seeds with a planted bug run for over a quarter of an hour (`a368ad24`), and were not run to their end.
 - Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
 - Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
-- By reading alone: a full member that restarts may skip a repair that it has missed, and not fetch it later. On a full ring, the search for the keys of lost leases waits for room.
 - A simulated survivor that catches up at 2,000 bytes a second lets over 8 s pass between two groups' returns (`cff8c9ce`), which it did not at `9c0982de`. At 1,000, 2,500, 3,000 and 4,000 it passes, in 37, 23, 18 and 16 s. Catch-ups used to exceed the limit, which may explain it, but a stall is not ruled out.

@@ -39,3 +39,36 @@ pub async fn check_rows(transaction: &Transaction) -> Reply<()> {
         .map_err(Invalid::BulkFile)?;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::task::{Context, Waker};
+
+    use torc_protocol::bulk_file::BulkWriter;
+    use torc_protocol::packing::Packing;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_files_takes_only_a_few_threads() {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        static MAY_WORK: std::sync::Once = std::sync::Once::new();
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.on_thread_start(|| {
+            THREADS.fetch_add(1, SeqCst);
+            MAY_WORK.wait();
+        });
+        let runtime = runtime.build().unwrap();
+        let mut writer = BulkWriter::new(Packing::Always);
+        writer.push(b"key", b"value").unwrap();
+        let load = Transaction::from(Operation::Load(writer.cut().unwrap()));
+        runtime.block_on(async {
+            let mut checks = Vec::from_iter((0..100).map(|_| Box::pin(check_rows(&load))));
+            checks.iter_mut().for_each(|it| _ = it.as_mut().poll(&mut Context::from_waker(Waker::noop())));
+        });
+        MAY_WORK.call_once(|| ());
+        drop(runtime);
+        assert!(THREADS.load(SeqCst) <= 4, "{THREADS:?} checks have run at once");
+    }
+}

@@ -223,8 +223,9 @@ impl Disk {
         fill(&mut unwritten);
         let size = unwritten.entries.size() - before;
         unwritten.weight += size + weight;
-        // A node takes no more bulk files while a sync is late, and those that it had taken must not block it.
-        let factor = if unwritten.layers.is_empty() { 1 } else { HEAVIEST_FILE_FACTOR - 1 };
+        // A node takes no more bulk files while a sync is late, and no writes while one hangs. Those that it had taken must not block it.
+        let may_be_late = !unwritten.layers.is_empty() || self.active.is_locked();
+        let factor = if may_be_late { HEAVIEST_FILE_FACTOR - 1 } else { 1 };
         if unwritten.weight > factor * MAX_UNWRITTEN_WEIGHT {
             drop(unwritten);
             self.sync(Caller::Writer);

@@ -183,7 +183,9 @@ struct CommonArgs {
     die_with_parent: Option<i32>,
 }
 
-const LONGEST_STOP: Duration = Duration::from_secs(10);
+/// Together they leave the kernel a tenth of the second that is promised.
+const LONGEST_STOP: Duration = Duration::from_millis(700);
+const TIME_FOR_LAST_WORDS: Duration = Duration::from_millis(200);
 
 pub fn run(args: Args) -> Result<()> {
     as_a_service(&args.common, || run_until_it_ends(&args))
@@ -215,16 +217,23 @@ fn end_soon_after_sigint() -> std::io::Result<()> {
     let wait = move || {
         signals.forever().next();
         std::thread::sleep(LONGEST_STOP);
+        log_interruption();
+        std::thread::sleep(TIME_FOR_LAST_WORDS);
         signal_hook::low_level::exit(0)
     };
     std::thread::Builder::new().name("sigint".into()).spawn::<_, ()>(wait).map(drop)
+}
+
+fn log_interruption() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| tracing::info!("stopped; this node keeps its place in the ring"));
 }
 
 fn run_until_it_ends(args: &Args) -> Result<()> {
     let settings = args.settings()?;
     end_soon_after_sigint()?;
     match torc_node::run(settings)? {
-        Ending::Interrupted => tracing::info!("stopped; this node keeps its place in the ring"),
+        Ending::Interrupted => log_interruption(),
         Ending::HandedOver => {
             tracing::info!("left the ring; others hold all that this node held, and its copy is wiped")
         }

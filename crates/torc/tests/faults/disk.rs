@@ -3,13 +3,16 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::time::timeout;
 
 use crate::faults::receipts::Receipts;
+use crate::faults::signals::LONGEST_STOP;
 use crate::support::client::{Client, Transport, put};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
@@ -134,20 +137,41 @@ fn failing_sync(folder: &TempDir, seconds: u32) -> (PathBuf, PathBuf) {
     (library, trigger)
 }
 
-#[tokio::test]
-async fn sigint_ends_a_node_whose_disk_hangs() {
-    let folder = TempDir::new().unwrap();
-    let (library, trigger) = failing_sync(&folder, 3600);
+/// Also gives the file that makes the last node's disk hang.
+async fn ring_with_a_poor_disk(folder: &TempDir) -> (Fleet, PathBuf) {
+    let (library, trigger) = failing_sync(folder, 3600);
     let mut fleet = Fleet::found(5).await;
     fleet.kill([4]).await;
     fleet[4].preload = Some(library);
     fleet.start(4);
     fleet.await_whole().await;
+    (fleet, trigger)
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_hangs_serves_its_clients_however_much_is_written() {
+    let folder = TempDir::new().unwrap();
+    let (fleet, trigger) = ring_with_a_poor_disk(&folder).await;
+    fs::write(&trigger, "").unwrap();
+    let writer = Client::new(fleet[0].client);
+    for number in 0..200 {
+        let write = put(format!("large/{number}"), Vec::from_iter(rand::random_iter::<u8>().take(1 << 20)));
+        eventually(async || writer.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
+    }
+    let (client, write) = (Client::new(fleet[4].client), put("small", ""));
+    let served = eventually(async || client.call(Transport::Json, &write).await.map_err(|it| it.message));
+    timeout(Duration::from_secs(60), served).await.expect("the node has frozen");
+}
+
+#[tokio::test]
+async fn sigint_ends_a_node_whose_disk_hangs() {
+    let folder = TempDir::new().unwrap();
+    let (mut fleet, trigger) = ring_with_a_poor_disk(&folder).await;
     let id = id_of(&fleet, 4);
 
     fs::write(&trigger, "").unwrap();
     let receipts = Receipts::collect(&fleet).await;
-    assert!(fleet[4].stop(Signal::SIGINT).await.success());
+    assert!(timeout(LONGEST_STOP, fleet[4].stop(Signal::SIGINT)).await.expect("it lingers").success());
     fs::remove_file(trigger).unwrap();
     fleet.start(4);
     fleet.await_whole().await;

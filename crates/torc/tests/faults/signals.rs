@@ -2,13 +2,18 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use tokio::time::timeout;
 
 use crate::faults::receipts::Receipts;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
+
+/// One second is promised. The rest is for crowded cores.
+pub const LONGEST_STOP: Duration = Duration::from_secs(5);
 
 /// Many times over, since closing the store races with the end of the process if it is done wrong.
 #[test]
@@ -48,7 +53,7 @@ async fn an_interrupted_node_does_not_wait_for_a_checkpoint() {
     eventually(async || if trigger.exists() { Err("no checkpoint has begun".to_owned()) } else { Ok(()) })
         .await;
     fleet.await_whole().await;
-    assert!(fleet[0].stop(Signal::SIGINT).await.success());
+    assert!(timeout(LONGEST_STOP, fleet[0].stop(Signal::SIGINT)).await.expect("it lingers").success());
 
     fleet.start(0);
     fleet.await_whole().await;

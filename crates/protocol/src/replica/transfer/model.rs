@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::task::Poll;
 
 use fastrand::Rng;
 
@@ -13,8 +14,8 @@ use super::failed::Failed;
 use super::ingest::Ingest;
 use crate::io::{Disk, Io};
 use crate::replica::gc::GarbageCollector;
-use crate::replica::mvcc::history;
 use crate::replica::mvcc::layout::{parse, whole_buckets};
+use crate::replica::mvcc::{history, versions};
 use crate::replica::server::Server;
 use crate::replica::state::{Contents, Replica};
 use crate::replica::txn_manager::TxnManager;
@@ -521,6 +522,42 @@ fn no_copy_is_finished_without_the_rows_of_a_repair_that_it_has_missed() {
 }
 
 #[test]
+fn a_full_member_does_not_catch_up_without_a_repair_that_it_has_missed() {
+    for (bytes, fits_the_reserve) in [(10, true), (3 << 20, false)] {
+        let (mut group, key) = (Group::new(Rng::with_seed(0)), &start_of(0));
+        let version = Version { created: group.now, generation: 1, ..Version::tombstone(group.now) };
+        group.now.0 += 4 * SECOND;
+        group.deliver_all();
+        group.pull_everything(1, 0, 0);
+        let [source, full] = group.nodes.get_disjoint_mut([0, 1]).unwrap();
+        let Server { replicas, participant, .. } = &mut source.server;
+        let repaired = replicas.get_mut(key).unwrap();
+        let row = Row { key: "a".into(), version, value: vec![0; bytes].into() };
+        participant.store(&mut source.io, repaired, &row, None);
+        assert!(repaired.note_compared(&mut source.io, group.now, KeyRange::ALL));
+
+        for (quota, must_succeed) in [(1, fits_the_reserve), (u64::MAX, true)] {
+            full.io.disk.note_holdings(1000, quota);
+            let mut pull = Ingest::recent(Timestamp::MAX);
+            pull.has_its_past = true;
+            let mut outcome = Ok(false);
+            while let Ok(false) = outcome {
+                let cursor = pull.cursor(&full.io, full.server.replicas.get(key).unwrap(), 1, false).unwrap();
+                let reply = next_chunk(&mut source.io, repaired, &participant.range_tombstones, &cursor);
+                let Reply::Chunk(chunk) = reply else { panic!("{reply:?}") };
+                outcome = pull.absorb(&mut full.io, &mut full.server, key, pull.open(*chunk).unwrap());
+            }
+            assert_eq!(
+                outcome.is_ok(),
+                full.read(&row.key, group.now).is_some(),
+                "it would vote without the key"
+            );
+            assert_eq!(outcome.is_ok(), must_succeed);
+        }
+    }
+}
+
+#[test]
 fn a_round_of_repair_counts_only_for_a_copy_that_was_compared_in_all_its_keys() {
     let Node { io, server, .. } = &mut Node::new(&mut Rng::with_seed(0));
     let (replica, round) = (server.replicas.get_mut(&start_of(0)).unwrap(), Timestamp(1));
@@ -531,4 +568,29 @@ fn a_round_of_repair_counts_only_for_a_copy_that_was_compared_in_all_its_keys() 
     assert_eq!(replica.repair_round, Timestamp::ZERO);
     assert!(replica.note_compared(io, round, rest));
     assert_eq!(Server::load(io).replicas.get(&start_of(0)).unwrap().repair_round, round);
+}
+
+#[test]
+fn the_newest_version_of_a_busy_second_is_found_in_steps() {
+    const ROWS: usize = 150_000;
+    let Node { io, server, .. } = &mut Node::new(&mut Rng::with_seed(0));
+    let (replica, mut batch) = (server.replicas.get_mut(&start_of(0)).unwrap(), Vec::new());
+    for number in 0..ROWS {
+        let version = Version::tombstone(Timestamp(SECOND + number as u64));
+        let row = Row { key: format!("{number:06}").into(), version, value: Value::new() };
+        versions::index(replica, &row, &mut batch);
+    }
+    io.disk.write(batch);
+    // After a restart it knows only of that second's first version.
+    replica.note_version(io, &"000000".into(), Timestamp(SECOND));
+    let mut search = Default::default();
+    let newest = loop {
+        let before = io.disk.store().visits();
+        let polled = replica.newest_versions(io, &mut search);
+        assert!(io.disk.store().visits() - before < ROWS / 2, "one turn passes most of the rows");
+        if let Poll::Ready(newest) = polled {
+            break newest;
+        }
+    };
+    assert_eq!(newest[0].key, "149999");
 }

@@ -26,3 +26,11 @@ look fresh, so that `next` then failed for good. A named `next` kept the refusal
 
 A batch now notes the first member that would read more if it knew of the recovery. Once the locks have confirmed the rows, that one and those after it run by themselves. To decide before locking would turn away every `next` for ever, since a combiner
 takes an unknown counter to be absent. In a range that has been recovered, each member is evaluated twice. The test is `no_batch_takes_a_number_from_a_counter_that_a_recovery_may_have_set_back`.
+
+## A deleted counter was taken for a lost one
+
+A model found this in a record of clients' calls at 6ae10142. After a lossy recovery, any absent counter in that range went on after its last key, for good. A transaction that deleted a whole feed and called `next` got entry 4 in an empty feed.
+
+An absent counter had counted as written at time zero. Now its tombstone, a delete in the same transaction, or a last key that is younger than the recovery each show that it was not lost. That costs nothing. The test is `a_counter_that_is_deleted_after_a_recovery_begins_at_one`.
+
+Once the tombstone is collected, a deleted counter whose keys all precede the recovery looks just like a lost one, and still goes on after them. To begin at 1 there would put new entries of a damaged feed below its live ones.

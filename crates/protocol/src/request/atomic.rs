@@ -3,7 +3,7 @@
 use super::evaluate::{AT_COMMIT, Evaluator};
 use crate::read::Need;
 use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys, parse_number};
-use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Value};
+use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Timestamp, Value};
 use crate::wire::Row;
 
 /// Other keys may lie among the numbered ones, so more than the last is read.
@@ -13,16 +13,17 @@ impl Evaluator<'_> {
     /// Gives the entry that it has written.
     pub(super) fn atomic(&mut self, key: &Key, atomic: &Atomic) -> Result<Page, Refusal> {
         let need = Need::all(KeyRange::single(key), Detail::Values);
-        if self.fact(need.clone()).is_none() {
-            return Ok(Page::default());
-        }
+        let Some((_, seen)) = self.fact(need.clone()) else { return Ok(Page::default()) };
+        let stored_or_deleted = need.range.slice_of(&seen.rows, |row| &row.key).first();
         let before = self.live_rows(need, 1).0.pop();
         let stored =
             before.as_ref().filter(|row| row.version.at != AT_COMMIT && matches!(atomic, Atomic::Append(_)));
         self.implied_bytes += stored.map_or(0, |row| row.value.len());
         let mut value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
-        if matches!(atomic, Atomic::PutNext(_)) && self.may_have_lost_writes(key, before.as_ref()) {
-            let Some(last) = self.last_number(key) else { return Ok(Page::default()) };
+        if matches!(atomic, Atomic::PutNext(_))
+            && let Some(loss) = self.loss_since_write(key, stored_or_deleted)
+        {
+            let Some(last) = self.last_number(key, loss) else { return Ok(Page::default()) };
             if last > 0 && Some(last) >= parse_number(&value) {
                 value = apply(atomic, Some(last.to_string().as_bytes()))?;
             }
@@ -37,23 +38,24 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Whether a recovery has given up writes in the key's range since it was last written.
-    fn may_have_lost_writes(&self, key: &Key, row: Option<&Row>) -> bool {
-        let written = row.map(|row| row.version.at).unwrap_or_default();
-        self.views
-            .and_then(|views| views.view_at(key))
-            .is_some_and(|view| written < view.ancestry.given_up_at)
+    /// When a recovery gave up writes in the key's range, unless the key has been written or deleted since.
+    fn loss_since_write(&self, key: &Key, stored: Option<&Row>) -> Option<Timestamp> {
+        let loss = self.views?.view_at(key)?.ancestry.given_up_at;
+        let written = stored.map(|row| row.version.at).unwrap_or_default();
+        (written < loss && self.writes.count_spans_in(&KeyRange::single(key)) == 0).then_some(loss)
     }
 
-    /// The highest among the counter's numbered keys, or zero. It gives nothing until those have been read.
-    fn last_number(&mut self, counter: &Key) -> Option<i64> {
+    /// The highest among the counter's numbered keys, if that is from before the `loss`, or else zero. It gives nothing until
+    /// those have been read.
+    fn last_number(&mut self, counter: &Key, loss: Timestamp) -> Option<i64> {
         let all = Need::all(numbered_keys(counter), Detail::Keys);
         let (_, seen) = self.fact(Need { direction: Direction::Descending, limit: LAST_KEYS_READ, ..all })?;
-        let number_of = |Row { key, .. }: &Row| {
+        let number_of = |Row { key, version, .. }: &Row| {
             let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
-            (number > 0 && numbered_key(counter, number) == *key).then_some(number)
+            (number > 0 && numbered_key(counter, number) == *key).then_some((number, version.created))
         };
-        Some(seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of).unwrap_or_default())
+        let last = seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of);
+        Some(last.filter(|&(_, created)| created < loss).map_or(0, |(number, _)| number))
     }
 
     fn create(&mut self, key: Key, value: &Value) -> Result<Page, Refusal> {

@@ -122,11 +122,22 @@ fn a_counter_that_was_set_back_overwrites_nothing() {
 
 /// What two calls of `next` make of it, if the numbered keys up to `last_key` exist.
 fn counter_after(counter: Option<&'static str>, last_key: i64, given_up_at: u64) -> Result<String, Refusal> {
-    let transaction = on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())));
+    counter_after_running(two_nexts(), facts([(b"n", counter)]), last_key, given_up_at)
+}
+
+fn two_nexts() -> Transaction {
+    on_n(["a", "b"].map(|value| Atomic::PutNext(value.into())))
+}
+
+fn counter_after_running(
+    transaction: Transaction,
+    mut facts: Facts,
+    last_key: i64,
+    given_up_at: u64,
+) -> Result<String, Refusal> {
     let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
     view.ancestry.given_up_at = Timestamp(given_up_at);
     views.learn(&view.into());
-    let mut facts = facts([(b"n", counter)]);
     loop {
         let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views));
         let Some(need) = evaluation.missing.first().cloned() else {
@@ -152,6 +163,20 @@ fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
     assert_eq!(counter_after(None, 11, 6).unwrap(), "n=13");
     assert_eq!(counter_after(Some("8"), 3, 6).unwrap(), "n=10");
     assert_eq!(counter_after(Some("8"), 11, 4), Err(Refusal::NumberTaken));
+}
+
+#[test]
+fn a_counter_that_is_deleted_after_a_recovery_begins_at_one() {
+    // Key 1 exists in each case. Here the whole feed is younger than the recovery.
+    assert_eq!(counter_after(None, 11, 1), Err(Refusal::NumberTaken));
+
+    let (need, tombstone) = fact_about(&"n".into(), Some(Version { generation: 0, ..STORED }));
+    let deleted = Facts::from_iter([(need.with_values().unwrap(), tombstone)]);
+    assert_eq!(counter_after_running(two_nexts(), deleted, 11, 4), Err(Refusal::NumberTaken));
+
+    let mut resets = two_nexts();
+    resets.then.insert(0, Operation::Delete { range: KeyRange::single(b"n") });
+    assert_eq!(counter_after_running(resets, facts([(b"n", Some("11"))]), 11, 6), Err(Refusal::NumberTaken));
 }
 
 #[test]

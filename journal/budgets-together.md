@@ -24,4 +24,11 @@ A counting allocator was not tried. It would cost something for each allocation,
 ## One stuck request kept modest ones out
 
 A model testing this fix sent one transaction of 50,000 keys to a range without a majority. It took the whole pool for large requests, so that node refused 98% of puts of 40 KiB to healthy ranges. Requests that reserve up to 4 MiB now have
-32 MiB to themselves (`a_huge_request_leaves_room_for_some_modest_ones`). Larger ones are still refused until the stuck one's deadline.
+32 MiB to themselves (`a_huge_request_leaves_room_for_some_modest_ones`).
+
+## Huge requests and their neighbours
+
+A model testing the budgets at 6ae10142 found the reverse. A request that is larger than the pool needed it empty, so other clients' puts of 40 KB had a legal transaction of 44,000 keys refused 22 to over 40 times in a row. It is now admitted if the others
+hold less than the modest ones' share, or if all fit into the spare memory together (`a_huge_request_need_not_be_alone`).
+
+And while a range has no majority and memory is plentiful, the largest stuck request no longer counts against requests that avoid that range (`a_huge_request_that_is_stuck_keeps_out_only_those_that_share_its_outage`). The cost of both is that a node with 512 MiB to spare can reserve one huge request beside a full pool.

@@ -58,6 +58,7 @@ pub(crate) struct OpenRequests {
     bulk: usize,
     reserved_bytes: usize,
     reserved_by_modest: usize,
+    largest_stuck: usize,
     /// The segments in which a call has lately failed to reach a majority, and when.
     stalled: BTreeMap<ViewRef, Instant>,
 }
@@ -95,13 +96,23 @@ impl OpenRequests {
         }
     }
 
-    /// Sets memory aside for a large request, if there is room. There always is for one.
-    pub fn reserve(&mut self, request: RequestId, bytes: usize, spare: SpareMemory) -> bool {
+    /// Sets memory aside for a large request, if there is room. There always is for one, even beside a few modest ones.
+    /// If it `avoids_outage`, the largest one that is stuck does not keep it out.
+    pub fn reserve(
+        &mut self,
+        request: RequestId,
+        bytes: usize,
+        spare: SpareMemory,
+        avoids_outage: bool,
+    ) -> bool {
         let Some(open) = self.requests.get_mut(&request) else { return true };
         let others = self.reserved_bytes - open.reserved_bytes;
         let modest_others = self.reserved_by_modest - if_modest(open.reserved_bytes);
-        let has_room = others == 0
-            || others.max(bytes) < spare.budget(MAX_RESERVED_BYTES)
+        let budget = spare.budget(MAX_RESERVED_BYTES);
+        let excused = if avoids_outage && spare == SpareMemory::PLENTY { self.largest_stuck } else { 0 };
+        let has_room = others < spare.budget(BYTES_FOR_MODEST)
+            || others.saturating_sub(excused).max(bytes) < budget
+            || others < budget && others + bytes <= spare.0
             || bytes <= MODEST_BYTES && modest_others < spare.budget(BYTES_FOR_MODEST);
         if has_room {
             self.reserved_by_modest = modest_others + if_modest(bytes);
@@ -122,6 +133,9 @@ impl OpenRequests {
         self.bulk -= usize::from(open.is_bulk);
         self.reserved_bytes -= open.reserved_bytes;
         self.reserved_by_modest -= if_modest(open.reserved_bytes);
+        if open.is_stuck && open.reserved_bytes >= self.largest_stuck {
+            self.largest_stuck = 0;
+        }
         self.free_places(open.segments);
     }
 
@@ -164,6 +178,10 @@ impl OpenRequests {
         self.stuck >= MAX_STUCK
     }
 
+    pub fn is_any_stalled(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
     pub fn is_stalled(&self, view: &View) -> bool {
         self.stalled.contains_key(&view.name())
     }
@@ -175,6 +193,8 @@ impl OpenRequests {
             open.is_stuck = true;
             self.stuck += 1;
         }
+        let stuck = self.requests.values().filter(|open| open.is_stuck);
+        self.largest_stuck = stuck.map(|open| open.reserved_bytes).max().unwrap_or(0);
         if std::mem::take(&mut self.begun_this_tick) >= REQUESTS_WHEN_BUSY {
             self.busy_until = now + QUIET_AFTER;
         }
@@ -201,9 +221,34 @@ mod tests {
         let mut open = OpenRequests::default();
         let mut reserve = |number, bytes| {
             open.begin(Instant(0), RequestId(number));
-            open.reserve(RequestId(number), bytes, SpareMemory::PLENTY)
+            open.reserve(RequestId(number), bytes, SpareMemory::PLENTY, false)
         };
         assert!(reserve(0, MAX_RESERVED_BYTES) && !reserve(1, 2 * MODEST_BYTES));
         assert_eq!((2..100).filter(|&number| reserve(number, 1 << 20)).count(), BYTES_FOR_MODEST >> 20);
+    }
+
+    fn admits(open: &mut OpenRequests, number: u64, mib: usize, avoids_outage: bool) -> bool {
+        open.begin(Instant(0), RequestId(number));
+        open.reserve(RequestId(number), mib << 20, SpareMemory::PLENTY, avoids_outage)
+    }
+
+    #[test]
+    fn a_huge_request_need_not_be_alone() {
+        for (other, huge) in [(1, 600), (100, 300)] {
+            let open = &mut OpenRequests::default();
+            assert!(admits(open, 0, other, false) && admits(open, 1, huge, false));
+            assert!(!admits(open, 2, huge, false));
+        }
+    }
+
+    #[test]
+    fn a_huge_request_that_is_stuck_keeps_out_only_those_that_share_its_outage() {
+        let open = &mut OpenRequests::default();
+        assert!(admits(open, 0, 300, false));
+        open.tick(Instant(0) + STUCK_AFTER);
+        assert!(!admits(open, 1, 8, false));
+        assert_eq!((2..100).filter(|&number| admits(open, number, 8, true)).count(), 32);
+        open.end(RequestId(0));
+        assert!(!admits(open, 100, 8, true), "the budget is full");
     }
 }

@@ -213,12 +213,14 @@ impl Context {
     }
 
     pub fn needs_stalled_segment(&self, transaction: &Transaction) -> bool {
+        self.flow.open_requests.has_too_many_stuck() && self.asks_stalled_segment(transaction)
+    }
+
+    pub fn asks_stalled_segment(&self, transaction: &Transaction) -> bool {
         let open_requests = &self.flow.open_requests;
-        open_requests.has_too_many_stuck()
-            && self
-                .ranges_asked(transaction)
-                .into_iter()
-                .any(|range| self.peers.views.views_in(&range).any(|view| open_requests.is_stalled(view)))
+        self.ranges_asked(transaction)
+            .into_iter()
+            .any(|range| self.peers.views.views_in(&range).any(|view| open_requests.is_stalled(view)))
     }
 
     /// Roughly where a transaction will ask. A page that needs no snapshot of its whole range asks only where it begins.

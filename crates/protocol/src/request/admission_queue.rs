@@ -202,8 +202,12 @@ impl Arrival {
     /// Returns whether it has what it needs. Other clients' load must cost nobody a lease.
     fn reserve_memory(&self, cx: &mut Context) -> bool {
         let bytes = footprint(&self.transaction);
-        bytes <= UNRESERVED_BYTES
-            || cx.flow.open_requests.reserve(self.request, bytes, cx.io.tuning.spare_memory)
+        if bytes <= UNRESERVED_BYTES {
+            return true;
+        }
+        let avoids_outage =
+            cx.flow.open_requests.is_any_stalled() && !cx.asks_stalled_segment(&self.transaction);
+        cx.flow.open_requests.reserve(self.request, bytes, cx.io.tuning.spare_memory, avoids_outage)
             || self.is_for_renewals()
     }
 

@@ -199,3 +199,12 @@ async fn a_gateway_withdraws_a_cancelled_lock_before_it_stops() {
     fleet.running().for_each(|node| node.signal(Signal::SIGCONT));
     await_keys(1).await;
 }
+
+#[test]
+fn join_refuses_the_limits_that_a_gateway_does_not_have() {
+    for flag in ["--max-data-gib", "--copy-mib-per-second", "--link-mbit"] {
+        let output = torc().args(["join", "web.invitation", "--gateway", flag, "20"]).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.contains("cannot be used with") && said.contains(flag), "{said}");
+    }
+}

@@ -32,7 +32,7 @@ pub struct Args {
     /// The file that the ring's operator has sent
     invitation: PathBuf,
     /// Set up a gateway for this machine's applications, with the service torc-gateway, in place of a node
-    #[arg(long, conflicts_with_all = ["max_data_gib", "copy_mib_per_second"])]
+    #[arg(long, conflicts_with_all = ["max_data_gib", "copy_mib_per_second", "link_mbit"])]
     gateway: bool,
     /// Where other nodes dial this one, such as your router's name and a forwarded port [default: this machine's address]
     #[arg(long, value_name = "HOST:PORT")]

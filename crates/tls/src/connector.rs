@@ -4,8 +4,8 @@ use std::fmt::{self, Display};
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -57,7 +57,12 @@ impl Flags {
             _ => bail!("give --cacert, --cert and --key together"),
         };
         // Some of the files may have been named by the environment, and long forgotten.
-        Connector::with(&credentials).with_context(|| format!("cannot use {}", self.arguments().join(" ")))
+        let connector = Connector::with(&credentials);
+        let connector = connector.with_context(|| format!("cannot use {}", self.arguments().join(" ")))?;
+        // A pipe can be read only once.
+        let are_files =
+            [&self.cacert, &self.cert, &self.key].into_iter().flatten().all(|path| path.is_file());
+        Ok(Connector { files: are_files.then(|| Arc::new(self.clone())), ..connector })
     }
 
     /// As they are typed, for torc's commands and for `etcdctl` alike.
@@ -70,17 +75,36 @@ impl Flags {
 /// Plain text by default. It sets no time limits; callers do.
 #[derive(Clone, Default)]
 pub struct Connector {
-    http1: Option<Dialler>,
-    http2: Option<Dialler>,
+    diallers: Option<Arc<Mutex<Diallers>>>,
+    /// These are read for each connection, since a long command outlives a certificate.
+    files: Option<Arc<Flags>>,
     yields: bool,
     /// All clones share it.
     is_alone: Arc<AtomicBool>,
 }
 
+#[derive(Clone)]
+struct Diallers {
+    http1: Dialler,
+    http2: Dialler,
+}
+
 impl Connector {
     pub fn with(credentials: &Credentials) -> Result<Self> {
-        let dialler = |protocol| credentials.dialler(protocol, None).map(Some);
-        Ok(Self { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)?, ..Self::default() })
+        let dialler = |protocol| credentials.dialler(protocol, None);
+        let diallers = Diallers { http1: dialler(Protocol::Http1)?, http2: dialler(Protocol::Http2)? };
+        Ok(Self { diallers: Some(Arc::new(Mutex::new(diallers))), ..Self::default() })
+    }
+
+    /// The last good ones, if the files are bad or half replaced.
+    fn diallers(&self) -> Option<Diallers> {
+        let mut diallers = self.diallers.as_ref()?.lock().expect("no holder of the lock panics");
+        if let Some(Ok(renewed)) = self.files.as_ref().map(|files| files.connector())
+            && let Some(renewed) = (Self { files: None, ..renewed }).diallers()
+        {
+            *diallers = renewed;
+        }
+        Some(diallers.clone())
     }
 
     /// For a bulk job. Its HTTP/2 connections send only at the rate that other traffic leaves, as copies between nodes do.
@@ -95,7 +119,7 @@ impl Connector {
 
     /// `http` or `https`.
     pub fn scheme(&self) -> &'static str {
-        if self.http1.is_some() { "https" } else { "http" }
+        if self.diallers.is_some() { "https" } else { "http" }
     }
 
     /// A gRPC channel that connects when it is first used, and again after a failure.
@@ -110,13 +134,13 @@ impl Connector {
 
     /// A bare connection to `node`, which is `HOST:PORT`, for a caller that speaks HTTP/2 by itself.
     pub async fn http2_stream(&self, node: impl Display) -> io::Result<Stream> {
-        let stream = open(self.http2.as_ref(), &node.to_string()).await?;
+        let stream = open(self.diallers().map(|it| it.http2), &node.to_string()).await?;
         if self.yields { stream.yielding(self.is_alone.clone()) } else { Ok(stream) }
     }
 
     /// The same for HTTP/1, for a caller that has to reach the socket before it begins a [`Visit`].
     pub async fn http1_stream(&self, node: &str) -> io::Result<Stream> {
-        open(self.http1.as_ref(), node).await
+        open(self.diallers().map(|it| it.http1), node).await
     }
 
     /// An HTTP/1 connection, for a caller that asks too often to shake hands each time.
@@ -154,7 +178,7 @@ impl fmt::Debug for Connector {
     }
 }
 
-async fn open(dialler: Option<&Dialler>, node: &str) -> io::Result<Stream> {
+async fn open(dialler: Option<Dialler>, node: &str) -> io::Result<Stream> {
     let socket = dial(node).await?;
     let Some(dialler) = dialler else { return Ok(Stream::plain(socket)) };
     let address = socket.peer_addr()?;

@@ -222,13 +222,18 @@ impl Trust {
     /// Stores new lists, takes up renewals, and warns daily of a bad file, or a certificate that needs renewing.
     pub async fn keep_up(self: Arc<Self>) {
         let mut changes = self.changes();
-        let (mut last_seen, mut next_warning) = (None, Instant::now());
+        let (mut last_seen, mut has_failed, mut next_warning) = (None, false, Instant::now());
         loop {
             let version = self.version_of_invitation().await;
             let is_warning_due = next_warning <= Instant::now();
-            if std::mem::replace(&mut last_seen, version) != version || is_warning_due {
+            let is_news = std::mem::replace(&mut last_seen, version) != version || is_warning_due;
+            // A file can become good without a change, as when it is made readable.
+            if is_news || has_failed {
                 let renewal = self.renew().await;
-                renewal.unwrap_or_else(|error| tracing::warn!("keeps its old certificate: {error:#}"));
+                has_failed = renewal.is_err();
+                if is_news && let Err(error) = renewal {
+                    tracing::warn!("keeps its old certificate: {error:#}");
+                }
             }
             if is_warning_due {
                 next_warning += DAY;

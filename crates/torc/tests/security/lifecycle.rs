@@ -123,6 +123,41 @@ async fn lists_from_two_copies_of_the_authority_both_stay_in_force() {
 }
 
 #[tokio::test]
+async fn a_running_command_takes_up_its_renewed_certificate() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify saver --role read-write");
+    let file = |name| fleet.folder().join(name);
+    let [cacert, cert, key] = ["ca.crt", "saver.crt", "saver.key"].map(file).map(Some);
+    let (connector, node) = (Flags { cacert, cert, key }.connector().unwrap(), fleet[0].client);
+    let old = Caller::client(&fleet, "saver");
+    ["saver.crt", "saver.key"].into_iter().for_each(|name| fs::remove_file(file(name)).unwrap());
+    connector.get(node, "/version").await.expect("it keeps the last good certificate");
+
+    fleet.authority("certify saver --role read-write");
+    fleet.authority(&format!("revoke saver --keep-newest --endpoint {node}"));
+    await_reception(&old, &fleet[0], Reception::ShutOut).await;
+    connector.get(node, "/version").await.expect("it shows the new certificate");
+}
+
+/// Root can read any file, so a spoilt one of the same size and time stands in for one that is unreadable at first.
+#[tokio::test]
+async fn an_invitation_that_could_not_be_read_is_tried_again() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let (node, copy) = (&fleet[0], fleet.folder().join("later.invitation"));
+    fleet.authority("invite later --site default");
+    let renewed = fs::read(&copy).unwrap();
+    let install = |text: &[u8]| {
+        fs::write(&copy, text).unwrap();
+        fs::File::open(&copy).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        fs::rename(&copy, &node.invitation).unwrap();
+    };
+    install(&vec![b' '; renewed.len()]);
+    node.await_log("keeps its old certificate").await;
+    install(&renewed);
+    node.await_log("renewed its certificate").await;
+}
+
+#[tokio::test]
 async fn every_node_is_renewed_without_a_failed_write() {
     let fleet = Fleet::found_with_tls(5).await;
     fleet.authority("certify writer --role read-write");

@@ -108,7 +108,6 @@ impl Nodes {
         };
         if let Some(topology) = topology {
             let mut nodes = Vec::from_iter(topology.nodes.iter().filter(|node| !topology.is_cut_off(node)));
-            ensure!(!nodes.is_empty(), "no node hears from any other; `torc status` says more");
             // Nobody has tried where the entrance's own address leads from here.
             nodes.retain(|node| {
                 !topology.relayed.contains(&node.peer.id) && node.peer.id != topology.entrance
@@ -121,7 +120,8 @@ impl Nodes {
         addresses.dedup();
         let known = addresses.into_iter().map(|address| Node::reach(&connector, address));
         let nodes = Self::new(known.collect::<Result<_>>()?, Some(connector));
-        nodes.wants_search.set(topology.is_none());
+        // In an outage every node may seem cut off.
+        nodes.wants_search.set(topology.is_none_or(|it| it.nodes.iter().all(|node| it.is_cut_off(node))));
         Ok((nodes, ring))
     }
 

@@ -65,6 +65,10 @@ pub struct Store {
     before_new_era: Box<dyn Fn(u64) -> io::Result<()>>,
 }
 
+fn cannot_ask(failure: Status) -> anyhow::Error {
+    anyhow!("cannot ask about recoveries: {}", failure.message())
+}
+
 impl Store {
     fn new(nodes: Nodes, time_limit: Duration) -> Self {
         let (ring, term, first_era) = Default::default();
@@ -241,11 +245,13 @@ impl Store {
     }
 
     /// Whether the present era is that of `term`, or has come of it.
-    pub async fn descends_from(&self, term: u64) -> Result<bool, Status> {
+    pub async fn descends_from(&self, term: u64) -> Result<bool> {
         if term == self.term() {
             return Ok(true);
         }
-        self.persist(async |node, _| self.is_descendant(node, self.term(), term).await).await
+        self.persist(async |node, _| self.is_descendant(node, self.term(), term).await)
+            .await
+            .map_err(cannot_ask)
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -291,9 +297,7 @@ impl Store {
         // An answer tells of any recovery since the last write.
         let read =
             pb::RangeRequest { key: range.start.clone().into(), count_only: true, ..Default::default() };
-        self.range(&read)
-            .await
-            .map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))?;
+        self.range(&read).await.map_err(cannot_ask)?;
         let ((highest, true), Some(caller)) = (self.first_era.get(), self.nodes.caller()) else {
             return Ok(());
         };
@@ -311,9 +315,7 @@ impl Store {
             let answer = caller.given_up_at(node, self.in_era(), range).await;
             answer.map_err(|error| Status::from_error(error.into()))
         };
-        self.at_any_node(ask)
-            .await
-            .map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))
+        self.at_any_node(ask).await.map_err(cannot_ask)
     }
 
     /// All of etcd's terms have one history.

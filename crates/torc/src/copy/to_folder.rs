@@ -103,11 +103,12 @@ async fn check(
     ensure!(manifest.keeps_leased == args.keep_leased, "it was begun {with} --keep-leased");
     glance(ring, &KeyRange::single(&range.start)).await?;
     ensure!(ring.ring_id() == manifest.origin.ring, "it is of another ring");
-    ensure!(
-        ring.term() == manifest.term,
-        "the ring has been recovered since; begin again in an empty folder"
-    );
     let revision = manifest.origin.revision;
+    ensure!(
+        ring.term() == manifest.term
+            || ring.descends_from(manifest.term).await? && ring.given_up_at(caller, range).await? <= revision,
+        "a recovery may have given up writes since; begin again in an empty folder"
+    );
     ensure!(
         hold(caller, ring, range, revision).await?,
         "the ring no longer has its revision {revision}; begin again in an empty folder"

@@ -11,6 +11,7 @@ mod leases;
 mod links;
 mod merges;
 mod model;
+mod outages;
 mod plumbing;
 mod restore;
 mod shared_loads;

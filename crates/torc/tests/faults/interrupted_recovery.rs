@@ -368,23 +368,10 @@ mod as_root {
     use torc_cluster::Sandbox;
 
     use super::*;
+    use crate::support::cuts::{cut, heal};
 
     /// Only the side that the recovery leaves out writes it.
     const FAR_KEY: &str = "00far";
-
-    fn nft(script: &str) {
-        assert!(Command::new("nft").arg(script).status().unwrap().success());
-    }
-
-    fn cut(fleet: &Fleet, near: &[usize], far: &[usize]) {
-        let [ours, theirs] = [near, far]
-            .map(|side| Vec::from_iter(side.iter().map(|&it| fleet[it].peer.ip().to_string())).join(", "));
-        nft(&format!(
-            "add table ip cut; add chain ip cut in {{ type filter hook input priority 0; }}; \
-             add rule ip cut in ip saddr {{ {ours} }} ip daddr {{ {theirs} }} drop; \
-             add rule ip cut in ip saddr {{ {theirs} }} ip daddr {{ {ours} }} drop"
-        ));
-    }
 
     /// Cuts the ring in halves, of which the second serves [`FAR_KEY`]. It begins with three members of that key's group.
     async fn cut_off_a_majority(fleet: &Fleet) -> (Vec<usize>, Vec<usize>) {
@@ -407,7 +394,7 @@ mod as_root {
             if is_majority.await {
                 return Ok((near, far));
             }
-            nft("delete table ip cut");
+            heal();
             fleet.await_whole().await;
             Err("the group had changed before the cut".to_owned())
         })
@@ -444,7 +431,7 @@ mod as_root {
             eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message));
         let new_era = revision_of(&written.await) + LEAP.as_micros() as i64 / 2;
 
-        nft("delete table ip cut");
+        heal();
         for &number in &far[..3] {
             assert_eq!(scene.fleet[number].ended().await.code(), Some(5));
         }

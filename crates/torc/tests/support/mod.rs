@@ -1,6 +1,7 @@
 //! Real processes for tests to talk to. Each has its own folder and ports, and ends when it is dropped.
 
 pub mod client;
+pub mod cuts;
 pub mod fleet;
 pub mod receipts;
 

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use torc_protocol::identity::Era;
 
 use super::folder::Folder;
@@ -22,8 +22,7 @@ pub async fn enter(ring: &mut Store, path: &Path, folder: &Folder) -> Result<i64
     let first = (Era::FIRST.term().cast_signed(), 0);
     let (noted, mut foreign_until) = notes::read(&path.join(FILE))?.pop().unwrap_or(first);
     let noted = noted.cast_unsigned();
-    let descends = ring.descends_from(noted).await;
-    if !descends.map_err(|failure| anyhow!("cannot ask about recoveries: {}", failure.message()))? {
+    if !ring.descends_from(noted).await? {
         eprintln!("warning: this folder has followed the other side of a recovery, so there is a gap");
         foreign_until = folder.last_revision();
         Readings::in_folder(path, ring.ring_id()).clear()?;

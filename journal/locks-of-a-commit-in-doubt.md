@@ -44,4 +44,4 @@ To send the release at once, without a confirmation, would have passed the test 
 If a view changes or a voter dies in that round, the transaction tries again with locks that cannot be revoked, so a wide one does not starve.
 
 **A read lock still stays** in that retry, in a stamped transaction, in a part that also writes, and at a replica that has restarted or inherited it, since the log does not say which locks are revocable.
-`a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock` is expected to fail.
+`a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock` was expected to fail, until [the log said so](read-locks-after-a-restart.md).

@@ -51,9 +51,8 @@ fn no_node_sends_many_copies_of_a_version() {
     ring.judge().unwrap();
 }
 
-/// A reader whose nearest replica lacks the newest version asks another one again, which sends even a hot value whole.
+/// A reader whose nearest replica lacks the newest version asks another one again.
 #[test]
-#[should_panic(expected = "too many copies")]
 fn it_is_seldom_sent_whole_although_two_replicas_miss_the_writes() {
     let mut ring = ring(1);
     let replicas = ring.settle().group_of("news").machines();

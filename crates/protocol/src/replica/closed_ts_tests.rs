@@ -51,6 +51,7 @@ fn transaction(at: u64) -> Intent {
         epoch: Epoch::default(),
         part: TxnPart { roots: some_keys(), ..TxnPart::whole(reads, writes) },
         stamper: None,
+        is_revocable: false,
         earliest: Timestamp(at + 100),
         first_tried: Timestamp::ZERO,
         arrived: Instant(0),

@@ -150,7 +150,7 @@ impl Filling {
         key: &Key,
         mut page: TxnStatePage,
     ) -> Result<(), Failed> {
-        page.intents.retain(|it| self.holes.iter().any(|hole| it.part.changed_key_in(hole).is_some()));
+        page.intents.retain(|(it, _)| self.holes.iter().any(|hole| it.part.changed_key_in(hole).is_some()));
         let (txn_records, retained, txn_gc_ts) = Default::default();
         server.inherit(io, key, TxnStatePage { txn_records, retained, txn_gc_ts, ..page })
     }

@@ -40,8 +40,8 @@ pub(crate) enum Request {
     /// `at`.
     Fetch { at: Timestamp, with_value: bool },
     /// Follows a `Fetch` without the value. The member has already waited for the writers that matter, so it answers
-    /// at once, and sends even a hot value whole.
-    Refetch { at: Timestamp },
+    /// at once. A reader wants a hot value `whole` only if it has failed to download that.
+    Refetch { at: Timestamp, whole: bool },
     /// Asks one member to have a whole read done, once for all who want the same.
     SharePage(Read),
     /// Reads what one member has of the key that names the segment. Nothing is marked, and no writer is waited for.

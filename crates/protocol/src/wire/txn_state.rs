@@ -22,6 +22,9 @@ pub(crate) struct Intent {
     pub part: TxnPart,
     /// The run from which the transaction takes its stamp, if any.
     pub stamper: Stamper,
+    /// As in `Prepare::is_revocable`. Its record and a learner's page have this after the other fields.
+    #[serde(skip)]
+    pub is_revocable: bool,
     /// A reader at a lower timestamp need not wait for it here. This is the timestamp that this replica proposed, or
     /// a later one that the sequencer has named. It is zero if the intent was inherited or read from disk. Its locks
     /// carry a copy.

@@ -264,24 +264,55 @@ fn a_healthy_segment_is_written_while_an_orphan_that_has_read_there_is_in_doubt(
     write_where_a_commit_in_doubt_has_read(false, true);
 }
 
-/// An open bug: the log does not say which locks are revocable.
-#[test]
-#[should_panic(expected = "the read lock has outlasted the restarts")]
-fn a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock() {
+/// `meanwhile` befalls the healthy segment's members, before they can have revoked the lock.
+fn write_beside_an_orphans_read_lock(meanwhile: impl FnOnce(&mut Scenario, &[MachineId])) {
     let (mut ring, [healthy, anchor], coordinator) = ring_with_groups_apart(false);
     read(&mut ring, coordinator, Span::new("a", "zz"));
     lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
     ring.submit(coordinator, 1, Request::of([range("a", "b"), put("z", "in doubt")]), PROMISE);
     ring.run_for(SECOND / 3);
     anchor[..2].iter().for_each(|&member| ring.kill(member));
-    for node in healthy.into_iter().chain([coordinator]) {
-        ring.kill(node);
-        ring.start(node);
-    }
+    meanwhile(&mut ring, &healthy);
+    ring.kill(coordinator);
+    ring.start(coordinator);
     heal(&mut ring);
     let deadline = ring.now() + 3 * PROMISE;
     let written = ring.insist(coordinator, deadline, |attempt| Request::of([put("a1", attempt.to_string())]));
-    assert!(written.is_some(), "the read lock has outlasted the restarts");
+    assert!(written.is_some(), "the read lock stays");
+}
+
+#[test]
+fn a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock() {
+    write_beside_an_orphans_read_lock(|ring, healthy| {
+        for &node in healthy {
+            ring.kill(node);
+            ring.start(node);
+        }
+    });
+}
+
+#[test]
+fn a_healthy_segment_is_written_although_new_members_have_inherited_an_orphans_read_lock() {
+    write_beside_an_orphans_read_lock(|ring, healthy| healthy.iter().for_each(|&node| ring.leave(node)));
+}
+
+/// An open bug: only a part without writes is revocable. Either of the two segments may be the anchor.
+#[test]
+#[should_panic(expected = "the read lock stays")]
+fn a_key_is_written_although_a_commit_in_doubt_has_read_it_and_writes_beside_it() {
+    for (lost, key) in [(1, "a1"), (0, "z1")] {
+        let (mut ring, groups, coordinator) = ring_with_groups_apart(false);
+        read(&mut ring, coordinator, Span::new("a", "zz"));
+        lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+        ring.submit(coordinator, 1, Request::of([get(key), put("a", "one"), put("z", "other")]), PROMISE);
+        ring.run_for(SECOND / 3);
+        groups[lost][..2].iter().for_each(|&member| ring.kill(member));
+        heal(&mut ring);
+        let deadline = ring.now() + 3 * PROMISE;
+        let written =
+            ring.insist(coordinator, deadline, |attempt| Request::of([put(key, attempt.to_string())]));
+        assert!(written.is_some(), "the read lock stays");
+    }
 }
 
 /// Nobody can recover it, so its read locks are revoked. Somebody writes there before it asks for a confirmation.

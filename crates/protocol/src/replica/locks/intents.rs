@@ -29,8 +29,8 @@ pub(crate) struct Intents {
     intents: BTreeMap<IntentKey, Box<Intent>>,
     /// Those of them that have expired, which are seldom any.
     expired: BTreeSet<IntentKey>,
-    /// Those that this run may revoke, each with the timestamp of its grant. One that has been divided is not among them.
-    revocable: BTreeMap<IntentKey, Timestamp>,
+    /// The revocable ones that this run has held undivided ever since it granted them, each with the timestamp of that.
+    confirmable: BTreeMap<IntentKey, Timestamp>,
     write_locks: Locks,
     range_write_locks: Vec<(KeyRange, Lock)>,
     intention_locks: Locks,
@@ -263,17 +263,17 @@ impl Intents {
     /// The same for one that a majority has to confirm before it commits.
     pub fn insert_revocable(&mut self, io: &mut Io, intent: Intent) {
         if !self.of(intent.id).any(|held| held.part.scope.overlaps(&intent.part.scope)) {
-            self.revocable.insert(intent.key(), intent.earliest);
+            self.confirmable.insert(intent.key(), intent.earliest);
         }
         self.insert(io, intent);
     }
 
     pub fn revocable_since(&self, key: &IntentKey) -> Option<Timestamp> {
-        self.revocable.get(key).copied()
+        self.confirmable.get(key).copied()
     }
 
     pub fn revocable(&self) -> impl Iterator<Item = &Intent> {
-        self.revocable.keys().filter_map(|key| self.intents.get(key)).map(Box::as_ref)
+        self.iter().filter(|intent| intent.is_revocable)
     }
 
     /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
@@ -327,7 +327,7 @@ impl Intents {
     fn unindex(&mut self, intent: &Intent) {
         let key = intent.key();
         self.expired.remove(&key);
-        self.revocable.remove(&key);
+        self.confirmable.remove(&key);
         let Intent { id, part, stamper, .. } = intent;
         if let Entry::Occupied(mut holders) = self.residue_locks.entry(residue_bucket(*id, stamper)) {
             holders.get_mut().remove(&key);
@@ -358,13 +358,17 @@ impl Intent {
         Intent { anchor: self.anchor.clone(), part: self.part.within(range), ..*self }
     }
 
-    /// The ranges come last, and only if there are any, since disk format 10 has none.
+    /// The last fields are left out where they say nothing, as they are in older records.
     pub fn encode(&self) -> Vec<u8> {
         let Intent {
             id, anchor, epoch, part: TxnPart { scope, reads, writes, roots, ranges }, stamper, ..
         } = self;
         let fields = (id, anchor, epoch, scope, reads, writes, roots, stamper);
-        if ranges.is_empty() { encode(&fields) } else { encode(&(fields, ranges)) }
+        match self.is_revocable {
+            true => encode(&(fields, ranges, true)),
+            false if ranges.is_empty() => encode(&fields),
+            false => encode(&(fields, ranges)),
+        }
     }
 
     fn record(&self) -> Change {
@@ -372,9 +376,9 @@ impl Intent {
     }
 
     fn from_record(record: &[u8]) -> Self {
-        const NO_RANGES: &[u8] = &[0];
-        let (id, anchor, epoch, scope, reads, writes, roots, stamper, ranges) =
-            decode(&[record, NO_RANGES].concat());
+        const LEFT_OUT: &[u8] = &[0, 0];
+        let (id, anchor, epoch, scope, reads, writes, roots, stamper, ranges, is_revocable) =
+            decode(&[record, LEFT_OUT].concat());
         Self {
             id,
             anchor,
@@ -382,6 +386,7 @@ impl Intent {
             epoch,
             part: TxnPart { scope, reads, writes, roots, ranges },
             stamper,
+            is_revocable,
             earliest: Timestamp::ZERO,
             first_tried: Timestamp::ZERO,
             arrived: Default::default(),
@@ -454,6 +459,7 @@ mod tests {
             epoch: Epoch::default(),
             part: TxnPart::whole(reads, writes),
             stamper: None,
+            is_revocable: false,
             earliest: Timestamp::ZERO,
             first_tried: Default::default(),
             arrived: Instant(0),

@@ -78,11 +78,15 @@ impl Participant {
         caller: Caller,
         key: &Key,
         at: Timestamp,
+        whole: bool,
     ) {
         if io.declines_for_unsent_replies(caller) {
             return;
         }
-        let reply = self.fetch(io, replica, key, at, true);
+        let mut reply = self.fetch(io, replica, key, at, true);
+        if !whole {
+            name_if_hot(io, key, &mut reply);
+        }
         self.reply_marked(io, caller, at, reply);
     }
 

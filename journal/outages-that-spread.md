@@ -46,4 +46,4 @@ A coordinator's pings first had 200 ms. A pause of half a second then aborted a 
 ## A busy key can still stay locked
 
 A model testing these fixes found two cases that remain. A named write with a false compare writes its receipt, which then anchors the batch (6 of 12 rounds). And a batch's first round of locks is still anchored at a ticket, which matters if the combiner dies too (3 of 8).
-Counting only members that write in the contended range, and anchoring the first round there, was not tried. Compare-and-swaps by value on a busy key now get under half as many answers as at 9c0982de.
+[Both have been fixed](batches-anchored-elsewhere.md). Compare-and-swaps by value on a busy key [get fewer answers](rivals-of-a-busy-key.md) than at 9c0982de.

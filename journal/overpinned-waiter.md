@@ -17,4 +17,10 @@ With `max_mod_revision`, the answer can depend on the commit's timestamp. That i
 ## A maximum that is out of reach
 
 A maximum that lies over a hundred leaps or years beyond the queue's newest revision now counts as admitting the commit. That covers what clients send for "no limit", such as 2^53 - 1, and the test above passes.
-A maximum in the nearer future is as undecided as before: `no_waiter_is_pinned_behind_a_key_that_a_maximum_an_hour_ahead_admits` is expected to fail.
+A maximum in the nearer future is as undecided as before: `no_waiter_is_pinned_behind_a_key_that_a_maximum_an_hour_ahead_admits` was expected to fail.
+
+## Any maximum
+
+The evaluation now takes the commit to come at once, and notes up to which timestamp its choice holds. The coordinator checks that under the locks, and tries again if the maximum has passed meanwhile. That replaces the rule of a hundred leaps.
+
+The test above passes, and `a_waiter_is_pinned_exactly_if_a_maximum_ahead_hides_the_holders_write` moves the maximum across the commit. The cost is that such a transaction takes neither a stamp nor direct votes.

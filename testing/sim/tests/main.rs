@@ -32,6 +32,7 @@ mod many_drops;
 mod near_replicas;
 mod outages;
 mod overload;
+mod pins;
 mod presplit;
 mod read_memory;
 mod refusals;

@@ -78,8 +78,13 @@ impl Context {
     /// What a timeout must add if it waits for so many syncs in a row, on this node's disk or on those of `view`, and
     /// for the queues on the way.
     pub fn overrun_in(&self, view: &View, syncs: u32) -> Duration {
-        let overruns = view.peers().map(|peer| syncs * self.peers.detector.sync_overrun_of(peer.id));
-        overruns.fold(self.io.disk.overrun_of(syncs), Duration::max) + self.lateness_in(view)
+        syncs * self.sync_overrun_in(view) + self.lateness_in(view)
+    }
+
+    /// The same for one sync, without the queues.
+    pub fn sync_overrun_in(&self, view: &View) -> Duration {
+        let overruns = view.peers().map(|peer| self.peers.detector.sync_overrun_of(peer.id));
+        overruns.fold(self.io.disk.overrun_of(1), Duration::max)
     }
 
     pub fn backlog_of(&self, node: NodeId) -> Duration {

@@ -139,7 +139,7 @@ fn counter_after_running(
     view.ancestry.given_up_at = Timestamp(given_up_at);
     views.learn(&view.into());
     loop {
-        let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views));
+        let evaluation = evaluate_without(&transaction, &facts, &[], Some(&views), Timestamp::ZERO);
         let Some(need) = evaluation.missing.first().cloned() else {
             return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
         };

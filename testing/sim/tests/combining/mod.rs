@@ -2,6 +2,7 @@
 
 mod adders;
 mod many_versions;
+mod rivals;
 
 use std::time::Duration;
 
@@ -63,23 +64,43 @@ fn one_key_takes_a_thousand_adds_a_second_from_three_sites() {
     adders.check_sum("a").unwrap();
 }
 
-#[test]
-fn a_busy_key_is_written_on_slow_disks() {
-    let cases = [6.0, 7.0, 10.0]
-        .into_par_iter()
-        .flat_map(|operations| (1..=6).into_par_iter().map(move |seed| (operations, seed)));
-    let unserved = cases.map(|(operations_per_second, seed)| {
+/// How many of 400 adds are not served, in six rings. A sync takes three of the disk's operations.
+fn unserved_on_slow_disks(operations_per_second: f64, gateways: u8) -> impl ParallelIterator<Item = usize> {
+    (1..=6).into_par_iter().map(move |seed| {
         let mut ring = Scenario::calm(seed, Layout::even(5, 5), Tuning::default());
+        let members = ring.running();
+        let gateways = Vec::from_iter((0..gateways).map(|site| ring.add_gateway_at(site)));
         ring.settle();
-        let mut adders = Adders::new(ring);
+        let via = if gateways.is_empty() { members.clone() } else { gateways };
+        let mut adders = Adders { via, ..Adders::new(ring) };
         adders.add_for(3 * SECOND, 20, |_, _| {});
-        adders.via.clone().into_iter().for_each(|node| adders.ring.cap_disk(node, operations_per_second));
+        members.into_iter().for_each(|node| adders.ring.cap_disk(node, operations_per_second));
         adders.add_for(20 * SECOND, 20, |_, _| {});
         adders.add_for(40 * SECOND, 10, |adders, _| adders.send("later", [add("a")]));
         adders.finish();
         adders.ended.iter().filter(|call| call.kind == "later" && call.result.is_err()).count()
-    });
-    let unserved: Vec<_> = unserved.collect();
+    })
+}
+
+#[test]
+fn a_busy_key_is_written_on_slow_disks() {
+    let unserved: Vec<_> =
+        [6.0, 7.0, 10.0].into_par_iter().flat_map(|it| unserved_on_slow_disks(it, 0)).collect();
+    println!("unserved of 400: {unserved:?}");
+    assert!(unserved.iter().all(|&count| count < 200), "most writes are refused");
+}
+
+#[test]
+fn a_busy_key_is_written_although_a_sync_takes_a_second() {
+    let unserved: Vec<_> = unserved_on_slow_disks(3.0, 0).collect();
+    println!("unserved of 400: {unserved:?}");
+    assert!(unserved.iter().all(|&count| count < 200), "most writes are refused");
+}
+
+/// They have no disks of their own to go by.
+#[test]
+fn a_busy_key_is_written_on_slow_disks_through_gateways() {
+    let unserved: Vec<_> = [3.0, 6.0].into_par_iter().flat_map(|it| unserved_on_slow_disks(it, 3)).collect();
     println!("unserved of 400: {unserved:?}");
     assert!(unserved.iter().all(|&count| count < 200), "most writes are refused");
 }
@@ -373,9 +394,12 @@ fn writers_that_collide_do_without_the_tickets_segment() {
     do_without_the_tickets_segment(adders);
 }
 
-/// The tickets' segment locks, and is then lost to all who would have it decide something.
-#[test]
-fn a_busy_key_is_not_left_locked_by_members_that_write_only_their_tickets() {
+fn overflow() -> Operation {
+    Operation::Atomic { key: "z".into(), atomic: Atomic::Add(i64::MAX) }
+}
+
+/// The tickets' segment locks, and is then lost to all who would have it decide a batch. Gives what the others were told.
+fn add_beside_undeciding_tickets(other: impl Fn(u32) -> Operation) -> Vec<Option<Refusal>> {
     let mut adders = first_scene(|seed| adders_with_z_apart_from(TICKETS, seed));
     collide_at_z(&mut adders);
     let tickets = members(&adders, TICKETS);
@@ -383,15 +407,51 @@ fn a_busy_key_is_not_left_locked_by_members_that_write_only_their_tickets() {
         tickets.contains(&it.to)
             && script::carries_any(it, &[RequestKind::AcceptStamps, RequestKind::PromiseVotes])
     });
-    let overflow = Operation::Atomic { key: "z".into(), atomic: Atomic::Add(i64::MAX) };
-    for _ in 0..20 {
+    for round in 0..20 {
         adders.send("add", [add("z")]);
-        (0..3).for_each(|_| adders.send("overflow", [overflow.clone()]));
+        (0..3).for_each(|number| adders.send("other", [other(3 * round + number)]));
         adders.run_for(SECOND / 20);
     }
     assert!(adders.slowest("add") < 5 * SECOND);
-    let mut overflows = adders.ended.iter().filter(|call| call.kind == "overflow");
-    assert!(overflows.all(|call| matches!(call.result, Err(Refusal::Overflow))));
+    adders.check_sum("z").unwrap();
+    let others = adders.ended.iter().filter(|call| call.kind == "other");
+    others.map(|call| call.result.as_ref().err().copied()).collect()
+}
+
+#[test]
+fn a_busy_key_is_not_left_locked_by_members_that_write_only_their_tickets() {
+    assert_eq!(add_beside_undeciding_tickets(|_| overflow()), [Some(Refusal::Overflow); 60]);
+}
+
+#[test]
+fn a_busy_key_is_not_left_locked_by_members_that_write_only_their_receipts() {
+    let named = |number| Operation::Record {
+        key: format!("\0\0receipt/{number}").into(),
+        label: "label".into(),
+        transaction: overflow().into(),
+    };
+    assert_eq!(add_beside_undeciding_tickets(named), [None; 60]);
+}
+
+/// The batch would write only tickets, so it would never have been proposed. But only its managers can say so.
+#[test]
+fn a_busy_key_is_not_left_locked_by_a_combiner_that_dies_with_the_tickets_segment() {
+    let mut adders = first_scene(|seed| adders_with_z_apart_from(TICKETS, seed));
+    collide_at_z(&mut adders);
+    adders.run_for(SECOND);
+    let (tickets, of_z) = (members(&adders, TICKETS), members(&adders, "z"));
+    let batches = |node: &MachineId| adders.ring.node(*node).unwrap().events().get(Event::BatchCommitted);
+    let combiner = of_z.iter().copied().max_by_key(batches).unwrap();
+    lose(&mut adders.ring, move |it| it.to == combiner && it.carries(ReplyKind::Prepared));
+    (0..3).for_each(|_| adders.send("other", [overflow()]));
+    while of_z.iter().any(|&node| adders.ring.report(node).unwrap().intents == 0) {
+        assert!(!adders.open.is_empty(), "no batch has locked");
+        adders.run_for(SECOND / 1000);
+    }
+    tickets.into_iter().chain([combiner]).for_each(|node| adders.ring.crash(node));
+    adders.run_for(PROMISE);
+    adders.send("add", [add("z")]);
+    assert!(adders.slowest("add") < 5 * SECOND);
     adders.check_sum("z").unwrap();
 }
 

@@ -106,7 +106,9 @@ impl Batch {
         }
         let was_recovered = |key: &Key| views.view_at(key).is_some_and(|it| !it.ancestry.gap().is_empty());
         if writer.keys.iter().any(was_recovered)
-            && !evaluate_without(&writer.request.transaction, &facts, &[], Some(views)).missing.is_empty()
+            && !evaluate_without(&writer.request.transaction, &facts, &[], Some(views), Timestamp::ZERO)
+                .missing
+                .is_empty()
         {
             self.set_back.get_or_insert(place);
         }
@@ -157,18 +159,24 @@ impl Batch {
         TxnPart::whole(reads.collect(), writes)
     }
 
-    /// How many members it has, without those at its end that write nothing but their tickets.
-    pub fn up_to_last_writer(&self) -> usize {
-        let mut by_member = self.writes.chunk_by(|one, next| one.0 == next.0);
-        by_member.rfind(|writes| writes.len() > 1).map_or(0, |writes| writes[0].0 + 1)
+    /// How many members it has, without those at its end that write nothing in `contended`.
+    pub fn up_to_last_writer_in(&self, contended: &KeyRange) -> usize {
+        self.writes
+            .iter()
+            .rfind(|(_, write)| contended.contains(&write.key))
+            .map_or(0, |(place, _)| place + 1)
     }
 
-    /// A key that is written at the commit timestamp. If possible it is in `contended`, which every member needs anyway.
+    /// It lies in `contended`, so that no other segment's outage can leave that locked. An anchor has to be written at the commit
+    /// timestamp, so a batch whose last member writes nothing there may lock, but not commit.
     pub fn anchor(&self, contended: &KeyRange) -> Key {
         let of_last = self.writes.iter().filter(|(place, _)| self.ticks_early(*place) == 0);
-        let (_, write) =
-            of_last.min_by_key(|(_, write)| !contended.contains(&write.key)).expect("it has a ticket");
-        write.key.clone()
+        let keys = of_last.map(|(_, write)| &write.key).chain(&self.keys);
+        keys.min_by_key(|key| !contended.contains(key)).expect("it has a ticket").clone()
+    }
+
+    pub fn writes_last(&self, key: &Key) -> bool {
+        self.written.get(key).is_some_and(|(place, _)| self.ticks_early(*place) == 0)
     }
 
     /// The places of the members that need room in any of these ranges.

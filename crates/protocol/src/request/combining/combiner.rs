@@ -145,7 +145,8 @@ impl Combiner {
                 self.refuse_ageing(&mut cx.io);
                 self.members.iter().for_each(|writer| self.rows.guess_from(&writer.request.transaction));
                 (self.exchanges, self.max_bytes) = (0, self.queue.batch_bytes());
-                self.batch = self.evaluate(cx);
+                let batch = self.evaluate(cx);
+                self.batch = self.end_with_a_writer(cx, batch);
                 self.prepare(&cx.io)
             }
             Stage::LookingUp(part) => {
@@ -246,6 +247,16 @@ impl Combiner {
         batch
     }
 
+    /// The last member has to write the anchor, so those after the last that does begin the next batch.
+    fn end_with_a_writer(&mut self, cx: &mut Context, batch: Batch) -> Batch {
+        let kept = batch.up_to_last_writer_in(&self.contended);
+        if !batch.unread.is_empty() || kept == 0 || kept == batch.len() {
+            return batch;
+        }
+        self.queue.put_back(self.members.split_off(kept));
+        self.evaluate(cx)
+    }
+
     fn prepare(&mut self, io: &Io) -> Stage {
         if self.members.is_empty() {
             return Stage::Pausing(io.now);
@@ -282,7 +293,7 @@ impl Combiner {
                 has_news = true;
             }
         }
-        let keeps_all = self.batch.set_back.is_none() && self.batch.up_to_last_writer() == self.batch.len();
+        let keeps_all = self.batch.set_back.is_none() && self.batch.writes_last(locked.anchor());
         if !has_news && self.batch.unread.is_empty() && keeps_all {
             return Stage::Committing(Commit::begin(cx, locked, self.batch.key_metas()));
         }
@@ -316,19 +327,13 @@ impl Combiner {
             self.members.drain(first..).for_each(|writer| writer.answer(&mut cx.io, Combined::Unsuited));
             batch = self.evaluate(cx);
         }
-        // The anchor is a key that the last member writes. If that were its ticket, an outage of the tickets' segment could
-        // leave the contended key locked. So such members begin the next batch, or read by themselves if nobody writes.
-        let kept = batch.up_to_last_writer();
-        if batch.unread.is_empty() && kept < batch.len() {
-            let readers = self.members.split_off(kept);
-            if kept == 0 {
-                readers.into_iter().for_each(|reader| reader.answer(&mut cx.io, Combined::Unsuited));
-            } else {
-                self.queue.put_back(readers);
-            }
-            batch = self.evaluate(cx);
+        // They keep nobody from that range for long if they run by themselves.
+        if batch.unread.is_empty() && batch.up_to_last_writer_in(&self.contended) == 0 {
+            self.members.drain(..).for_each(|reader| reader.answer(&mut cx.io, Combined::Unsuited));
+            batch = Batch::default();
         }
-        let fits = batch.unread.is_empty() && batch.fits(&self.batch);
+        batch = self.end_with_a_writer(cx, batch);
+        let fits = batch.unread.is_empty() && batch.fits(&self.batch) && batch.writes_last(locked.anchor());
         self.batch = batch;
         if fits {
             return Stage::Committing(Commit::begin(cx, locked, self.batch.key_metas()));
@@ -417,8 +422,9 @@ impl Combiner {
     }
 }
 
+/// On disks that are slower than promise 5 assumes, a write must still outlast the batch before its own.
 fn oldest_age(io: &Io) -> Duration {
-    io.tuning.max_lateness.mul_f64(WAIT_PER_LATENESS)
+    io.tuning.max_lateness.mul_f64(WAIT_PER_LATENESS) + io.disk.overrun_of(4)
 }
 
 /// What its coordinator should remember of a write that has met another at `key`.

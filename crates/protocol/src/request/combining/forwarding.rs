@@ -68,7 +68,7 @@ impl Forwarding {
         let (now, Route { combiner, epoch, .. }) = (cx.io.now, &route);
         let quickest = cx.io.tuning.commit_timeout + 4 * cx.peers.detector.slow_round_trip();
         // Its own disk is a hint at the others', but if it is the only slow one, that is no reason to stay out of the batches.
-        let one_batch = quickest + 4 * cx.io.disk.last_wait;
+        let one_batch = quickest + 4 * cx.io.disk.last_wait.max(route.sync_overrun);
         let stay = (deadline - now).checked_sub(quickest)?.min(2 * one_batch);
         let ticket =
             Ticket { at: cx.io.timestamp(), nonce: cx.io.rng.u64(..), combiner: combiner.incarnation };
@@ -89,7 +89,7 @@ impl Forwarding {
             gives_up_at: now
                 + stay.min((deadline - now) / 4)
                 + quickest / 2
-                + (8 * cx.io.disk.sync_time()).min((deadline - now) / 2),
+                + (8 * cx.io.disk.sync_time().max(route.sync_overrun)).min((deadline - now) / 2),
         };
         Some(Self { route, ticket, call, first_tried: *first_tried, failures: 0, stage })
     }

@@ -1,6 +1,7 @@
 //! Which writes are worth combining, and which node does it. Nothing but speed depends on nodes choosing alike.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,6 +23,8 @@ pub(in crate::request) struct Route {
     pub(super) combiner: Sender,
     pub(super) contended: KeyRange,
     pub(super) epoch: Epoch,
+    /// By how much a sync there is slower than the timeouts expect.
+    pub(super) sync_overrun: Duration,
 }
 
 impl Route {
@@ -55,7 +58,7 @@ impl Route {
         if let Some(key) = collided_at.filter(|&it| Some(it) == key) {
             cx.peers.contended.note_conflict(now, key);
         }
-        Some(Self { combiner, contended, epoch: view.epoch })
+        Some(Self { combiner, contended, epoch: view.epoch, sync_overrun: cx.sync_overrun_in(&view) })
     }
 }
 

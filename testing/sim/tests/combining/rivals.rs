@@ -1,0 +1,60 @@
+//! Writers that slow a busy key's batches down starve nobody, however long they keep coming.
+
+use torc_protocol::api::{Condition, Effect, Operand, Operation, Read, Relation, Transaction};
+use torc_protocol::keys::{KeyRange, Value};
+use torc_sim::scenes::scenes;
+use torc_sim::script::{PROMISE, SECOND};
+
+use super::adders::{Adders, Call, put};
+use super::warm_up;
+
+fn open_of(adders: &Adders, kind: &str) -> usize {
+    adders.open.values().filter(|(its, _)| *its == kind).count()
+}
+
+/// Whether a swap has succeeded, and the value that it has left.
+fn result_of_swap(call: &Call) -> Option<(bool, Value)> {
+    let [Effect::Nested(swap), Effect::Read(page)] = &call.result.as_ref().ok()?.outcome.effects[..] else {
+        return None;
+    };
+    Some((swap.conditions_held, page.entries[0].value.clone()))
+}
+
+#[test]
+fn a_crowd_that_swaps_one_key_by_its_value_is_answered_and_gets_on() {
+    for mut adders in scenes(warm_up).take(4) {
+        for step in 0..2000 {
+            while open_of(&adders, "swap") < 16 {
+                let (_, seen) = adders.ended.iter().rev().find_map(result_of_swap).unwrap_or_default();
+                let (range, operand) = (KeyRange::single(b"a"), Operand::Value(seen));
+                let put =
+                    Operation::Put { key: "a".into(), value: format!("{step} {}", adders.open.len()).into() };
+                let conditions = vec![Condition { range: range.clone(), relation: Relation::Equal, operand }];
+                let swap = Operation::Nested(Transaction { conditions, ..put.into() });
+                adders.send("swap", [swap, Operation::Read(Read::of(range))]);
+            }
+            adders.run_for(SECOND / 100);
+        }
+        let slowest = adders.slowest("swap");
+        let swapped = adders.ended.iter().filter_map(result_of_swap).filter(|(held, _)| *held).count();
+        println!("{swapped} of {} have swapped, the slowest in {slowest:?}", adders.ended.len());
+        assert!(slowest < 4 * SECOND && swapped >= 40);
+    }
+}
+
+#[test]
+fn a_busy_key_is_written_between_transactions_that_keep_reserving_its_range() {
+    for mut adders in scenes(warm_up).take(4) {
+        adders.add_for(2 * PROMISE, 200, |adders, number| {
+            if open_of(adders, "ranged") < 4 {
+                let read = Operation::Read(Read::of(KeyRange::new("a", "b")));
+                adders.send("ranged", [read, put(&format!("z{number}"))]);
+            }
+            if open_of(adders, "plain") < 8 {
+                adders.send("plain", [put(&format!("a{}", number % 100))]);
+            }
+        });
+        let slowest = ["add", "plain", "ranged"].map(|kind| adders.slowest(kind));
+        assert!(slowest.iter().all(|&it| it < PROMISE / 2), "{slowest:?}");
+    }
+}

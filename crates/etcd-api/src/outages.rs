@@ -248,7 +248,7 @@ async fn a_watch_is_created_behind_one_that_cannot_be() {
     assert!(call.responses_within(1).await.iter().any(|response| !response.events.is_empty()));
 }
 
-/// An open bug: Go's client sends its next request only after the answer, so the node cannot tell that one waits.
+/// A limit: Go's client sends its next request only after the answer, so the node cannot tell that one waits.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the next watch is never asked for")]
 async fn a_client_that_creates_watches_in_turn_gets_past_one_that_cannot_be() {

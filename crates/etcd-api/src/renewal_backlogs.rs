@@ -223,3 +223,12 @@ async fn a_renewal_is_reported_beyond_a_minute_while_its_queue_moves() {
     }
     assert!(ring.longest_silence(3000, began) < SECOND);
 }
+
+/// A limit: the requests that there is no room to read might name any lease.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "leases that nobody renews are kept")]
+async fn a_full_queue_keeps_only_the_leases_that_its_client_renews() {
+    let ring = Ring::new(SECOND / 8, None, Duration::ZERO);
+    timeout(2 * SECOND, ring.renew(200_000).count()).await.unwrap_err();
+    assert_eq!(ring.reports_of(ANY_LEASE), [], "leases that nobody renews are kept");
+}

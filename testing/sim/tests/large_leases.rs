@@ -128,3 +128,19 @@ fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
 fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
     (1..=6).for_each(|seed| overwrite_as_it_ends(ring_of_seed(seed, 1000, 10_000), 200, SECOND / 10));
 }
+
+#[test]
+fn writes_to_its_keys_are_served_once_a_large_lease_has_ended() {
+    let mut ring = ring_with_lease(1000, 10_000);
+    ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
+    ring.run_for(TTL + SECOND);
+    let mut put = ring.submit_lease_call(
+        VIA,
+        Request::Put { key: "a".into(), value: String::new(), lease: 0 },
+        PROMISE,
+    );
+    assert_eq!(short_keys(&mut ring), Some(2), "it has ended already");
+    ring.run_for(PROMISE / 2);
+    assert!(matches!(put.try_recv(), Ok(Some(Reply::Done { .. }))));
+    assert_eq!(short_keys(&mut ring), Some(1));
+}

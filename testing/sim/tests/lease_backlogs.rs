@@ -225,3 +225,16 @@ fn a_report_counts_although_most_who_have_heard_it_restart() {
         assert!(living(&mut ring, VIA).contains(&RENEWED), "seed {seed}: the backlog has counted");
     });
 }
+
+/// A limit: the node cannot tell that from a downlink that is full for a while, which must not cost the lease.
+#[test]
+#[should_panic(expected = "the lease is late")]
+fn a_holder_whose_node_is_deaf_loses_its_lease_on_time() {
+    let (mut ring, gateway) = ring_with_leases(1, 5, Tuning::default());
+    lose(&mut ring, move |it| it.to == gateway);
+    (0..8).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    let on_time = living(&mut ring, VIA);
+    (0..9).for_each(|_| fail_to_renew(&mut ring, gateway, SECOND));
+    assert!(!on_time.contains(&SILENT) && living(&mut ring, VIA).is_empty(), "it keeps more than it may");
+    assert_eq!(on_time, [0; 0], "the lease is late");
+}

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use tonic::Code;
 use torc_cluster::Process;
@@ -18,6 +19,19 @@ use crate::watch::watcher::{Watcher, delete, describe, under};
 
 async fn found(history: Duration) -> Fleet {
     Fleet::found_with(5, &["--history-secs", &history.as_secs().to_string()]).await
+}
+
+fn start_gateway(fleet: &Fleet, history: Duration) -> (Process, SocketAddr) {
+    let (ip, port) = (fresh_loopback_ip(), free_ports(2));
+    let mut gateway = torc();
+    gateway.arg("gateway").args([
+        format!("--client={ip}:{port}"),
+        format!("--listen={ip}:{}", port + 1),
+        format!("--join={}", fleet[0].peer),
+        format!("--data={}/gateway", fleet.folder().display()),
+        format!("--history-secs={}", history.as_secs()),
+    ]);
+    (Process::spawn(&mut gateway, &fleet.folder().join("gateway.log")).unwrap(), (ip, port).into())
 }
 
 async fn is_compacted(client: &Client, revision: i64) -> bool {
@@ -114,17 +128,8 @@ async fn a_quiet_watch_resumes_although_another_has_seen_a_later_change() {
 async fn the_history_outlasts_an_outage_through_which_a_gateway_runs() {
     let history = Duration::from_secs(20);
     let mut fleet = found(history).await;
-    let (ip, port) = (fresh_loopback_ip(), free_ports(2));
-    let mut gateway = torc();
-    gateway.arg("gateway").args([
-        format!("--client={ip}:{port}"),
-        format!("--listen={ip}:{}", port + 1),
-        format!("--join={}", fleet[0].peer),
-        format!("--data={}/gateway", fleet.folder().display()),
-        format!("--history-secs={}", history.as_secs()),
-    ]);
-    let _gateway = Process::spawn(&mut gateway, &fleet.folder().join("gateway.log")).unwrap();
-    let client = Client::new((ip, port).into());
+    let (_gateway, address) = start_gateway(&fleet, history);
+    let client = Client::new(address);
     let revision = write(&client, put("key", "old")).await;
     write(&client, put("key", "new")).await;
 
@@ -141,4 +146,23 @@ async fn the_history_outlasts_an_outage_through_which_a_gateway_runs() {
     let client = Client::new(fleet[0].client);
     write(&client, put("other", "")).await;
     assert!(!is_compacted(&client, revision).await, "the outage has ended the history");
+}
+
+/// A limit: a key might have come and gone meanwhile, and the ring would be just the same.
+#[tokio::test]
+#[should_panic(expected = "the quiet watch has grown too old")]
+async fn a_quiet_watch_goes_on_although_its_node_is_away_for_longer_than_the_history() {
+    let history = Duration::from_secs(10);
+    let fleet = found(history).await;
+    let (gateway, address) = start_gateway(&fleet, history);
+    write(&Client::new(address), put("tick/", "")).await;
+    let mut watcher = Watcher::open(address, under("config")).await;
+    gateway.signal(Signal::SIGSTOP).unwrap();
+    sleep(history).await;
+    let client = Client::new(fleet[0].client);
+    await_compaction(&client, write(&client, put("tick/", "")).await, &fleet).await;
+    gateway.signal(Signal::SIGCONT).unwrap();
+
+    write(&client, put("config/a", "")).await;
+    assert!(!watcher.next().await.cancel_reason.contains("compacted"), "the quiet watch has grown too old");
 }

@@ -10,6 +10,6 @@ A put took the file off the list, but a second file did not. So a replica that h
 
 **Fix.** The list and the hop are deleted, with the field of the pull that carried the list. Neither was ever stored. Unlisting overlapping files would have been one line, but it keeps a rule that every later kind of write must remember.
 
-**Tests.** `a_member_fetches_the_files_that_it_has_missed_in_the_gaps_of_those_that_it_has` is the story. The workload of the random seeds and of the audit now follows each load of several keys with one that lies in its gap.
+**Tests.** `a_member_fetches_the_files_that_it_has_missed_in_the_gaps_of_those_that_it_has` is the story. The workload of the random seeds and of the audit now follows each load of several keys with one that lies in its gap. With the fix taken out of 1a850301, seeds 56 and 79 of the first 80 find a replica that lacks such a file.
 
 **Cost.** Anti-entropy compares a file's rows like any others: it reads their index entries, and sends 8 bytes for each to each of two sources. That is 2% of Tallgrass's mean row. The effect on a load's speed was not measured.

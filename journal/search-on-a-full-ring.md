@@ -6,7 +6,7 @@
 
 **Cause.** [The search](lease-rows-given-up.md) writes attachments and leases anew, and a full replica cannot tell those from a client's.
 
-**Fix.** Each of its commits also writes one marker row. The coordinator sees the whole transaction, and says in every prepare that it *makes room*. Only an exhausted disk refuses such a one.
+**Fix.** Each of its commits also writes one marker row. The coordinator sees the whole transaction, and says in every prepare that it *makes room*. Only an exhausted disk refuses such a one. At first the marker stayed behind, which failed random seeds. It now goes with the search's other rows.
 
 **Test.** `the_search_is_done_and_leases_end_although_the_ring_is_full`.
 

@@ -26,8 +26,8 @@ pub const BACKED_UP: &[u8] = b"\0\0backed-up";
 pub const RELEASED: &[u8] = b"\0\0released";
 /// How far the search for leased keys has got that follows a recovery.
 pub const REATTACHED: &[u8] = b"\0\0reattached";
-/// Each commit of that search writes this, so that a full ring knows to take it.
-pub const REATTACHING: &[u8] = b"\0\0reattached/commit";
+/// Each commit of that search writes this, so that a full ring knows to take it. It is deleted with the [`ENDINGS`].
+pub const REATTACHING: &[u8] = b"\0\0ended/search";
 /// One row for each lease that has ended during that search, and so cannot be one that the recovery has lost.
 pub const ENDINGS: &[u8] = b"\0\0ended/";
 pub const ATTACHMENTS: &[u8] = b"\0\0attached/";

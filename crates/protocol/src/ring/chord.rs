@@ -261,8 +261,11 @@ impl Ring {
     fn watch_some_lines(&mut self, cx: &Context) {
         let peers = self.contacts.all().map(|descriptor| descriptor.peer);
         let detector = &cx.peers.detector;
-        let unproven =
-            Vec::from_iter(peers.filter(|it| detector.loses_probes(it.id) && !detector.suspects(it.id)));
+        // If every node sent more probes to a peer that answers from behind a queue, that would never drain.
+        let is_only_late = |it: &Peer| !detector.backlog_of(cx.io.now, it.id).is_zero();
+        let is_unproven =
+            |it: &Peer| detector.loses_probes(it.id) && !detector.suspects(it.id) && !is_only_late(it);
+        let unproven = Vec::from_iter(peers.filter(is_unproven));
         let first = self.ticks as usize * LINES_PER_TICK % unproven.len().max(1);
         self.watched.extend(unproven.iter().cycle().skip(first).take(LINES_PER_TICK).map(|&it| (it.id, it)));
     }

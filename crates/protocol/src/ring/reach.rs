@@ -14,6 +14,8 @@ use crate::wire::View;
 const ROUND: Duration = Duration::from_millis(200);
 /// A node that has lately asked live members in so many rounds goes on more slowly.
 const QUICK_ROUNDS: u32 = 30;
+/// With so many live contacts it does that even if the members are silent, since the questions of all may be the cause.
+const CROWD: usize = 32;
 const SLOW_ROUND: Duration = HEARD_WHILE_IDLE_WITHIN;
 /// For a node that has lost all its peers at once. Its clients will surely do better elsewhere.
 const ROUNDS: u32 = 3;
@@ -35,6 +37,7 @@ pub(crate) struct Reach {
     lateness: Duration,
     /// When the rounds in which it has asked would have ended, had all been slow.
     paid_until: Instant,
+    is_slow: bool,
     failed_rounds: u32,
     /// In how many rounds in a row nobody at all was heard. A pause of its own costs only one.
     silent_rounds: u32,
@@ -63,15 +66,23 @@ impl Reach {
             return;
         }
         let are_members_alive = self.are_members_alive(cx);
-        let has_asked_much = are_members_alive && self.paid_until - cx.io.now > SLOW_ROUND * QUICK_ROUNDS;
+        let may_overload = are_members_alive || self.is_one_of_a_crowd(cx, ring);
+        // Silence must lead to a verdict as soon after slow rounds as after quick ones.
+        let rounds =
+            if self.is_slow && !are_members_alive { SLOW_ROUND.div_duration_f32(ROUND) as u32 } else { 1 };
+        self.is_slow = may_overload && self.paid_until - cx.io.now > SLOW_ROUND * QUICK_ROUNDS;
         self.lateness =
-            (3 * self.backlog(cx)).max(if has_asked_much { SLOW_ROUND - ROUND } else { Duration::ZERO });
+            (3 * self.backlog(cx)).max(if self.is_slow { SLOW_ROUND - ROUND } else { Duration::ZERO });
         self.next_round = cx.io.now + ROUND + self.lateness;
         let reached = self.find_majority(cx);
-        self.failed_rounds = if reached.is_some() { 0 } else { self.failed_rounds.saturating_add(1) };
+        self.failed_rounds = match self.failed_rounds {
+            _ if reached.is_some() => 0,
+            0 => 1,
+            failed => failed.saturating_add(rounds),
+        };
         self.last_reached = reached.or(self.last_reached.take());
         if self.failed_rounds > 0 {
-            self.paid_until = self.paid_until.max(cx.io.now) + SLOW_ROUND * are_members_alive.into();
+            self.paid_until = self.paid_until.max(cx.io.now) + SLOW_ROUND * may_overload.into();
             self.ask_around(cx, ring);
         }
 
@@ -110,6 +121,10 @@ impl Reach {
     fn are_members_alive(&self, cx: &Context) -> bool {
         let is_heard = |peer: &Peer| cx.peers.detector.heard_within(cx.io.now, peer.id, ALIVE_FOR);
         self.last_view(cx).is_some_and(|view| view.peers().filter(is_heard).count() >= view.majority())
+    }
+
+    fn is_one_of_a_crowd(&self, cx: &Context, ring: &Ring) -> bool {
+        self.failed_rounds > 0 && self.silent_rounds == 0 && ring.contacts.live(cx).len() >= CROWD
     }
 
     fn find_majority(&self, cx: &Context) -> Option<Key> {

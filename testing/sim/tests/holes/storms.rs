@@ -49,7 +49,6 @@ fn a_node_tries_only_a_few_failed_catch_ups_again_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes have")]
 fn small_segments_are_spread_over_the_nodes() {
     let mut ring = ring_of_small_segments(6);
     ring.run_for(12 * PROMISE);
@@ -120,9 +119,7 @@ fn a_crowd_of_spares_lets_a_slow_group_come_back() {
     pause_a_group_among_spares(Duration::from_millis(3));
 }
 
-/// An open bug: they carry the calm ring, but not the probes that their lateness causes.
 #[test]
-#[should_panic(expected = "the write should succeed in time")]
 fn a_crowd_of_spares_lets_a_very_slow_group_come_back() {
     pause_a_group_among_spares(Duration::from_millis(6));
 }

@@ -39,6 +39,9 @@ const PRICE_OF_COPYING: f64 = 250.0;
 const STAMPING_MEMORY: f64 = 8.0;
 /// In units of the smallest segment: such a seat is worth moving, however large a share is.
 const LARGE_SEAT: u64 = 32;
+/// In probe intervals: a smaller seat moves once its view is so old, and only while it is idle. Hundreds of new views would hold
+/// up wide reads.
+const SMALL_SEAT_RESTS: u32 = 60;
 /// How many empty seats may be on their way from one node before a bulk load.
 const SPREAD_AT_ONCE: usize = 64;
 /// A node cuts a planned range into at least so many parts before it gives any away. Their recipients cut them further, so
@@ -344,6 +347,14 @@ impl Balancer {
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
+        let is_worth_moving = |seat: &Replica| {
+            let (Load { bytes, work }, tuning) = (seat.load(), &cx.io.tuning);
+            let rest = cx.io.now - reconcilers[&seat.range.start].opened;
+            // Smaller ones will rather be merged.
+            let is_grown = bytes > scale.segment.bytes / 4;
+            bytes > tuning.min_segment_bytes.saturating_mul(LARGE_SEAT)
+                || is_grown && work == 0 && rest > tuning.probe_interval * SMALL_SEAT_RESTS
+        };
         let giver = Giver {
             scale: own_scale,
             full_scale: *scale,
@@ -352,7 +363,7 @@ impl Balancer {
             seats,
             is_disk_crowded,
             sheds_all,
-            large_seat_bytes: cx.io.tuning.min_segment_bytes.saturating_mul(LARGE_SEAT),
+            is_worth_moving: &is_worth_moving,
         };
         let heading_for = |descriptor: &NodeDescriptor| {
             let moves = self.moves.iter().filter(|planned| planned.recipient == descriptor.peer);
@@ -408,7 +419,7 @@ impl Balancer {
         }
     }
 
-    fn note_spreading(&mut self, io: &Io) {
+    pub fn note_spreading(&mut self, io: &Io) {
         self.spreading_until = io.now + io.tuning.probe_interval * SPREAD_SETTLES_IN;
     }
 

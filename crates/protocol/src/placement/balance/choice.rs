@@ -38,7 +38,7 @@ pub(super) struct Choice<'a> {
 }
 
 /// A node that has `load`, and whatever it could give: each seat with its arc.
-pub(super) struct Giver<'a> {
+pub(super) struct Giver<'a, 'b> {
     /// For itself, and for a node of full capacity.
     pub scale: Scale,
     pub full_scale: Scale,
@@ -48,11 +48,11 @@ pub(super) struct Giver<'a> {
     pub is_disk_crowded: bool,
     /// A hot spot needs all of the node's time, so even idle seats are worth moving.
     pub sheds_all: bool,
-    /// On a full node, even the largest seats are slight beside its share.
-    pub large_seat_bytes: u64,
+    /// Asked of a seat that is slight beside the share, as all are on a full node or with small segments.
+    pub is_worth_moving: &'b dyn Fn(&Replica) -> bool,
 }
 
-impl<'a> Giver<'a> {
+impl<'a> Giver<'a, '_> {
     /// The seat that helps most for what it costs, among those that one of the `recipients` could have.
     /// Each of them comes with the load that it is heading for.
     pub fn choose(&self, motive: Motive, recipients: &[(&'a NodeDescriptor, Load)]) -> Option<Choice<'a>> {
@@ -84,13 +84,13 @@ impl<'a> Giver<'a> {
     /// For work, small busy seats come first.
     fn merit(&self, motive: Motive, seat: &Replica) -> Option<f64> {
         let mine = self.scale.weigh(self.load);
-        let is_large = seat.stats.bytes > self.large_seat_bytes;
+        let is_worth_moving = (self.is_worth_moving)(seat);
         let seat = self.scale.weigh(seat.load());
         let relief = |part: f64, whole: f64| part.min(2.0 * (whole - 1.0) - part);
         match motive {
             Motive::Work => (seat.work > SLIGHT || self.sheds_all)
                 .then(|| relief(seat.work, mine.work) / (seat.bytes + 0.1)),
-            Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT || is_large)
+            Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT || is_worth_moving)
                 .then(|| relief(seat.bytes, mine.bytes) + relief(seat.work, mine.work.max(1.0)) / 2.0),
         }
     }

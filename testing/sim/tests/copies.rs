@@ -177,9 +177,7 @@ fn an_hour_of_wrong_suspicion_costs_few_operations_and_few_bytes() {
     ring.judge().unwrap();
 }
 
-/// An open bug: only a chunk of many bytes makes it wait its turn.
 #[test]
-#[should_panic(expected = "anti-entropy exceeds its bandwidth")]
 fn anti_entropy_in_small_chunks_keeps_to_the_bandwidth() {
     let tuning = Tuning { copy_bandwidth: BANDWIDTH, chunk_rows: 16, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
@@ -191,4 +189,35 @@ fn anti_entropy_in_small_chunks_keeps_to_the_bandwidth() {
     let before = copied(&ring);
     ring.run_for(10 * SECOND);
     assert!(copied(&ring) - before < 13 * BANDWIDTH, "anti-entropy exceeds its bandwidth");
+}
+
+/// Clients write nearly twice the bandwidth, in batches whose keys lie `stride` apart.
+fn leave_beside_writes(stride: u64) {
+    for leaver in [1, 3].map(MachineId) {
+        let mut ring = filled_ring();
+        let site = ring.site(leaver);
+        let successor = ring.add_machine_at(site);
+        ring.await_join(successor);
+        ring.leave(leaver);
+        let (deadline, mut next_key) = (ring.now() + 900 * SECOND, KEYS);
+        while ring.running().contains(&leaver) {
+            assert!(ring.now() < deadline, "the leave of {leaver:?} does not end");
+            let tag = ring.now().as_micros() as usize;
+            let request = |attempt| Request::of((next_key..next_key + 10).map(|it| put(it, tag + attempt)));
+            torc_sim::script::write(&mut ring, MachineId(0), request);
+            next_key += stride;
+            ring.run_for(SECOND / 4);
+        }
+        assert!(!ring.machines().contains(&leaver), "{leaver:?} has given up");
+    }
+}
+
+#[test]
+fn a_leaver_waits_for_a_successor_that_overwrites_have_outrun() {
+    leave_beside_writes(0);
+}
+
+#[test]
+fn a_leaver_is_relieved_although_appends_outrun_the_copy() {
+    leave_beside_writes(10);
 }

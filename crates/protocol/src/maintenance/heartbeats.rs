@@ -11,7 +11,8 @@ use super::state::Maintenance;
 use crate::io::{Io, Urgency};
 use crate::membership::Shortfall;
 use crate::quorum::Context;
-use crate::replica::{Contents, GroupStatus, Replicas, Server};
+use crate::reconciler::Reconciler;
+use crate::replica::{Contents, GroupStatus, Replica, Replicas, Server};
 use crate::ring::{Partner, QUIESCENT_TICKS, Ring};
 use crate::types::{Bug, Instant, Key, KeyRange, NodeId, Peer, Sender};
 use crate::wire::{Attendance, Heartbeat, Lookup, Message};
@@ -56,10 +57,8 @@ impl Maintenance {
         let mut by_peer: BTreeMap<Peer, Vec<Heartbeat>> = BTreeMap::new();
         for replica in server.replicas.overlapping(range).filter(|replica| replica.view.mentions(me)) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
-            let mut heartbeat = server.heartbeat(&mut cx.io, replica);
+            let mut heartbeat = heartbeat_of(&mut cx.io, server, replica, reconciler);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
-            heartbeat.is_stalled =
-                !heartbeat.voting && !reconciler.failed_catch_ups.has_advanced_lately(cx.io.now);
             if heartbeat.voting {
                 heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
             }
@@ -144,12 +143,19 @@ impl Maintenance {
                 }
             }
             server.note_heartbeat(io, &heartbeat);
+            let is_successor =
+                view.relievers_of(io.me.peer.id).any(|arc| view.members[arc].peer.id == from.peer.id);
+            let is_advancing = !heartbeat.voting && !heartbeat.complete && !heartbeat.is_stalled;
             reconciler.hear(cx, &view, from, heartbeat);
+            // It may be fetching from other members, and its predecessor has to stay until it is done.
+            if is_successor && is_advancing {
+                self.advance_leave(&cx.io);
+            }
         } else if view.is_holder(from.peer.id) {
             reconciler.hear(cx, &view, from, heartbeat);
         } else if view.relievers_of(from.peer.id).any(|arc| view.members[arc].peer.id == io.me.peer.id) {
             // This node's predecessor keeps its copy until it hears that this node has caught up.
-            let answer = server.heartbeat(io, replica);
+            let answer = heartbeat_of(io, server, replica, reconciler);
             io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Heartbeats(vec![answer]));
         }
     }
@@ -208,6 +214,12 @@ impl Maintenance {
             server.advance_watermarks(&mut cx.io, key, GroupStatus { healthy, everyone, keeps_history });
         }
     }
+}
+
+fn heartbeat_of(io: &mut Io, server: &Server, replica: &Replica, reconciler: &Reconciler) -> Heartbeat {
+    let heartbeat = server.heartbeat(io, replica);
+    let is_stalled = !heartbeat.voting && !reconciler.failed_catch_ups.has_advanced_lately(io.now);
+    Heartbeat { is_stalled, ..heartbeat }
 }
 
 /// Whether `pause` has passed since it was last due for `what`.

@@ -36,6 +36,24 @@ struct Lap {
     length: Duration,
 }
 
+/// The rows that a full copy has met although they were written after it began.
+#[derive(Debug, Default)]
+struct Tail {
+    began: Option<Timestamp>,
+    bytes: u64,
+    other_bytes: u64,
+}
+
+impl Tail {
+    /// Takes note of a chunk. Returns whether it is of a tail that has outgrown the rest, and so may never end.
+    fn outruns(&mut self, io: &Io, chunk: &Chunk, rows: &[Row]) -> bool {
+        let began = *self.began.get_or_insert(chunk.clock);
+        let is_new = rows.iter().all(|row| row.version.at > began);
+        *if is_new { &mut self.bytes } else { &mut self.other_bytes } += Row::weigh(rows) as u64;
+        is_new && self.bytes.saturating_sub(self.other_bytes) / TELLING_LAG.as_secs() > io.copy_rate()
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Pull {
     pub source: Sender,
@@ -45,13 +63,17 @@ pub(crate) struct Pull {
     pub is_urgent: bool,
     lap: Option<Lap>,
     is_outrun: bool,
+    tail: Tail,
+    /// Set while a full copy is among keys that clients append faster than it may fetch them.
+    is_chasing: bool,
     /// That of the last request.
     precedence: Precedence,
     /// When a chunk last came, or when the node's bandwidth will let it ask for the next.
     busy_until: Instant,
     not_before: Instant,
-    /// Anti-entropy usually fetches next to nothing, and waits its turn only after a large chunk.
+    /// Anti-entropy usually fetches next to nothing, and waits its turn only once that has added up.
     has_backlog: bool,
+    unpaced_bytes: u64,
     /// Set after a chunk without rows, which took none of the bandwidth that other copies are queueing for.
     has_spent_nothing: bool,
     /// The largest scale that the line seems to bear.
@@ -112,10 +134,13 @@ impl Pull {
             is_urgent: false,
             lap: None,
             is_outrun: false,
+            tail: Tail::default(),
+            is_chasing: false,
             precedence: Precedence::Bulk,
             busy_until: Instant(0),
             not_before: Instant(0),
             has_backlog: false,
+            unpaced_bytes: 0,
             has_spent_nothing: false,
             most_scale: 1,
             is_interrupted: false,
@@ -162,6 +187,7 @@ impl Pull {
                 if (self.ingest.until == Timestamp::MAX || self.has_backlog)
                     && !self.is_urgent
                     && !self.has_spent_nothing
+                    && !self.is_chasing
                     && cx.io.sleep_until(not_before).is_pending()
                 {
                     self.busy_until = self.busy_until.max(next_at);
@@ -202,8 +228,10 @@ impl Pull {
                     let is_slow = cx.io.now - asked_at > SLOW_CHUNK;
                     self.most_scale =
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);
-                    self.has_backlog = bytes > cx.io.tuning.chunk_bytes as u64 / 4;
+                    self.unpaced_bytes = bytes + if self.has_backlog { 0 } else { self.unpaced_bytes };
+                    self.has_backlog = self.unpaced_bytes > cx.io.tuning.chunk_bytes as u64 / 4;
                     self.has_spent_nothing = chunk.file.is_empty();
+                    self.is_chasing = self.ingest.is_full_copy() && self.tail.outruns(&cx.io, &chunk, &rows);
                     cx.io.downlink.spend(
                         self.precedence,
                         cx.io.pull_rate(self.precedence),

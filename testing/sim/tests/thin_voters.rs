@@ -8,7 +8,7 @@ use torc_checker::{Request, Span, Step};
 use torc_protocol::Lane;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
-use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::*;
 use torc_sim::{Fate, Group, Layout, MachineId, Scenario, Spread, Topology};
 
@@ -254,20 +254,21 @@ fn lose_a_site_for_four_seconds(seed: u64) -> Result<(), String> {
     dark.iter().for_each(|&node| ring.crash(node));
     serve(&mut ring, 4);
     let topology = Topology::of(&ring);
-    let bare = topology.groups.iter().filter(|group| topology.voters(group).len() <= 3).count();
+    // A view that has only just been chosen is still on its way to some members, who vote in the one before.
+    let votes = |node, group: &Group| {
+        let seats = ring.report(node).into_iter().flat_map(|report| report.seats);
+        seats
+            .into_iter()
+            .any(|seat| seat.voting && seat.range == group.range && seat.epoch + 1 >= group.epoch)
+    };
+    let is_bare = |group: &&Group| group.machines().into_iter().filter(|&it| votes(it, group)).count() <= 3;
+    let bare = topology.groups.iter().filter(is_bare).count();
     (bare == 0).then_some(()).ok_or(format!("{bare} groups have a bare majority"))
 }
 
 #[test]
 fn a_lost_site_leaves_no_group_with_a_bare_majority_after_four_seconds() {
-    assert_seldom_fails(8, 16, lose_a_site_for_four_seconds);
-}
-
-/// An open bug: now and then a group takes longer, and rarely over ten seconds.
-#[test]
-#[should_panic(expected = "have a bare majority")]
-fn no_group_ever_has_a_bare_majority_four_seconds_after_a_site_is_lost() {
-    assert_never_fails(lose_a_site_for_four_seconds);
+    assert_seldom_fails(0, 16, lose_a_site_for_four_seconds);
 }
 
 /// The thin member must fill its own copy, since a group with a bare majority cannot exchange a voter.
@@ -539,4 +540,31 @@ fn a_thin_member_votes_at_once_in_a_second_stay_while_it_collects_garbage() {
         }
         ring.run_for(2 * SECOND);
     }
+}
+
+/// They die five seconds apart, and so long before any copy has ended.
+fn lose_members(count: usize) -> Scenario {
+    let mut ring = ring();
+    for member in group(&ring).machines().into_iter().take(count) {
+        ring.destroy(member);
+        ring.run_for(5 * SECOND);
+    }
+    ring
+}
+
+#[test]
+fn a_group_outlives_four_deaths_within_one_copy() {
+    let mut ring = lose_members(4);
+    let via = outsider(&ring);
+    keep_writing(&mut ring, via, PROMISE);
+    check_data(&mut ring);
+}
+
+/// An open bug: at most a minority of the seats may be thin.
+#[test]
+#[should_panic(expected = "the third seat waits for a full copy")]
+fn a_third_seat_votes_again_within_seconds() {
+    let mut ring = lose_members(3);
+    ring.run_for(PROMISE);
+    assert_eq!(voters(&ring), 5, "the third seat waits for a full copy");
 }

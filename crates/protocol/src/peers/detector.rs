@@ -56,8 +56,8 @@ struct Observations {
     backlog: Backlog,
     unanswered: u32,
     suspected_since: Option<Instant>,
-    /// When it last answered after so many probes had gone unanswered that it was suspected.
-    reappeared_at: Option<Instant>,
+    /// The last two times that it answered after so many probes had gone unanswered that it was suspected.
+    reappeared_at: [Option<Instant>; 2],
     answers_owed: u8,
     gaps: u8,
     doubt: Option<Unresponsive>,
@@ -159,7 +159,7 @@ impl Detector {
     pub fn note_probe_reply(&mut self, now: Instant, node: NodeId, believed: bool) {
         let peer = self.peers.entry(node).or_default();
         if peer.unanswered > MISSED_PROBES {
-            peer.reappeared_at = Some(now);
+            peer.reappeared_at = [Some(now), peer.reappeared_at[0]];
         }
         peer.answers_owed = peer.answers_owed.saturating_sub((peer.unanswered > 0).into());
         peer.gaps =
@@ -342,9 +342,10 @@ impl Detector {
         self.suspected_since(node).is_some()
     }
 
-    /// Whether the peer has lately been out of reach. Behind a line that loses most packets, it keeps seeming to be back.
-    pub fn has_reappeared_within(&self, now: Instant, node: NodeId, span: Duration) -> bool {
-        self.peers.get(&node).and_then(|peer| peer.reappeared_at).is_some_and(|at| now - at < span)
+    /// How often the peer has lately been out of reach, up to twice. Behind a line that loses most packets, it keeps seeming to be back.
+    pub fn absences_within(&self, now: Instant, node: NodeId, span: Duration) -> usize {
+        let returns = self.peers.get(&node).into_iter().flat_map(|peer| peer.reappeared_at).flatten();
+        returns.filter(|&at| now - at < span).count()
     }
 
     /// Whether it has missed one of its last few probes. Behind a line that loses most packets, that hardly ever ends.

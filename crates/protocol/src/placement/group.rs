@@ -31,7 +31,7 @@ pub(crate) struct Group<'a, 'b> {
 /// What speaks against a node in a seat, the gravest first. A seat moves only to a node with less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    /// A crowded site is better than a seat without a vote. A single absence counts only in a group that has stayed short.
+    /// A crowded site is better than a seat without a vote. Absences count only in a group that has stayed short.
     was_out_of_reach: bool,
     /// If its site has no steady node to spare, a node that keeps restarting is no reason to crowd another site.
     restarts_unlike_its_site: bool,
@@ -148,7 +148,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
             was_out_of_reach: self.cx.peers.detector.is_lossy(node)
-                || self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node),
+                || self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node, 2),
             restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,
@@ -156,9 +156,10 @@ impl<'a, 'b> Group<'a, 'b> {
         }
     }
 
-    fn was_out_of_reach(&self, node: NodeId) -> bool {
+    /// Whether the node has lately been away so many `times`, or has yet to prove its line.
+    fn was_out_of_reach(&self, node: NodeId, times: usize) -> bool {
         let Context { io, peers, .. } = self.cx;
-        peers.detector.has_reappeared_within(io.now, node, io.tuning.steady_after)
+        peers.detector.absences_within(io.now, node, io.tuning.steady_after) >= times
             || peers.detector.loses_probes(node)
     }
 
@@ -211,7 +212,7 @@ impl<'a, 'b> Group<'a, 'b> {
                 descriptor.is_sick,
                 lacks_room,
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
-                self.was_out_of_reach(descriptor.peer.id),
+                self.was_out_of_reach(descriptor.peer.id, 1),
                 descriptor.is_weak() && self.candidates.scale.has_tail(self.replica),
                 need,
                 self.lot(arc, descriptor.peer.id),

@@ -60,7 +60,10 @@ impl<'a, 'b> Group<'a, 'b> {
         let stranger = self
             .best_for(arc, |node| Some(node) == invited && !view.mentions(node))
             .or_else(|| self.best_for(arc, |node| is_free(node) && !view.mentions(node)));
-        if stranger.is_some() || self.failure(arc).is_some() {
+        let site = &self.member(arc).location.site;
+        let is_copy_due =
+            self.failure(arc).is_some_and(|(_, absent_for)| !self.waits_for_site(site, absent_for));
+        if stranger.is_some() || is_copy_due {
             return stranger;
         }
         self.best_for(arc, |node| is_free(node) && !self.is_needed_elsewhere(node, arc))

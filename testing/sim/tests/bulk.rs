@@ -8,7 +8,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
 use torc_protocol::{ReplyKind, RequestKind};
-use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::{PROMISE, SECOND, heal, put, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -73,14 +73,7 @@ fn flood_while_permits_go_astray(seed: u64) -> Result<(), String> {
 
 #[test]
 fn a_flood_gets_through_although_a_member_dies_and_permits_go_astray() {
-    assert_seldom_fails(12, 100, flood_while_permits_go_astray);
-}
-
-/// An open bug: now and then the last few writes are refused as an overload.
-#[test]
-#[should_panic(expected = "writes have got through")]
-fn a_flood_always_gets_through_whole() {
-    assert_never_fails(flood_while_permits_go_astray);
+    assert_seldom_fails(0, 100, flood_while_permits_go_astray);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::presplit::{PLAN_LASTS, Phase, PlannedSegment, Presplit, REPEAT_EVERY};
 use torc_protocol::room::Room;
-use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::{put, read, write};
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -210,14 +210,7 @@ fn spread_through_crashes(seed: u64) -> Result<(), String> {
 
 #[test]
 fn the_spreading_goes_on_when_its_steward_and_other_nodes_crash() {
-    assert_seldom_fails(10, 30, spread_through_crashes);
-}
-
-/// An open bug: one node can be left with up to twice the mean.
-#[test]
-#[should_panic(expected = "the spread is uneven")]
-fn the_spread_is_always_even_after_crashes() {
-    assert_never_fails(spread_through_crashes);
+    assert_seldom_fails(0, 30, spread_through_crashes);
 }
 
 #[test]

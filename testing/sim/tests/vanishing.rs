@@ -9,7 +9,7 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::scenes::{assert_never_fails, assert_seldom_fails};
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::{SECOND, get, heal, lose, put};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
@@ -323,14 +323,7 @@ fn lose_a_learners_sources(seed: u64) -> Result<(), String> {
 
 #[test]
 fn a_learner_soon_gives_up_sources_that_vanish() {
-    assert_seldom_fails(12, 120, lose_a_learners_sources);
-}
-
-/// An open bug: if the sources that are left are distant, the catch-up can end a little too late.
-#[test]
-#[should_panic(expected = "the read has waited")]
-fn a_learner_always_gives_up_sources_that_vanish_in_time() {
-    assert_never_fails(lose_a_learners_sources);
+    assert_seldom_fails(0, 120, lose_a_learners_sources);
 }
 
 #[test]

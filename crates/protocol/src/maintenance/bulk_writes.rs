@@ -1,5 +1,7 @@
 //! Makes way for bulk writes that queue for a segment, and holds them back while that is under way.
 
+use std::time::Duration;
+
 use super::state::Maintenance;
 use crate::placement::{Candidates, is_steward, plan_for_backlog};
 use crate::quorum::Context;
@@ -8,11 +10,17 @@ use crate::types::Key;
 
 /// In probe intervals: spreading that has brought no new view for so long is not worth waiting for.
 const SPREADING_STALLS_AFTER: u32 = 6;
+/// A write that can stay in the queue for no longer than this is not held back, since it would then be refused.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
 
 impl Maintenance {
     /// Whether this member should leave a bulk write at `key` without a permit for now. Halfway through the spreading, dozens of
     /// idle newcomers would give out permits for the same few old members, and swamp them.
-    pub fn defers_bulk_write(&self, cx: &Context, replicas: &Replicas, key: &Key) -> bool {
+    pub fn defers_bulk_write(&self, cx: &Context, replicas: &Replicas, key: &Key, stay: Duration) -> bool {
+        // A first request never stays, however much time it has.
+        if !stay.is_zero() && stay < LAST_CHANCE {
+            return false;
+        }
         let Some(replica) = replicas.get(key) else { return false };
         let expectations = &self.balancer.expectations;
         self.reconcilers.get(&replica.range.start).is_some_and(|reconciler| {

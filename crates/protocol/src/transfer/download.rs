@@ -19,6 +19,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(700);
 /// The source is given up if it leaves a ping unanswered for this long, or for the shorter time while it is suspected.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
 const MAX_SILENCE_OF_A_SUSPECT: Duration = Duration::from_millis(500);
+/// The failure detector's verdict on a doubtful source wakes no task, so a member looks for it this often.
+const AWAIT_VERDICT: Duration = Duration::from_millis(100);
 const MAX_REPEATS: u32 = 6;
 /// In case only its bulk packets never arrive. At 10 Mbit/s this is enough for the largest chunks of all a node's copies.
 const MAX_WAIT: Duration = Duration::from_secs(300);
@@ -142,6 +144,11 @@ impl Download {
                 continue;
             };
             let Poll::Ready(polled) = ping.poll_count(cx, 1) else {
+                let (detector, source) = (&cx.peers.detector, self.source.peer.id);
+                let is_member = self.view.member(cx.io.me.peer.id).is_some();
+                if is_member && detector.is_doubtful(source) && !detector.has_missed_probes(source) {
+                    cx.io.wake_at(cx.io.now + AWAIT_VERDICT);
+                }
                 let patience = self.patience(cx) + cx.lateness_of(self.source.peer.id);
                 return if cx.io.sleep_until(self.ping_at + patience).is_ready() {
                     Err(Failed)

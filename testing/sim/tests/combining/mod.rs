@@ -340,12 +340,17 @@ fn a_members_error_is_its_own() {
     assert!(refusals == [Some(Refusal::NotANumber)] && slowest < ON_TIME, "{refusals:?}, {slowest:?}");
 }
 
-fn add_beside_a_full_segment(mut adders: Adders) {
+fn slowest_beside_a_full_segment(mut adders: Adders) -> Duration {
     for node in Topology::of(&adders.ring).group_of("z").machines() {
         adders.ring.set_room(node, Room { spare: 0, space: Space::Low });
     }
     let (refusals, slowest) = beside_others(adders, put("z"));
     assert_eq!(refusals[0], Some(Refusal::NoRoom));
+    slowest
+}
+
+fn add_beside_a_full_segment(adders: Adders) {
+    let slowest = slowest_beside_a_full_segment(adders);
     assert!(slowest < ON_TIME, "an add was held up for {slowest:?}");
 }
 
@@ -357,7 +362,14 @@ fn so_is_its_full_segment() {
     add_beside_a_full_segment(adders);
 }
 
-/// An open bug: writers then try alone, and defeat the batches for a second or two.
+/// If they did, they would defeat batch after batch.
+#[test]
+fn writers_do_not_try_alone_while_the_seats_of_their_full_segment_move() {
+    let slowest = Vec::from_iter(scenes(warm_up).take(30).map(slowest_beside_a_full_segment));
+    assert!(slowest.iter().filter(|&&it| it > ON_TIME * 5 / 4).count() <= 2, "{slowest:?}");
+}
+
+/// An open bug: one batch may wait for that segment, which makes its adds a little late.
 #[test]
 #[should_panic(expected = "an add was held up")]
 fn adds_are_on_time_while_all_seats_of_a_members_other_segment_move() {

@@ -220,6 +220,8 @@ impl Queue {
     /// Keeps those who need `range` out of the batches for a while, which doubles if it happens again.
     pub fn note_obstacle(&mut self, now: Instant, range: KeyRange, pause: Duration, lacks_majority: bool) {
         let earlier = self.obstacles.extract_if(.., |obstacle| obstacle.range == range).last();
+        // Failures of other kinds do not show that the majority stays away.
+        let earlier = earlier.filter(|obstacle| obstacle.lacks_majority || !lacks_majority);
         let repeats = earlier.map_or(0, |obstacle| obstacle.repeats + 1).min(3);
         self.obstacles.push(Obstacle { range, until: now + pause * (1 << repeats), repeats, lacks_majority });
     }

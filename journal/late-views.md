@@ -70,3 +70,5 @@ nine seconds while witnesses sync. The test is `a_proposal_is_finished_as_soon_a
 
 The rest is now a stated limit: a disk counts as a member's from when a view that names it is accepted. The simulator's budget of faults counts it so, and the excuses that are described above are gone. Its operator overrules no witness,
 and no random run may end a history for a late view. The four stories that are expected to fail each lose a majority of the accepted view while they keep it from being finished, so they stay.
+
+To keep the old view in force until the newcomer has confirmed the new one would only move that point. The confirmation can be as late as the proposal was, and the newcomer's disk can be lost while it travels. So that was neither modelled nor built.

@@ -24,3 +24,10 @@ The pause is one round trip longer. The command must still be run again if both 
 node may be on a copy of its disk from before it installed the plan, so only an operator can give up what may have followed.
 
 The tests are `the_nodes_call_off_a_recovery_whose_arbiter_has_died_with_its_command` and `a_recovery_goes_on_if_its_deputy_fails`. `the_nodes_call_off_a_recovery_that_a_power_cut_has_ended` is expected to fail.
+
+## After a power cut
+
+A restarted arbiter may not release its seal. But it may do what the operator would, since a new round is safe whatever an earlier one has done. So the arbiter stores what the operator has agreed to lose and to put out. If it is sealed and has had no order
+for 45 s, it runs the procedure itself, and declines any plan beyond that consent. It stops if a node shows that the seal was released. That replaces the expected failure above.
+
+The tests are `the_nodes_finish_a_recovery_that_a_power_cut_has_ended` and `they_put_out_no_node_that_the_operator_has_not_given_up`. The cost is one row on one node. If the arbiter or another signer stays dark, that is a further loss, and still needs the command.

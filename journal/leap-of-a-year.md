@@ -23,3 +23,12 @@ Marks in a revision's low bits were not tried. Clients add and subtract one, and
 **The cost.** After such a recovery, revisions no longer tell the date anywhere in the ring, and after some 200 of them they pass 2^53. Each one is a long jump, so a held revision below a `Compact` is refused until its hold is renewed,
 and `TimeToLive` is refused until a lease's next scan. In the simulator, rings of 30 to 300 nodes failed none of 300 writes across a leap. Unlike in etcd, no watch can wait for a revision that is half a year away.
 A node's report has one more field. `--keep` may keep one more full backup.
+
+## When both sides have leapt
+
+Both sides of a partition then gave out the same revisions again, since each added a year to the same time. A leap is now longer by a random part of three days, drawn from the era's nonce. A revision from a side that has leapt less lies in the gap.
+One from a side that has leapt further lies ahead, so a ring whose time has leapt cancels a watch that begins over ten minutes ahead.
+
+Whole years would have kept the old bound, but used up the revisions below 2^53. To refuse every revision that a leap has skipped would also cover the ranges without a gap, but a follower's own cursor may pass through those.
+
+The test is `no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well`. The one after it is expected to fail: the two leaps can be equal, or a watcher can stay away for as long as they differ. The cost is the shorter bound, and that a reader's hold may outlast a leap by three more days.

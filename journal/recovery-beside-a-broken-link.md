@@ -17,3 +17,8 @@ So a link that breaks after the check still holds those ranges up, until it is m
 If no member reaches every copy, none can have the plan's union, and to go on without one is a new plan, which only an operator may confirm. If one full member does reach them all, the others could copy from it alone. But they would also have to show that
 a majority of the seats has not voted in the new era, and a view does not record whether such a member's disk has been continuous since its seal. That would be a new rule of catch-ups, for a fault within a few seconds at which an operator is present. It was not built.
 `a_range_serves_although_links_between_its_members_break_during_a_recovery` is expected to fail.
+
+## A detour
+
+No new rule was needed, only another route. A member that has yet to merge, and has not heard a source for two seconds, sends copies of its packets through a node that it does hear. The source answers the same way, for as long as it gets a catch-up's
+requests like that. Any direct packet ends the detour. The test now passes, and also checks that nothing is relayed after the merge. The cost is that the third node carries those copies. A source that no such node reaches still holds its ranges up.

@@ -12,6 +12,7 @@ use torc_models::cover::Cover;
 use torc_models::descent::Descent;
 use torc_models::drops::Drops;
 use torc_models::era::arbiter::Arbiter;
+use torc_models::era::history::History;
 use torc_models::era::known_commits::KnownCommits;
 use torc_models::era::leftovers::Leftovers;
 use torc_models::era::orphan::Orphan;
@@ -51,6 +52,7 @@ enum Command {
     Expiry(Expiry),
     EraPlan(Plan),
     EraOrphan(Orphan),
+    EraHistory(History),
     EraKnownCommits(KnownCommits),
     Vacancy(Vacancy),
     BulkLoad(BulkLoad),
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),
         Command::EraOrphan(model) => exhaust(model),
+        Command::EraHistory(model) => exhaust(model),
         Command::EraKnownCommits(model) => exhaust(model),
         Command::Vacancy(model) => exhaust(model),
         Command::Mending(model) => exhaust(model),

@@ -10,6 +10,7 @@ use torc_models::cover::{self, Cover};
 use torc_models::descent::{self, Descent};
 use torc_models::drops::{self, Drops};
 use torc_models::era::arbiter::{self, Arbiter};
+use torc_models::era::history::{self, History};
 use torc_models::era::known_commits::{self, KnownCommits};
 use torc_models::era::leftovers::{self, Leftovers};
 use torc_models::era::orphan::{self, Orphan};
@@ -568,6 +569,12 @@ fn a_recovery_keeps_every_part_of_a_commit_that_its_signers_know_of() {
     let flaws =
         [NoNotes, NotesGoWithTheRecord, NotesGoWithTheEra, OneAcceptanceSuffices, SignedManagersForget];
     check(&flaws, |flaw| exhaust(KnownCommits { flaw }));
+}
+
+#[test]
+fn a_recovery_keeps_only_the_history_that_reads_as_before() {
+    use history::Flaw::*;
+    check(&[KeptToNewestVersion, NoLeap, EarlierGapIsForgotten], |flaw| exhaust(History { flaw }));
 }
 
 #[test]

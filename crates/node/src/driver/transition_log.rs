@@ -24,6 +24,8 @@ impl TransitionLog {
             Transition::Sealed { .. }
             | Transition::SealReleased { .. }
             | Transition::EraBegun { .. }
+            | Transition::KeptInPart { .. }
+            | Transition::WriteUntraced { .. }
             | Transition::OrphanDropped { .. } => return tracing::warn!(kind, "{transition}"),
             Transition::CommitRecovered { .. } | Transition::CommitRetained { .. } => &mut self.commits,
             Transition::BecameSlow { .. } | Transition::NoLongerSlow => &mut self.health,

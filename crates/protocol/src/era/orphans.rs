@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::past::{Past, kept_to};
 use super::pieces::{PlannedRange, overlapping};
 use super::signer::{Signer, Signers};
-use crate::types::{Key, KeyRange, Timestamp};
+use crate::types::{Key, KeyRange, LossKind, Timestamp};
 use crate::wire::{Assignment, CommitNote, IntentName, TxnId, View};
 
 /// Those of one segment.
@@ -27,7 +27,20 @@ impl Orphans {
         let starts = Vec::from_iter(pieces.iter().map(|it| it.range.start.clone()));
         let index_of = |key: &Key| overlapping(&starts, &KeyRange::single(key)).start;
         let known = known_commits(signers, |anchor| &pieces[index_of(anchor)].past);
+        let notes = signers.values().flat_map(|it| &it.inventory.outcomes.committed);
+        let retried = BTreeMap::from_iter(notes.filter_map(|it| Some((it.id, (it, it.writes()?)))));
         let mut all = vec![Self::default(); pieces.len()];
+        for (note, writes) in retried.values() {
+            for index in writes.rows.iter().map(|row| index_of(&row.key)) {
+                let past = &pieces[index].past;
+                // What an earlier recovery has given up stays so.
+                let earlier = past.view.map(|view| view.ancestry.given_up_at).unwrap_or_default();
+                if past.loss == Some(LossKind::RecentWrites) && note.at > kept_to(&past.sources).max(earlier)
+                {
+                    all[index].commits.insert(note.id, Arc::clone(note));
+                }
+            }
+        }
         for (&node, signer) in signers {
             for intent @ IntentName { id, .. } in &signer.inventory.intents {
                 let anchor = index_of(&intent.anchor);
@@ -48,8 +61,15 @@ impl Orphans {
                         all[index].commits.insert(note.id, note.clone());
                         continue;
                     }
-                    // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
                     let scope = intent.scope.intersect(range);
+                    // It may be an aborted attempt of one of these. Only the source can tell, which has its contents.
+                    let after = kept_to(&past.sources);
+                    for (_, &(note, writes)) in retried.range(id..).filter(|_| has_lost_writes) {
+                        if note.at > after && writes.overlaps(&scope) {
+                            all[index].commits.insert(note.id, note.clone());
+                        }
+                    }
+                    // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
                     all[anchor].unconfirmed.insert(IntentName { scope, ..intent.clone() });
                     if may_lack_record {
                         // A member may have shown it to a client, and then not signed, or lost power before syncing it.
@@ -91,10 +111,8 @@ fn known_commits<'a>(
 ) -> BTreeMap<TxnId, Arc<CommitNote>> {
     let notes = || signers.values().flat_map(|it| &it.inventory.outcomes.committed);
     let timestamps = BTreeMap::from_iter(notes().map(|note| (note.id, note.at)));
-    let mut known = BTreeMap::from_iter(notes().filter(|it| it.is_whole()).map(|it| (it.id, it.clone())));
-    for (first, note) in notes().filter_map(|note| Some((note.first_id()?, note))) {
-        known.extend([first, note.id].map(|id| (id, note.clone())));
-    }
+    let whole = notes().filter(|it| it.is_whole()).chain(notes().filter(|it| it.writes().is_some()));
+    let mut known = BTreeMap::from_iter(whole.map(|it| (it.id, it.clone())));
     let mut acceptances = BTreeMap::<_, usize>::new();
     for signer in signers.values() {
         for (id, anchor, (ballot, votes)) in &signer.inventory.outcomes.accepted {

@@ -21,7 +21,7 @@ use super::signer::signers;
 use crate::types::{
     End, Era, Instant, Key, KeyRange, Loss, LossKind, NodeId, Peer, RingConfig, Sender, Timestamp,
 };
-use crate::wire::{Action, Holding, Order, PlanSummary, Response, Share};
+use crate::wire::{Action, Consent, Holding, Order, PlanSummary, Response, Share};
 
 /// How often an order is repeated before its node counts as silent.
 const ORDERS_PER_PATIENCE: u32 = 10;
@@ -99,13 +99,6 @@ enum State {
     Done,
 }
 
-/// What an operator has agreed to give up.
-#[derive(Debug, Default)]
-struct Consent {
-    losses: Vec<Loss>,
-    nodes: BTreeSet<NodeId>,
-}
-
 impl Consent {
     fn covers(&self, plan: &EraPlan) -> bool {
         plan.losses.iter().all(|it| it.is_among(&self.losses)) && plan.put_out.is_subset(&self.nodes)
@@ -160,7 +153,7 @@ pub struct Recovery {
     /// The era of each plan that it has issued.
     issued: Vec<Era>,
     losses: Vec<Loss>,
-    consent: Option<Consent>,
+    consent: Option<Arc<Consent>>,
     /// The ranges whose details it asks for, and whether it has added to those in this stage.
     detailed: Vec<KeyRange>,
     has_asked_again: bool,
@@ -189,6 +182,10 @@ impl Recovery {
             detailed: Vec::new(),
             has_asked_again: false,
         }
+    }
+
+    pub(crate) fn with_consent(self, consent: Arc<Consent>) -> Self {
+        Self { consent: Some(consent), ..self }
     }
 
     /// Begins anew after a refusal. What has been confirmed stays so, and what has been lost is remembered.
@@ -288,7 +285,7 @@ impl Recovery {
         if !is_confirmed {
             return self.finish(now, RecoveryOutcome::Declined);
         }
-        let given = self.consent.get_or_insert_default();
+        let given = Arc::make_mut(self.consent.get_or_insert_default());
         given.losses.append(&mut consent.losses);
         given.nodes.append(&mut consent.nodes);
         if now - self.entered_at > self.short_wait() {
@@ -641,7 +638,8 @@ impl Recovery {
                 (State::Surveying, None) => Action::Survey(self.detailed.clone()),
                 (&State::Sealing(seal), None) => {
                     let (era, detailed, deputy) = (self.last.era, self.detailed.clone(), self.deputy);
-                    Action::Seal { seal, ring, era, detailed, arbiter, deputy }
+                    let consent = self.consent.clone().filter(|_| peer.id == arbiter.peer.id);
+                    Action::Seal { seal, ring, era, detailed, arbiter, deputy, consent }
                 }
                 (State::Sealing(_), Some(_)) if peer == arbiter.peer || is_deputy => Action::Poll,
                 (State::Dismissing(plan), _) if is_deputy => Action::Dismiss(plan.summary.era),

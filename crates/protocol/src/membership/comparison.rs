@@ -10,6 +10,7 @@ use std::task::Poll;
 
 use crate::quorum::Context;
 use crate::replica::{NewestSearch, Replica, Server, Suspicion};
+use crate::types::transitions::Transition;
 use crate::types::{Key, NodeId, Peer};
 use crate::wire::{Finding, Message, Promisers, TICK, TxnId, VersionId, View};
 
@@ -150,7 +151,7 @@ impl Comparison {
         known.filter(|it| it.range.contains(key) && it.epoch > replica.view.epoch).max_by_key(|it| it.epoch)
     }
 
-    pub fn take_in(&mut self, cx: &Context, replica: &Replica, version: &VersionId, finding: Finding) {
+    pub fn take_in(&mut self, cx: &mut Context, replica: &Replica, version: &VersionId, finding: Finding) {
         let view = self.view_for(cx, replica, &version.key).unwrap_or(&self.later);
         // A group that needs this member for a majority would wait for it in turn. The copy is not deleted then.
         let may_wait = self.suspicion == Suspicion::OldMemory || !view.mentions(cx.io.me.peer.id);
@@ -160,6 +161,9 @@ impl Comparison {
         if let Some(must_be_shown) = self.open.remove(version) {
             self.is_outlived |= finding == Finding::Absent || must_be_shown && finding != Finding::Present;
             if self.newest.take_if(|newest| newest == version).is_some() && finding != Finding::Present {
+                if finding == Finding::Collected && self.suspicion == Suspicion::OldDisk {
+                    cx.io.log(Transition::WriteUntraced { key: version.key.clone(), at: version.at });
+                }
                 self.ask_for_all_keys(cx, replica);
             }
         }

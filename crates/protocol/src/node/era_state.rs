@@ -6,15 +6,20 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::era::Recovery;
 use crate::io::{Disk, Output, SyncTicket};
 use crate::types::{Change, Era, Incarnation, Instant, Key, NodeId, Peer, Sender, Table};
-use crate::wire::{Assignment, GivenUp, Message, PlanSummary};
+use crate::wire::{Assignment, GivenUp, Message, PlanSummary, Response};
 
 const KEY: &[u8] = b"era";
 pub(super) const GIVEN_UP_KEY: &[u8] = b"era losses";
 /// Disk format 12 has it here, without the short lists.
 const OLD_GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
+/// The arbiter of the last seal has this row.
+pub(super) const CONSENT_KEY: &[u8] = b"era consent";
+/// Marks the orders of a recovery that this node has resumed.
+pub(super) const RESUMED: u64 = u64::MAX - 1;
 /// This node's share of the plan, for the signers that have missed theirs.
 pub(super) const ASSIGNMENTS_KEY: &[u8] = b"era share";
 /// Disk format 11 has it here, without commits.
@@ -56,6 +61,7 @@ pub(super) enum Pending {
     /// It goes past the outbox and the relays, which belong to one era.
     Message(Option<NodeId>, SocketAddr, Message),
     Output(Output),
+    OwnResponse(Box<Response>),
 }
 
 #[derive(Debug, Default)]
@@ -80,6 +86,9 @@ pub(super) struct Eras {
     /// Likewise. A deputy forgets itself when it is dismissed.
     pub(super) deputies: BTreeMap<Era, Sender>,
     pub(super) last_order_at: Instant,
+    /// The recovery that it runs itself, with the seal that was abandoned, and the responses that this has yet to get.
+    pub(super) resumed: Option<(Era, Box<Recovery>)>,
+    pub(super) responses: Vec<Response>,
     /// When each peer last answered a ping.
     pub(super) reached_at: BTreeMap<NodeId, Instant>,
 }

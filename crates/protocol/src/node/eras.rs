@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::era_state::{ASSIGNMENTS_KEY, EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY, load_assignments};
+use super::era_state::{
+    ASSIGNMENTS_KEY, CONSENT_KEY, EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY, RESUMED, load_assignments,
+};
 use super::identity::Founding;
 use super::pending_milestones::PENDING_MILESTONES_KEY;
 use super::restarts::STARTS_KEY;
@@ -95,6 +97,9 @@ impl Node {
                 Message::EraResponse { request: PING, .. } => {
                     _ = self.eras.reached_at.insert(from.id, self.cx.io.now)
                 }
+                Message::EraResponse { request: RESUMED, response } => {
+                    self.eras.responses.extend(self.eras.resumed.is_some().then_some(*response))
+                }
                 Message::EraResponse { request, response } => {
                     self.notices.push(Output::Ordered { request: RequestId(request), response })
                 }
@@ -143,7 +148,7 @@ impl Node {
         false
     }
 
-    fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
+    pub(super) fn obey(&mut self, Order(action): Order) -> Option<Box<Response>> {
         let detailed = match &action {
             Action::Survey(detailed) | Action::Seal { detailed, .. } => Some(detailed.clone()),
             Action::Reach(_)
@@ -163,12 +168,16 @@ impl Node {
         match action {
             // It has no disk to speak for, and follows the ring once it hears of the next era.
             _ if io.is_gateway => {}
-            Action::Seal { seal, ring, era, arbiter, deputy, .. }
+            Action::Seal { seal, ring, era, arbiter, deputy, consent, .. }
                 if self.identity.ring_config == Some(ring)
                     && seal > row.promised
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
                 self.sign(seal);
+                self.cx
+                    .io
+                    .disk
+                    .write(Vec::from_iter(consent.map(|it| Change::put(Table::Meta, CONSENT_KEY, &it))));
                 self.eras.arbiters.insert(seal, arbiter);
                 self.eras.deputies.extend(deputy.map(|deputy| (seal, deputy)));
             }
@@ -235,7 +244,7 @@ impl Node {
         self.eras.released.push(seal);
         io.disk.begin_batch();
         row.save(&mut io.disk);
-        io.disk.write(vec![Change::put(Table::Meta, RELEASED_KEY, &self.eras.released)]);
+        io.disk.write(vec![Change::put(Table::Meta, RELEASED_KEY, &self.eras.released), forget(CONSENT_KEY)]);
         io.disk.end_batch();
         self.eras.collected.clear();
         self.eras.arbiters.remove(&seal);
@@ -253,6 +262,7 @@ impl Node {
         }
         row.sealed_in.get_or_insert(io.me.incarnation);
         row.promised = row.promised.max(seal);
+        io.disk.write(vec![forget(CONSENT_KEY)]);
         row.save(&mut io.disk);
         self.eras.collected.clear();
         io.log(Transition::Sealed { era: seal });
@@ -387,7 +397,7 @@ impl Node {
         io.disk.begin_batch();
         io.hear_clock(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
-        self.server.begin_era(io, &own);
+        self.server.begin_era(io, &own, &given_up.losses);
         if !summary.has_signer(self.identity.id) {
             // The era may drop those commits, and no later plan must bring them back.
             self.server.participant.commit_notes.clear(io);
@@ -395,7 +405,6 @@ impl Node {
         // The plan has judged the disks as they are now, so only their future needs witnesses.
         self.cx.witness_state.lineage.keep_witnesses(|node| summary.has_signer(node));
         self.cx.witness_state.lineage.save(&mut io.disk);
-        let forget = |key: &[u8]| Change::Delete { table: Table::Meta, key: key.to_vec() };
         io.disk.write(vec![
             deletion_of_milestones(),
             forget(PENDING_MILESTONES_KEY),
@@ -439,6 +448,10 @@ impl Node {
         if !self.is_sealed() || self.eras.has_ended {
             return;
         }
+        self.resume_recovery();
+        if self.eras.has_ended {
+            return;
+        }
         let (me, unordered_for) = (self.cx.io.me, self.cx.io.now - self.eras.last_order_at);
         let own = self.eras.arbiters.iter().chain(&self.eras.deputies).find(|&(_, &run)| run == me);
         match own {
@@ -472,7 +485,7 @@ impl Node {
         }
     }
 
-    fn post(&mut self, to: Peer, message: Message) {
+    pub(super) fn post(&mut self, to: Peer, message: Message) {
         self.when_synced(Pending::Message(Some(to.id), to.address, message));
     }
 
@@ -481,7 +494,7 @@ impl Node {
         self.eras.pending.push((self.started, Pending::Message(node, address, message)));
     }
 
-    fn when_synced(&mut self, pending: Pending) {
+    pub(super) fn when_synced(&mut self, pending: Pending) {
         let io = &mut self.cx.io;
         io.disk.sync_by(io.now);
         self.eras.pending.push((io.disk.unsynced().unwrap_or_default(), pending));
@@ -492,6 +505,10 @@ impl Node {
         for (_, pending) in self.eras.pending.extract_if(.., |(ticket, _)| disk.is_synced(*ticket)) {
             outputs.push(match pending {
                 Pending::Output(output) => output,
+                Pending::OwnResponse(response) => {
+                    self.eras.responses.push(*response);
+                    continue;
+                }
                 Pending::Message(to, address, message) => {
                     // Shares and inventories are large, and must not expire behind each other.
                     let is_large = matches!(message, Message::EraOrder { .. } | Message::EraResponse { .. });
@@ -502,4 +519,8 @@ impl Node {
             });
         }
     }
+}
+
+fn forget(key: &[u8]) -> Change {
+    Change::Delete { table: Table::Meta, key: key.to_vec() }
 }

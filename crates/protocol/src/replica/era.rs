@@ -13,7 +13,7 @@ use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
 use crate::types::reserved::list_of;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Timestamp};
+use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Loss, Timestamp};
 use crate::wire::{
     Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, TxnId, View, Write,
 };
@@ -45,18 +45,27 @@ impl Participant {
         self.apply_decision(io, replicas, id, &KeyRange::ALL, decision);
     }
 
-    /// Stores a commit's versions from the intents of the attempt that it has replaced.
-    fn apply_first_attempt(&mut self, io: &mut Io, replicas: &mut Replicas, note: &CommitNote) {
-        let Some(id) = note.first_id() else { return };
-        let completed = |it: &Intent| Some((it.part.scope.clone(), note.completed_writes(&it.part)?));
-        for (scope, writes) in Vec::from_iter(self.intents.of(id).filter_map(completed)) {
-            self.apply_writes(
-                io,
-                replicas,
-                &writes,
-                &Decision::Commit { at: note.at, key_metas: Vec::new() },
-            );
-            io.disk.write(self.intents.take(id, &scope).1);
+    /// Stores a commit's versions in `range` from its note, or from any intent that has their values. The intent keeps its own outcome.
+    fn apply_from_aborted(
+        &mut self,
+        io: &mut Io,
+        replicas: &mut Replicas,
+        note: &CommitNote,
+        range: &KeyRange,
+    ) {
+        let Some(writes) = note.writes() else { return };
+        for row in writes.rows.iter().filter(|row| range.contains(&row.key)) {
+            self.apply_row(io, replicas, row, None);
+        }
+        let earlier = self.intents.iter().take_while(|it| it.id < note.id).map(|it| &it.part);
+        let is_near = |key: &Key| writes.overlaps(&KeyRange::single(key));
+        let parts =
+            earlier.filter(|it| it.changed_key_in(range).is_some_and(is_near)).map(|it| it.within(range));
+        let decision = Decision::Commit { at: note.at, key_metas: Vec::new() };
+        for part in Vec::from_iter(parts) {
+            let Some(rows) = writes.rows_of(&part, note.at) else { continue };
+            rows.iter().for_each(|row| self.apply_row(io, replicas, row, None));
+            part.ranges.iter().for_each(|write| self.apply_range(io, replicas, write, None, &decision));
         }
     }
 
@@ -166,14 +175,20 @@ impl Server {
     }
 
     /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
-    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment]) {
+    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment], losses: &[Loss]) {
         log_first_time(io);
         // The notes stay for a repeat, which may have to do without the signers that knew.
         for (view, note) in assignments.iter().flat_map(|it| it.commits.iter().map(|note| (&it.view, note))) {
             let decision = note.decision().expect("a plan has whole decisions");
             self.participant.commit_notes.add(io, note.clone());
             self.participant.apply_decision(io, &mut self.replicas, note.id, &view.range, &decision);
-            self.participant.apply_first_attempt(io, &mut self.replicas, note);
+            self.participant.apply_from_aborted(io, &mut self.replicas, note, &view.range);
+        }
+        let me = io.me.peer.id;
+        for view in assignments.iter().map(|it| &it.view).filter(|view| view.merges_copy_of(me)) {
+            for loss in losses.iter().filter(|it| it.range.overlaps(&view.range)) {
+                self.participant.half_stored.log(io, &loss.range.intersect(&view.range), loss.kept_to);
+            }
         }
         io.disk.write(Vec::from_iter(
             self.replicas.iter().map(Replica::deletion).chain([deletion_of_pedigrees()]),

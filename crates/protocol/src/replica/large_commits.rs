@@ -53,8 +53,12 @@ impl Server {
         let sources = logged.skip_while(|(write, _)| write.key < range.start).map(|(_, source)| source);
         let mut sources = Vec::from_iter(sources.take(rows.len())).into_iter();
 
-        // Even a commit without other parts is now torn on this disk for a while.
-        participant.commit_notes.add(io, note.clone().unwrap_or_else(|| CommitNote::bare(*id, at)));
+        // Even a commit without other parts is now torn on this disk for a while. It comes without a note, but with its whole decision.
+        let is_unlocked = intent.is_none();
+        participant.commit_notes.add(io, note.clone().or_else(|| CommitNote::of(*id, decision))?);
+        if let Some(replica) = replicas.get(&range.start).filter(|_| is_unlocked) {
+            participant.half_stored.note(io, &replica.range, replica.cursor(), &rows);
+        }
         for row in &rows {
             participant.apply_row(io, replicas, row, sources.next().flatten());
         }

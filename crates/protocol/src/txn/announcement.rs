@@ -9,17 +9,22 @@ use super::stragglers::{Lockers, Stragglers};
 use crate::peers::Tile;
 use crate::quorum::{Call, Context};
 use crate::replica::Server;
-use crate::types::{Bug, Key, KeyRange, Peer, encoded_size};
+use crate::types::{Bug, Key, KeyRange, Peer, Timestamp, encoded_size};
 use crate::wire::{
-    CommitNote, Decision, FirstAttempt, Prepare, Reply, Request, Retained, Row, TxnId, View, Write,
+    CommitNote, Decision, NotedWrites, Prepare, Reply, Request, Retained, Row, TxnId, View, Write,
 };
 
 /// So many parts get the whole decision in their notes, or as many as fit into the bytes. To send it to all would grow with the square
 /// of a wide transaction's size.
 const WHOLE_NOTES: usize = 4;
 const WHOLE_NOTES_BYTES: usize = 64 << 10;
-/// A note that exceeds those bytes by itself goes to just enough parts to outlast the loss of one.
-const LARGE_NOTES: usize = 2;
+/// Likewise for the notes that describe its writes. Two are just enough to outlast the loss of one part.
+const NOTES_OF_WRITES: usize = 2;
+const NOTES_OF_WRITES_BYTES: usize = 4 << 10;
+/// A batch always counts as a later attempt. To describe the writes of large ones would take much of a busy combiner's link.
+const MAX_DESCRIBED_BATCH: u32 = 16;
+/// Attempts that have taken so long hint at a segment that is about to lose its majority.
+const HELD_UP: Duration = Duration::from_millis(400);
 
 /// A range that has yet to confirm a commit.
 #[derive(Debug)]
@@ -51,11 +56,11 @@ impl Unconfirmed {
     }
 
     /// A member that was silent before the transaction began is left out, or one that is down would make every note stay.
-    fn lockers_in(&self, cx: &mut Context, view: &View, first: TxnId) -> Lockers {
+    fn lockers_in(&self, cx: &mut Context, view: &View) -> Lockers {
         let mut lockers = Lockers::from_iter(view.peers().map(|peer| peer.id));
-        if let Some((_, locked)) = &self.prepare {
+        if let Some((prepare, locked)) = &self.prepare {
             let (now, detector) = (cx.io.now, &cx.peers.detector);
-            let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(first.at.0));
+            let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(prepare.first_tried.0));
             let lately = age + cx.io.tuning.commit_timeout;
             lockers.retain(|node| locked.id() != view.id() || !self.bystanders.contains(node));
             lockers.retain(|node| !detector.is_doubtful(*node) || detector.heard_within(now, *node, lately));
@@ -102,8 +107,6 @@ impl Unconfirmed {
 #[derive(Debug)]
 pub(crate) struct Announcement {
     id: TxnId,
-    /// The earliest attempt that its notes name.
-    first: TxnId,
     pub(super) decision: Decision,
     parts: Vec<Unconfirmed>,
     /// Whether some part was confirmed by other nodes than those that locked it.
@@ -113,27 +116,36 @@ pub(crate) struct Announcement {
 
 impl Announcement {
     pub(super) fn new(id: TxnId, decision: Decision, parts: Vec<Unconfirmed>) -> Self {
-        let mut new =
-            Self { id, first: id, decision, parts, straddled: false, stragglers: Stragglers::default() };
-        new.attach_notes(None);
+        let mut new = Self { id, decision, parts, straddled: false, stragglers: Stragglers::default() };
+        if let Decision::Commit { at, .. } = new.decision {
+            new.attach_notes(at);
+        }
         new
     }
 
-    /// It must not have begun.
-    pub(super) fn attach_notes(&mut self, first: Option<FirstAttempt>) {
-        self.first = first.as_ref().map_or(self.id, |first| first.id);
+    fn attach_notes(&mut self, at: Timestamp) {
         let Self { id, decision, parts, .. } = self;
         // Only the coordinator knows for sure that there is no other part.
-        let is_alone = parts.iter().filter(|it| it.may_write()).count() < 2
-            && parts.iter().all(|it| it.prepare.is_some());
-        if !is_alone && let Some(whole) = CommitNote::after(first, *id, decision) {
-            let fitting = WHOLE_NOTES_BYTES / encoded_size(&whole);
-            let is_large = fitting == 0 && whole.first_id().is_some();
-            let stride = parts.len().div_ceil(if is_large { LARGE_NOTES } else { WHOLE_NOTES.max(fitting) });
-            for (index, part) in parts.iter_mut().enumerate() {
-                part.note =
-                    Some(if index % stride == 0 { whole.clone() } else { CommitNote::bare(*id, whole.at) });
-            }
+        if parts.iter().filter(|it| it.may_write()).count() < 2 && parts.iter().all(|it| it.prepare.is_some())
+        {
+            return;
+        }
+        let prepares = parts.iter().flat_map(|it| &it.prepare).map(|(prepare, _)| prepare);
+        let retried = prepares.filter(|it| it.first_tried < id.at && id.revisions() <= MAX_DESCRIBED_BATCH);
+        let was_held_up = retried.clone().any(|it| it.first_tried + HELD_UP < id.at);
+        let writes = NotedWrites::of(retried.map(|it| &it.part), decision, was_held_up);
+        let with_writes = writes.and_then(|writes| CommitNote::with(Some(writes), *id, decision));
+        for (note, least, bytes) in [
+            (with_writes, NOTES_OF_WRITES, NOTES_OF_WRITES_BYTES),
+            (CommitNote::of(*id, decision), WHOLE_NOTES, WHOLE_NOTES_BYTES),
+            (Some(CommitNote::bare(*id, at)), parts.len(), 0),
+        ] {
+            let Some(note) = note else { continue };
+            let stride = parts.len().div_ceil(least.max(bytes / encoded_size(&note)));
+            parts
+                .iter_mut()
+                .step_by(stride)
+                .for_each(|part| _ = part.note.get_or_insert_with(|| note.clone()));
         }
     }
 
@@ -166,7 +178,7 @@ impl Announcement {
 
     /// Ready once every segment has confirmed. An abort is only sent once, since a replica that misses it will ask.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Poll<()> {
-        let Self { id, first, decision, parts, straddled, stragglers } = self;
+        let Self { id, decision, parts, straddled, stragglers } = self;
         let mut index = 0;
         while let Some(part) = parts.get_mut(index) {
             let Some(call) = &mut part.call else {
@@ -174,14 +186,18 @@ impl Announcement {
                     index += 1;
                     continue;
                 };
-                let whole = parts.swap_remove(index);
+                let mut whole = parts.swap_remove(index);
+                if tiles.len() > 1 && whole.note.is_none() && whole.may_write() {
+                    // A split has given it other parts after all.
+                    whole.note = CommitNote::of(*id, decision);
+                }
                 for tile in tiles {
                     let call = Some(whole.announce(cx, &tile, *id, decision));
                     if *decision != Decision::Abort {
                         let prepare = whole.prepare.clone();
                         parts.push(Unconfirmed {
                             note: whole.note.clone(),
-                            lockers: whole.lockers_in(cx, &tile.view, *first),
+                            lockers: whole.lockers_in(cx, &tile.view),
                             scope: tile.range,
                             prepare,
                             bystanders: Bystanders::new(),
@@ -241,7 +257,7 @@ mod tests {
     use crate::io::{Disk, Io};
     use crate::types::config::Tuning;
     use crate::types::memory_store::Memory;
-    use crate::types::{Incarnation, Instant, LeaseId, NodeId, ReplicaId, Sender, Timestamp};
+    use crate::types::{Incarnation, Instant, LeaseId, NodeId, ReplicaId, Sender};
     use crate::wire::{Epoch, Line, Member, Merging, Message, Origin, TaskId, TxnPart};
 
     /// Whether the coordinator, which is itself a bystander of line 1, sends itself the writes when its cache has that `line`.

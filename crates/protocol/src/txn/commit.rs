@@ -9,7 +9,7 @@ use std::task::{Poll, ready};
 
 use super::announcement::Unconfirmed;
 use super::finisher::{Finisher, log_recovery};
-use super::locking::{Attempt, Locked, LockedPart};
+use super::locking::{Locked, LockedPart};
 use super::proposing::Proposing;
 use super::read_locks::{Confirmation, ReadLocks};
 use super::recovery::TxnRecovery;
@@ -17,9 +17,7 @@ use crate::quorum::{Context, SequencerCall};
 use crate::types::trace;
 use crate::types::transitions::RecoveryCause;
 use crate::types::{Bug, Event, Key, Sender, Timestamp};
-use crate::wire::{
-    Decision, FirstAttempt, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes,
-};
+use crate::wire::{Decision, KeyMeta, Message, Prepare, Reply, StampRequest, Stamper, TxnId, Vote, Votes};
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -44,7 +42,6 @@ pub(crate) struct Commit {
     locked: Locked,
     votes: Arc<Votes>,
     read_locks: Option<Box<ReadLocks>>,
-    first_attempt: Option<FirstAttempt>,
     stage: Stage,
 }
 
@@ -69,12 +66,7 @@ impl Commit {
                 .map_or_else(|| proposing(id, &anchor, &locked, &votes), Stage::Confirming),
         };
         let read_locks = ReadLocks::of(&cx.io, id, &locked, &votes).map(Box::new);
-        Self { id, anchor, locked, votes, read_locks, first_attempt: None, stage }
-    }
-
-    /// Has its notes name the attempt that it replaces.
-    pub fn after(self, first_attempt: Option<FirstAttempt>) -> Self {
-        Self { first_attempt, ..self }
+        Self { id, anchor, locked, votes, read_locks, stage }
     }
 
     /// Returns the outcome, and whatever is left to do about it.
@@ -105,7 +97,7 @@ impl Commit {
             Vec::new()
         };
         let finisher = Finisher::of_decided(&cx.io, self.id, self.anchor.clone(), decision, parts);
-        Poll::Ready((outcome, Some(finisher.after(self.first_attempt.take()))))
+        Poll::Ready((outcome, Some(finisher)))
     }
 
     /// Gives up because the client has stopped waiting. The transaction may still commit.
@@ -163,14 +155,6 @@ impl Commit {
             }
             self.stage = Stage::Recovering(Box::new(TxnRecovery::new(self.id, self.anchor.clone())));
         }
-    }
-}
-
-impl Attempt {
-    /// One of a single part cannot be torn.
-    pub fn as_first(&self) -> Option<FirstAttempt> {
-        let scopes = self.parts.iter().map(|(_, prepare)| prepare.part.scope.clone());
-        (self.parts.len() > 1).then(|| FirstAttempt::new(self.parts[0].1.id, scopes))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::quorum::{Call, Context};
 use crate::replica::Server;
 use crate::types::transitions::{RecoveryCause, Transition, TxnOutcome};
 use crate::types::{Bug, Event, Instant, Key};
-use crate::wire::{CommitNote, Decision, FirstAttempt, Message, Request, Retained, TxnId};
+use crate::wire::{CommitNote, Decision, Message, Request, Retained, TxnId};
 
 /// In commit timeouts. That allows for one repeat of the announcement.
 const WAIT_FOR_STRAGGLERS: u32 = 3;
@@ -61,13 +61,6 @@ impl Finisher {
 
     pub(super) fn releasing(self, read_locks: Option<Box<ReadLocks>>) -> Self {
         Self { read_locks, ..self }
-    }
-
-    pub(super) fn after(mut self, first: Option<FirstAttempt>) -> Self {
-        if let (Stage::Announcing(announcement, _), Some(_)) = (&mut self.stage, &first) {
-            announcement.attach_notes(first);
-        }
-        self
     }
 
     pub fn note_restart(&mut self, starts: u32) {

@@ -14,7 +14,7 @@ pub const WIRE: Versions = Versions { oldest: 17, newest: 17 };
 /// A transport drops any packet whose encoding is longer than this.
 pub const MAX_PACKET_BYTES: usize = 64 << 20;
 /// Of everything in a data folder.
-pub const DISK: u32 = 13;
+pub const DISK: u32 = 14;
 
 /// Folders from this version on are opened in place.
 pub const OLDEST_DISK: u32 = 10;

@@ -125,6 +125,15 @@ pub enum Transition {
         txn: TxnName,
         keys: Vec<Key>,
     },
+    /// A recovery keeps these keys of each revision. This node was still fetching them, so the transactions may have written others.
+    KeptInPart {
+        revisions: Vec<(Timestamp, Vec<Key>)>,
+    },
+    /// An old disk rejoins a group that has collected the history in which that disk's last write would show.
+    WriteUntraced {
+        key: Key,
+        at: Timestamp,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -290,6 +299,8 @@ impl Transition {
             | Self::Sealed { .. }
             | Self::SealReleased { .. }
             | Self::EraBegun { .. }
+            | Self::KeptInPart { .. }
+            | Self::WriteUntraced { .. }
             | Self::OrphanDropped { .. } => false,
         }
     }
@@ -350,6 +361,20 @@ impl fmt::Display for Transition {
                 write!(f, "dropped {txn}, whose outcome was lost in a recovery; it would have written")?;
                 keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
             }
+            Self::KeptInPart { revisions } => {
+                f.write_str("a recovery has kept these writes, whose transactions may have written more")?;
+                revisions.iter().try_for_each(|(at, keys)| {
+                    write!(f, "; at revision {}:", at.0)?;
+                    keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
+                })
+            }
+            Self::WriteUntraced { key, at } => write!(
+                f,
+                "this disk is an old copy, and its group can no longer tell whether it had the disk's last write, of \"{}\" at \
+                 revision {}; if restored machines have served by themselves, their writes up to that are lost",
+                key.escape_ascii(),
+                at.0
+            ),
             Self::SiteAway { site } => write!(f, "no node at site {site} answers"),
             Self::SiteBack { site } => write!(f, "site {site} answers again"),
             Self::CutOff => {

@@ -21,7 +21,11 @@ impl TxnId {
 
     /// The lowest revision that the transaction writes if it commits `at`.
     pub fn first_revision(self, at: Timestamp) -> Timestamp {
-        at - TICK * ((self.nonce & EARLIER_MASK) >> EARLIER_SHIFT) as u32
+        at - TICK * (self.revisions() - 1)
+    }
+
+    pub fn revisions(self) -> u32 {
+        ((self.nonce & EARLIER_MASK) >> EARLIER_SHIFT) as u32 + 1
     }
 }
 

@@ -96,6 +96,13 @@ pub(crate) struct GivenUp {
     pub short_lists: ShortLists,
 }
 
+/// What an operator has agreed to give up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Consent {
+    pub losses: Vec<Loss>,
+    pub nodes: BTreeSet<NodeId>,
+}
+
 /// Which leases' lists of keys or of receipts may lack a row because an orphan was dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ShortLists {
@@ -148,6 +155,8 @@ pub(crate) enum Action {
         arbiter: Sender,
         /// A run that may release the seal too, until it is dismissed.
         deputy: Option<Sender>,
+        /// Only the arbiter gets it.
+        consent: Option<Arc<Consent>>,
     },
     /// Ends the right of this seal's deputy. Its arbiter gets no plan before that.
     Dismiss(Era),

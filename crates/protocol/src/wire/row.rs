@@ -121,7 +121,7 @@ impl Version {
 }
 
 /// One version of one key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub key: Key,
     pub version: Version,

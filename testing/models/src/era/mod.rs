@@ -6,10 +6,12 @@
 //! - [`plan`]: a plan that calls a range lossless has every acknowledged write, whatever change of view was under way;
 //! - [`repeat`]: so has a plan that follows a half-installed one, and no two such plans serve;
 //! - [`leftovers`]: a lossy plan keeps what it says it keeps, and its members end with equal copies;
+//! - [`history`]: a revision outside its gap reads as it always did;
 //! - [`arbiter`]: a seal that its nodes call off has no plan;
 //! - [`orphan`]: a transaction that was under way has one outcome in a segment, in every later era.
 
 pub mod arbiter;
+pub mod history;
 pub mod known_commits;
 pub mod leftovers;
 pub mod orphan;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torc_protocol::era::{Era, IssuedPlan};
 use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::transitions::Transition;
 
 use super::losses::Hearings;
 use super::{Image, MachineId, World};
@@ -15,6 +16,7 @@ pub struct Eras {
     /// The keys of the intents that nodes have said they dropped, by the line in which they did.
     dropped: BTreeMap<Era, BTreeSet<Key>>,
     pub(super) hearings: Hearings,
+    warnings: Vec<Transition>,
 }
 
 impl Eras {
@@ -70,6 +72,24 @@ impl Eras {
 }
 
 impl World {
+    /// What nodes have logged of writes that may be lost.
+    pub fn warnings(&self) -> &[Transition] {
+        &self.eras.warnings
+    }
+
+    pub(super) fn note_transition(&mut self, id: MachineId, transition: Transition) {
+        match (&transition, self.era_of(id)) {
+            (Transition::OrphanDropped { keys, .. }, Some(era)) => self.eras.note_dropped(era, keys.clone()),
+            (Transition::KeptInPart { .. } | Transition::WriteUntraced { .. }, _) => {}
+            (Transition::EraBegun { .. }, _) => {
+                let plan = self.node(id).and_then(|node| node.issued_plan());
+                return plan.filter(|plan| self.eras.add(plan)).iter().for_each(|plan| self.expect_era(plan));
+            }
+            _ => return,
+        }
+        self.eras.warnings.push(transition);
+    }
+
     /// The era in which the machine last ran, unless it has never been in a ring or its disk has gone.
     pub fn era_of(&self, id: MachineId) -> Option<Era> {
         self.machines[id.0].era

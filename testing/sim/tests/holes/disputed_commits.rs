@@ -4,12 +4,14 @@ mod lost_lease_rows;
 
 mod known_outcomes;
 
+mod large_commits;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
-use torc_protocol::api::LEAP;
+use torc_protocol::api::{LEAP, LEAP_SPREAD};
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::keys::Key;
 use torc_protocol::time::Timestamp;
@@ -428,14 +430,15 @@ fn a_healthy_segment_does_not_serve_a_revision_without_a_write_that_was_read_bef
 /// recovery, at one member alone.
 #[test]
 fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_segment() {
-    let scene = |seed| {
+    let scene = |seed, survivors_leap| {
         let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, is_apart) = (healthy[3], crosses(survivors));
-        // The old side's time leaps too, so that the commit does not seem older than the recovery. The survivors hear of
-        // that, or their copies would be a year old.
-        ring.force_clock(*coordinator, LEAP + PROMISE);
-        ring.run_for(PROMISE);
+        // The old side's time leaps too, so that the commit does not seem older than the recovery.
+        ring.force_clock(*coordinator, LEAP + LEAP_SPREAD + PROMISE);
+        if survivors_leap {
+            ring.run_for(PROMISE);
+        }
         ring.intercept(move |it| match it {
             it if is_always_lost(it) || is_apart(it) => Fate::Drop,
             it if it.carries(RequestKind::Decide) && it.to == told => Fate::Hold,
@@ -449,9 +452,12 @@ fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_s
         lose(ring, move |it| is_always_lost(it) || is_cut(it));
         (has_lock(ring, told) && has_record(ring, lost[0])).then_some(dispute)
     };
-    for delay in [0, 50, 200, 1000] {
-        let mut dispute = scenes(1, scene).next().expect("there is one");
-        dispute.recover();
+    for (delay, survivors_leap) in [0, 50, 200, 1000].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut dispute = scenes(1, |seed| scene(seed, survivors_leap)).next().expect("there is one");
+        dispute.ring.run_for(PROMISE);
+        // Copies that have missed the leap seem a year old.
+        let operator = if survivors_leap { LOSING_RECENT_WRITES } else { LOSING_OLDER_DATA };
+        dispute.ring.recover_via(dispute.survivors[0], operator);
         dispute.ring.run_for(SECOND * delay / 1000);
         dispute.ring.release(|_| true);
         assert!(!dispute.has("z"));

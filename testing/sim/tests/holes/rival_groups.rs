@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{self, Obstacle};
+use torc_protocol::transitions::Transition;
 use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -574,6 +575,19 @@ fn a_rebooted_member_keeps_a_write_that_was_not_its_last() {
 #[should_panic(expected = "has given up an acknowledged write")]
 fn a_rebooted_member_keeps_a_write_of_which_no_trace_could_be_left() {
     assert_kept_through_late_reboot(0, "inside", |ring, via| overwrite_and_forget(ring, via, "outside"));
+}
+
+#[test]
+fn it_logs_that_write_before_it_gives_it_up() {
+    let Divided { mut ring, inside, outside } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    ring.run_for(PROMISE);
+    overwrite_and_forget(&mut ring, outside[0], "outside");
+    inside.iter().for_each(|&node| ring.crash(node));
+    inside.iter().for_each(|&node| ring.start(node));
+    holdouts_once_scattered(&mut ring, &inside);
+    let names_it = |it: &Transition| matches!(it, Transition::WriteUntraced { key, .. } if key == "inside");
+    assert!(ring.warnings().iter().any(names_it));
 }
 
 /// Lets the woken members reach the real group but not each other, and gives those that keep their copies.

@@ -4,6 +4,7 @@ use torc_checker::{Outcome, Request, Span};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::era::{self, Era, Stage};
+use torc_protocol::events::Event;
 use torc_sim::scenes::first_scene;
 use torc_sim::script::*;
 use torc_sim::{CommandId, Envelope, Fate, Layout, MachineId, Scenario, Topology};
@@ -367,17 +368,44 @@ fn a_recovery_goes_on_if_its_deputy_fails() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the ring stays paused")]
-fn the_nodes_call_off_a_recovery_that_a_power_cut_has_ended() {
-    let mut ring = ring_of_five();
-    let command = ring.begin_recovery(ENTRANCE, FORCED);
-    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+/// The command and all nodes lose power once those are sealed, and all but the `dark` ones boot again.
+fn cut_power_while_sealed(ring: &mut Scenario, operator: Operator, dark: &[MachineId]) {
+    let (command, nodes) = (ring.begin_recovery(ENTRANCE, operator), ring.running());
+    assert!(ring.step_until(PROMISE, |ring| nodes.iter().all(|&it| is_sealed(ring, it))));
     ring.kill_command(command);
     ring.run_for(SECOND);
-    ring.machines().into_iter().for_each(|node| ring.crash(node));
-    ring.machines().into_iter().for_each(|node| ring.start(node));
-    assert!(ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, LAST)), "the ring stays paused");
+    nodes.iter().for_each(|&node| ring.crash(node));
+    nodes.iter().filter(|it| !dark.contains(it)).for_each(|&node| ring.start(node));
+    ring.run_for(SECOND);
+}
+
+#[test]
+fn the_nodes_finish_a_recovery_that_a_power_cut_has_ended() {
+    for (seed, lost, operator) in
+        (1..=4).flat_map(|seed| [(seed, 0, FORCED), (seed, 3, LOSING_RECENT_WRITES)])
+    {
+        let mut ring = seeded_ring_of_five(seed);
+        ring.run_for(PROMISE);
+        (0..lost).for_each(|index| ring.destroy(MachineId(2 + index)));
+        (0..lost).for_each(|_| _ = ring.add_machine());
+        ring.run_for(PROMISE);
+        cut_power_while_sealed(&mut ring, operator, &[]);
+        let has_gone_on = |ring: &Scenario| ring.running().into_iter().all(|it| !is_sealed(ring, it));
+        assert!(ring.step_until(12 * PROMISE, has_gone_on), "the ring stays paused");
+        ring.run_for(PROMISE);
+        assert_whole(ring);
+    }
+}
+
+#[test]
+fn they_put_out_no_node_that_the_operator_has_not_given_up() {
+    let mut ring = ring_of_five();
+    cut_power_while_sealed(&mut ring, FORCED, &[LAST]);
+    assert!(!ring.step_until(18 * PROMISE, |ring| !is_sealed(ring, ENTRANCE)));
+    ring.start(LAST);
+    ring.run_for(12 * PROMISE);
+    assert!(!ring.is_out(LAST));
+    assert_whole(ring);
 }
 
 #[test]
@@ -391,12 +419,17 @@ fn the_nodes_call_off_a_recovery_whose_arbiter_has_died_with_its_command() {
 }
 
 #[test]
-#[should_panic(expected = "the read should succeed in time")]
 fn a_range_serves_although_links_between_its_members_break_during_a_recovery() {
     let mut ring = ring_of_five();
     let command = ring.begin_recovery(ENTRANCE, FORCED);
     run_to(&mut ring, command, Stage::Sealing);
     lose(&mut ring, |it| it.from != ENTRANCE && it.to != ENTRANCE && it.from.0 % 2 != it.to.0 % 2);
     run_to(&mut ring, command, Stage::Merging);
-    read(&mut ring, ENTRANCE, Span::key("a"));
+    assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
+    ring.run_for(PROMISE);
+    let relayed = ring.events().get(Event::Relayed);
+    ring.run_for(PROMISE);
+    assert_eq!(ring.events().get(Event::Relayed), relayed, "the detours outlast the merge");
+    heal(&mut ring);
+    assert_whole(ring);
 }

@@ -132,6 +132,17 @@ fn recover_from_a_former_member(
     returns_first: bool,
     take_away: impl Fn(&mut Scenario, MachineId),
 ) {
+    for stays_away_longer in [false, true] {
+        recover_after_an_absence(seed, returns_first, stays_away_longer, &take_away);
+    }
+}
+
+fn recover_after_an_absence(
+    seed: u64,
+    returns_first: bool,
+    stays_away_longer: bool,
+    take_away: impl Fn(&mut Scenario, MachineId),
+) {
     let mut ring =
         Scenario::calm(seed, Layout::even(12, 5), Tuning { history: PROMISE, ..Tuning::default() });
     let former = ring.settle().group_of("k").machines()[0];
@@ -141,10 +152,12 @@ fn recover_from_a_former_member(
     ring.run_for(6 * PROMISE);
     let members = ring.settle().group_of("k").machines();
     write(&mut ring, members[0], |attempt| Request::of([put("new", format!("new {attempt}"))]));
-    // The simulator's own check of the losses then sees that one of them is old.
-    ring.run_for(4 * PROMISE);
-    write(&mut ring, members[0], |attempt| Request::of([put("newer", format!("newer {attempt}"))]));
-    ring.run_for(SECOND);
+    if stays_away_longer {
+        // The simulator's own check of the losses then sees that one of them is old.
+        ring.run_for(4 * PROMISE);
+        write(&mut ring, members[0], |attempt| Request::of([put("newer", format!("newer {attempt}"))]));
+        ring.run_for(SECOND);
+    }
     members.iter().for_each(|&machine| ring.destroy(machine));
     if returns_first {
         ring.start(former);

@@ -38,6 +38,8 @@ pub(super) struct Batch {
     /// The place of the first member whose counter or lease a recovery may have set back. It must run by itself, and read
     /// more, if the locks confirm the believed rows.
     pub set_back: Option<usize>,
+    /// Whether `set_back` may miss one, since the view of some key was not known.
+    pub lacked_a_view: bool,
 }
 
 impl Batch {
@@ -104,6 +106,7 @@ impl Batch {
         {
             return Err(Unsuited);
         }
+        self.lacked_a_view |= writer.keys.iter().any(|key| views.view_at(key).is_none());
         let was_recovered = |key: &Key| views.view_at(key).is_some_and(|it| !it.ancestry.gap().is_empty());
         if writer.keys.iter().any(was_recovered)
             && !evaluate_without(&writer.request.transaction, &facts, &[], Some(views), Timestamp::ZERO)

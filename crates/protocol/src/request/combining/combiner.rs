@@ -294,7 +294,7 @@ impl Combiner {
             }
         }
         let keeps_all = self.batch.set_back.is_none() && self.batch.writes_last(locked.anchor());
-        if !has_news && self.batch.unread.is_empty() && keeps_all {
+        if !has_news && !self.batch.lacked_a_view && self.batch.unread.is_empty() && keeps_all {
             return Stage::Committing(Commit::begin(cx, locked, self.batch.key_metas()));
         }
         let batch = self.evaluate(cx);

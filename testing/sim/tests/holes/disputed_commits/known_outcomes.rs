@@ -1,5 +1,7 @@
 //! The survivors have every part of a commit between them, and one of them may know its outcome.
 
+use torc_protocol::events::Event;
+
 use super::*;
 
 /// Both keys exist, and the survivors are among those that will lock `a`.
@@ -106,7 +108,7 @@ fn a_put_that_was_tried_again_is_kept_whole_by_its_first_intents() {
         let Dispute { ring, lost, survivors, coordinator, .. } = &mut dispute;
         write_both(ring, *coordinator);
         ring.run_for(PROMISE);
-        let aborts = |ring: &Scenario| ring.events().get(torc_protocol::events::Event::Aborted);
+        let aborts = |ring: &Scenario| ring.events().get(Event::Aborted);
         let earlier = aborts(ring);
         lost.iter().for_each(|&node| ring.pause(node));
         let call = ring.submit(*coordinator, 0, Request::of([put("a", "new a"), put("z", "new z")]), PROMISE);
@@ -122,6 +124,71 @@ fn a_put_that_was_tried_again_is_kept_whole_by_its_first_intents() {
         dispute.lose_and_recover();
         assert_eq!(dispute.versions(), [2, 2]);
     }
+}
+
+/// The majority gets no prepare until the survivors have locked for so many attempts. They hear at most the abort of the last.
+fn assert_kept_whole_after(attempts: usize, hear_abort: bool, request: Request, tune: fn(&mut Tuning)) {
+    let retried = torc_sim::scenes::scenes(|seed| {
+        let mut dispute = Dispute::cast(seed, None)?;
+        let Dispute { ring, lost, survivors, coordinator, .. } = &mut dispute;
+        write_both(ring, *coordinator);
+        ring.run_for(PROMISE);
+        ring.retune(|tuning| tuning.max_segment_bytes = 1 << 20);
+        ring.retune(tune);
+        let rule = |is_stalled: bool, is_cut: bool| {
+            let (lost, crosses) = (lost.clone(), crosses(survivors));
+            move |it: &Envelope| {
+                let locks_majority = it.carries(RequestKind::Prepare) && lost.contains(&it.to);
+                is_always_lost(it) || is_stalled && locks_majority || is_cut && crosses(it)
+            }
+        };
+        lose(ring, rule(true, false));
+        let call = ring.submit(*coordinator, 0, request.clone(), 2 * PROMISE);
+        let lock_at = |ring: &Scenario, node| ring.node(node).expect("it runs").locking_transactions().pop();
+        for _ in 0..attempts {
+            let last = lock_at(ring, survivors[0]);
+            ring.step_until(PROMISE, |ring| survivors.iter().all(|&it| lock_at(ring, it) > last))
+                .then_some(())?;
+        }
+        lose(ring, rule(true, !hear_abort));
+        let earlier = ring.events().get(Event::Aborted);
+        ring.step_until(PROMISE, |ring| ring.events().get(Event::Aborted) > earlier).then_some(())?;
+        if hear_abort {
+            let is_stalled = rule(true, false);
+            lose(ring, move |it| is_stalled(it) || it.carries(RequestKind::Prepare));
+            ring.step_until(SECOND, |ring| survivors.iter().all(|&node| !has_lock(ring, node)))
+                .then_some(())?;
+        }
+        lose(ring, rule(false, true));
+        ring.run_for(2 * PROMISE);
+        matches!(ring.outcome(call), Some(Outcome::Answered(_))).then_some(dispute)
+    });
+    for mut dispute in retried.take(4) {
+        dispute.lose_and_recover();
+        assert_eq!(dispute.versions(), [2, 2]);
+    }
+}
+
+#[test]
+fn so_is_one_of_which_the_survivors_have_only_the_second_attempt() {
+    assert_kept_whole_after(2, false, Request::of([put("a", "new a"), too_large_for_a_note()]), |_| {});
+}
+
+#[test]
+fn so_is_a_small_one_of_which_they_have_heard_the_abort() {
+    assert_kept_whole_after(1, true, Request::of([put("a", "new a"), put("z", "new z")]), |tuning| {
+        tuning.max_direct_writes = 0
+    });
+}
+
+fn too_large_for_a_note() -> Step {
+    put("z", "z".repeat(17 << 10))
+}
+
+#[test]
+fn so_is_a_transaction_that_reads_before_it_locks() {
+    let request = Request::of([range("y", "yy"), put("a", "new a"), too_large_for_a_note()]);
+    assert_kept_whole_after(1, false, request, |tuning| tuning.max_direct_writes = 0);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The range of `a` has the rows of all leases, and loses its last writes. The keys that they are about lie in the healthy one.
 
 use torc_checker::leases::{NamedRequest, Reply, Request};
+use torc_protocol::api::{Answer, LeaseId, Operation, Refusal};
 use torc_protocol::room::{Room, Space};
 
 use super::*;
@@ -143,6 +144,52 @@ fn a_lease_whose_list_of_keys_is_short_ends_on_time() {
     dispute.ring.run_for(9 * PROMISE);
     assert_eq!(dispute.version_of("zz"), None, "it never ends");
     assert_eq!(on_time, None, "the lease is late");
+}
+
+#[test]
+fn nor_does_a_combiner_record_that_it_is_missing() {
+    let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["zz"]));
+    let Dispute { ring, coordinator, .. } = &mut dispute;
+    ring.retune(|tuning| tuning.combines_most_writes = true);
+    for number in 0..8 {
+        let put = Operation::Update { key: "z".into(), value: Some("".into()), lease: Some(LeaseId(LOST)) };
+        let (key, label) = (format!("z receipt {number}").into(), Default::default());
+        let named = Operation::Record { key, label, transaction: put.into() };
+        ring.submit_unrecorded(*coordinator, named.into(), SECOND);
+        ring.run_for(SECOND / 4);
+    }
+    ring.run_for(SECOND);
+    let results: Vec<Option<Result<Answer, _>>> =
+        std::iter::from_fn(|| ring.next_ending()).map(|it| it.result).collect();
+    assert!(
+        results.len() == 8 && results.iter().all(|it| matches!(it, Some(Err(Refusal::Unavailable)))),
+        "{results:?}"
+    );
+}
+
+/// The first recovery loses rows of leases. The second loses only the deletion of a key, whose lease has been revoked in between.
+#[test]
+fn a_second_recovery_does_not_grant_a_lease_again_that_has_ended_since_the_first() {
+    let scene = |seed| {
+        let mut dispute = after_a_loss(Dispute::cast(seed, None)?, |_| {});
+        (0..8).for_each(|_| _ = dispute.ring.add_machine());
+        await_repairs(&mut dispute.ring);
+        let topology = dispute.ring.settle();
+        let [of_leases, of_key] = ["\0", "z"].map(|key| topology.group_of(key).machines());
+        let is_free = |it: &MachineId| !of_leases.contains(it) && *it != dispute.coordinator;
+        let lost = Vec::from_iter(of_key.iter().copied().filter(is_free).take(3));
+        let left = Vec::from_iter(of_key.into_iter().filter(|it| !lost.contains(it)));
+        (lost.len() == 3 && !left.contains(&dispute.coordinator)).then_some(())?;
+        Some(Dispute { lost, survivors: left, ..dispute })
+    };
+    let mut dispute = scenes(1, scene).next().expect("there is one");
+    lose(&mut dispute.ring, is_always_lost);
+    dispute.demand(Request::Grant { lease: OLD, seconds: 600 });
+    dispute.attach("z", OLD);
+    let mut dispute = after_a_loss(dispute, |it| it.demand(Request::Revoke { lease: OLD }));
+    dispute.ring.run_for(2 * PROMISE);
+    assert_eq!(dispute.ask(Request::Inspect { lease: OLD }), Reply::NoLease);
+    assert_eq!(dispute.version_of("z"), None);
 }
 
 #[test]

@@ -394,9 +394,10 @@ impl Node {
 
     fn install(&mut self, Share { summary, assignments, given_up, .. }: Share) {
         let io = &mut self.cx.io;
-        io.disk.begin_batch();
         io.hear_clock(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
+        self.server.apply_commits_of_plan(io, &own);
+        io.disk.begin_batch();
         self.server.begin_era(io, &own, &given_up.losses);
         if !summary.has_signer(self.identity.id) {
             // The era may drop those commits, and no later plan must bring them back.

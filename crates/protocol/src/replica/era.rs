@@ -174,9 +174,9 @@ impl Server {
         io.forget_history();
     }
 
-    /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
-    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment], losses: &[Loss]) {
-        log_first_time(io);
+    /// These have committed whatever becomes of the plan, so they may outlast a crash that undoes its installation. They cannot be
+    /// a part of that batch, since storing a version has to read those that were stored before it.
+    pub fn apply_commits_of_plan(&mut self, io: &mut Io, assignments: &[Assignment]) {
         // The notes stay for a repeat, which may have to do without the signers that knew.
         for (view, note) in assignments.iter().flat_map(|it| it.commits.iter().map(|note| (&it.view, note))) {
             let decision = note.decision().expect("a plan has whole decisions");
@@ -184,6 +184,11 @@ impl Server {
             self.participant.apply_decision(io, &mut self.replicas, note.id, &view.range, &decision);
             self.participant.apply_from_aborted(io, &mut self.replicas, note, &view.range);
         }
+    }
+
+    /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
+    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment], losses: &[Loss]) {
+        log_first_time(io);
         let me = io.me.peer.id;
         for view in assignments.iter().map(|it| &it.view).filter(|view| view.merges_copy_of(me)) {
             for loss in losses.iter().filter(|it| it.range.overlaps(&view.range)) {

@@ -273,3 +273,35 @@ fn no_merge_with_the_lossy_range_takes_that_revision_away() {
     dispute.ring.run_for(2 * Tuning::default().history);
     assert_eq!(dispute.ring.settle().groups.len(), 1, "they do not merge even once that history has passed");
 }
+
+/// The survivors have only the intents, and the plan tells them the outcomes. A deletion looks around for a run of tombstones.
+#[test]
+fn a_key_that_a_plan_creates_among_deleted_ones_is_listed() {
+    for dispute in scenes(4, |seed| Dispute::cast(seed, None)) {
+        let (mut dispute, is_lost) = before_the_commit(dispute, Tuning::default().commit_note_bytes);
+        let Dispute { ring, survivors, coordinator, .. } = &mut dispute;
+        let key = |number: usize| format!("a{number}");
+        let delete = |number| torc_checker::Step::Delete(Span::key(&key(number)));
+        // Even two tombstones are then a run, once the nodes have restarted.
+        ring.retune(|tuning| {
+            (tuning.page_rows, tuning.max_direct_writes, tuning.history) = (8, 0, 3600 * SECOND)
+        });
+        let from = *coordinator;
+        write(ring, from, |attempt| Request::of([0, 1, 3].map(|n| put(&key(n), format!("{n}/{attempt}")))));
+        write(ring, from, |_| Request::of([1, 3].map(delete)));
+        ring.run_for(PROMISE);
+        let told = Vec::from_iter(ring.running().into_iter().filter(|it| !survivors.contains(it)));
+        lose(ring, move |it| is_lost(it) || tells_others(it, &told));
+        write(ring, from, |attempt| {
+            Request::of([put("a2", format!("2/{attempt}")), put("z", format!("z/{attempt}"))])
+        });
+        write(ring, from, |attempt| Request::of([delete(0), put("zz", format!("zz/{attempt}"))]));
+        let is_cut = crosses(survivors);
+        lose(ring, move |it| is_always_lost(it) || is_cut(it));
+        ring.run_for(2 * PROMISE);
+        assert!(survivors.iter().all(|&node| has_lock(ring, node)));
+        dispute.lose_and_recover();
+        assert!(dispute.has("a2"));
+        assert_eq!(read(&mut dispute.ring, dispute.healthy[0], Span::new("a0", "a9")), ["a2"]);
+    }
+}

@@ -164,6 +164,15 @@ impl Ring {
         cx.io.send(peer, probe);
     }
 
+    /// For a node that has just become fit to be a contact. Those that joined at the same time have been told nothing of each
+    /// other, and would stay apart if the members died now. Of any two, the later hears of the earlier in this way.
+    pub fn greet_contacts(&self, cx: &mut Context) {
+        for descriptor in self.contacts.all() {
+            let probe = self.probe(cx, Some(0));
+            cx.io.send(descriptor.peer, probe);
+        }
+    }
+
     pub fn watch(&mut self, peer: Peer) {
         self.watched.insert(peer.id, peer);
     }

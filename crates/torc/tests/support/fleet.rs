@@ -10,8 +10,6 @@ use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
-use torc_protocol::report::Report;
-use torc_tls::Flags;
 
 use super::{TIMEOUT, TORC, free_ports, torc, with_hosts};
 
@@ -45,7 +43,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Returns once the ring is whole, and each node knows all the others.
+    /// Returns once the ring is whole.
     pub async fn found(nodes: usize) -> Self {
         Self::found_with(nodes, &[]).await
     }
@@ -68,24 +66,8 @@ impl Fleet {
 
     async fn grow_to(mut self, nodes: usize) -> Self {
         (0..nodes).for_each(|_| self.add());
-        self.await_contacts().await;
         self.await_whole().await;
         self
-    }
-
-    /// Status reaches a node as soon as one other knows of it. Killing that other would leave it alone.
-    async fn await_contacts(&self) {
-        let cert = self.has_tls().then(|| self[0].invitation.clone());
-        let connector = Flags { cert, ..Flags::default() }.connector().unwrap();
-        for node in self.running() {
-            eventually(async || {
-                let report = connector.get(node.client, "/node").await.map_err(|it| it.to_string())?;
-                let report: Report = serde_json::from_slice(&report).unwrap();
-                let knows_all = report.ring_config.is_some() && report.contacts.len() + 1 == self.nodes.len();
-                knows_all.then_some(()).ok_or(format!("node{} lacks contacts: {report:?}", node.number))
-            })
-            .await;
-        }
     }
 
     pub fn folder(&self) -> &Path {

@@ -148,18 +148,16 @@ impl Nemesis {
         self.destroy_beyond_budget(world, &Vec::from_iter(members.filter(|&it| it != spared).take(count)))
     }
 
-    /// Some node of the ring must be left, for the operator to begin with. It may be down for now.
+    /// Some disk must be left that knows of the ring, for the operator to begin with. It may be down for now.
     fn destroy_beyond_budget(&mut self, world: &mut World, victims: &[MachineId]) -> bool {
-        let is_left = |&id: &MachineId| {
+        let is_left = |id: MachineId| {
             !victims.contains(&id)
                 && world.era_of(id) == world.latest_era()
-                && world.last_report(id).is_some_and(|report| report.ring_config.is_some())
+                && world.node_from_disk(id).is_some_and(|node| node.ring_id().is_some())
         };
-        let Some(left) = world.machines().into_iter().find(is_left).filter(|_| !victims.is_empty()) else {
+        if victims.is_empty() || !world.machines().into_iter().any(is_left) {
             return false;
-        };
-        // Just after the founding, a crash could otherwise take the last record of the ring.
-        world.write_back(left);
+        }
         world.exceed_budget();
         for &victim in victims {
             world.destroy(victim);

@@ -388,13 +388,6 @@ impl World {
         self.machines[id.0].token = token;
     }
 
-    /// Makes all that was written durable without a sync, as a kernel may at any time.
-    pub(crate) fn write_back(&self, id: MachineId) {
-        if let Some(disk) = &self.machines[id.0].disk {
-            disk.persist(disk.batches_written());
-        }
-    }
-
     pub fn hang_disk(&mut self, id: MachineId, span: Duration) {
         self.note(format_args!("{id:?} has its disk hang for {span:.3?}"));
         let machine = &mut self.machines[id.0];

@@ -66,3 +66,40 @@ fn a_founding_that_was_cut_short_leaves_nobody_behind() {
         assert!(ring.settle().group_of("k").machines().contains(&early));
     }
 }
+
+/// `torc recover` finds the survivors through the contacts of the node at which it begins.
+#[test]
+fn no_new_spare_is_left_alone_if_the_members_die_at_once() {
+    for seed in 0..40 {
+        let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+        let members = ring.running();
+        let spares = [(); 5].map(|()| {
+            ring.run_for(SECOND / 100 * (seed % 2) as u32);
+            ring.add_machine()
+        });
+        spares.into_iter().for_each(|spare| ring.await_join(spare));
+        ring.run_for(SECOND / 20);
+        members.into_iter().for_each(|member| ring.destroy(member));
+        for spare in spares {
+            let contacts = ring.report(spare).expect("it runs").contacts;
+            let known = contacts.iter().filter(|it| spares.contains(&MachineId::at(it.peer.address))).count();
+            assert!(known > 0, "seed {seed}: {spare:?} is alone");
+        }
+    }
+}
+
+/// The nodes that join before the founding take the ring's id later, and a spare gets no view that would be synced with it.
+#[test]
+fn a_spare_has_the_ring_on_its_disk_as_soon_as_it_has_heard_of_it() {
+    for seed in 0..20 {
+        let mut ring = Scenario::deserted(seed, Layout::even(6, 3), Tuning::default());
+        let nodes = [(); 6].map(|()| ring.add_machine());
+        let last = nodes[5];
+        let knows_ring = |ring: &Scenario| ring.node(last).is_some_and(|node| node.ring_id().is_some());
+        assert!(ring.step_until(PROMISE, knows_ring));
+        ring.run_for(SECOND / 100);
+        nodes.into_iter().for_each(|node| ring.crash(node));
+        ring.start(last);
+        assert!(knows_ring(&ring), "seed {seed}: it has forgotten the ring");
+    }
+}

@@ -32,13 +32,13 @@ async fn requests_at_the_limits_are_served() {
     let (writer, reader) = (Client::new(ring.endpoints[0]), Client::new(ring.endpoints[1]));
     for (transport, filler) in TRANSPORTS.into_iter().zip(*b"xy") {
         let (key, value) = (vec![filler; MAX_KEY_BYTES], vec![filler; MAX_VALUE_BYTES]);
-        writer.call_until_admitted(transport, &put(key.clone(), value.clone())).await.unwrap();
+        writer.call(transport, &put(key.clone(), value.clone())).await.unwrap();
         let read =
             pb::RangeRequest { range_end: successor(&key).into(), key: key.into(), ..Default::default() };
         let stored = entries_of(&reader.call(transport, &Request::RequestRange(read)).await.unwrap());
         assert!(stored.len() == 1 && stored[0].value == value);
 
-        writer.call_until_admitted(transport, &puts(MAX_OPERATIONS, 1)).await.unwrap();
+        writer.call(transport, &puts(MAX_OPERATIONS, 1)).await.unwrap();
     }
     // Clients differ in how they spell the same request.
     for (path, body) in [

@@ -108,3 +108,40 @@ fn reads_that_have_waited_out_an_outage_do_not_starve_at_a_busy_node() {
     let outcomes = Vec::from_iter(reads.iter().map(|&read| ring.outcome(read)));
     assert!(outcomes.iter().all(|it| matches!(it, Some(Outcome::Answered(_)))), "{outcomes:?}");
 }
+
+/// Other work keeps all the members busy for a moment, which nearly shuts their windows.
+#[test]
+fn a_few_writers_wait_for_a_window_to_open_again() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+    ring.settle();
+    let mut calls = [None; 8];
+    for round in 0..600 {
+        if round < 30 {
+            ring.running().into_iter().for_each(|node| ring.keep_busy(node, SECOND / 10));
+        }
+        for (client, call) in calls.iter_mut().enumerate() {
+            if call.is_none_or(|call| ring.outcome(call).is_some()) {
+                let request = Request::of([put(&format!("k{client}"), format!("{client} {round}"))]);
+                *call = Some(ring.submit(MachineId(0), client, request, PROMISE));
+            }
+        }
+        ring.run_for(SECOND / 100);
+    }
+    assert!(ring.events().get(Event::RequestAnswered) > 500);
+    assert_eq!(ring.events().get(Event::RequestShed), 0);
+}
+
+/// The first meets slow disks, so the members pause the bulk writes for longer than the second can wait.
+#[test]
+fn the_next_large_write_of_a_lone_client_is_not_shed() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, Tuning::default());
+    ring.settle();
+    let large = |number: usize| Request::of([put("large", format!("{number:050000}").repeat(2))]);
+    for round in 0..60 {
+        ring.running().into_iter().for_each(|node| ring.hang_disk(node, 2 * SECOND));
+        assert!(matches!(ring.call(MachineId(0), large(2 * round), PROMISE), Outcome::Answered(_)));
+        ring.call(MachineId(0), large(2 * round + 1), SECOND);
+        ring.run_for(PROMISE / 2);
+    }
+    assert_eq!(ring.events().refused_for(RefusalReason::BulkQueue), 0);
+}

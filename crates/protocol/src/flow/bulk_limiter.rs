@@ -102,7 +102,12 @@ impl BulkLimiter {
         self.first_came.insert(id, came);
         // A copy, since the key may be a slice of a large packet.
         let key = Key::copy_from_slice(key);
-        let queue = if is_deferred { &mut self.deferred } else { &mut self.waiting };
+        // A lone write is the cause of no overload, so it goes ahead rather than be refused.
+        let is_last_stay = !stay.is_zero() && stay <= MAX_STAY + io.tuning.probe_interval * 5 / 4;
+        let goes_ahead =
+            is_last_stay && self.first_came.len() == 1 && self.places.len() <= 1 && self.granted.is_empty();
+        self.paused_until.take_if(|_| goes_ahead);
+        let queue = if is_deferred && !goes_ahead { &mut self.deferred } else { &mut self.waiting };
         queue.insert((came, id), Claim { caller, key, cost, until: io.now + stay.min(MAX_STAY) });
         self.issue_permits(io);
         let is_full = self.first_came.len() > MAX_QUEUED;

@@ -29,6 +29,10 @@ const WAIT_IN_A_FLOOD: Duration = Duration::from_millis(15);
 const FLOOD_LASTS: Duration = Duration::from_millis(200);
 /// A node's only request is not the cause of any overload. It is never refused, and goes ahead after this long.
 const LONE_WAIT: Duration = Duration::from_millis(500);
+/// So few requests are no flood, and some other work may have narrowed the window. They wait for up to half their time, but
+/// no longer than a shut window takes to open. If that is in vain, the overload lasts, and others do not wait so long.
+const FEW_REQUESTS: usize = 16;
+const WAIT_OF_A_FEW: Duration = Duration::from_secs(4);
 /// Renewals have a window of their own, under this name, so that other clients' load costs nobody a lease. Those that find
 /// it full queue like any other request.
 const RENEWALS_WINDOW: Key = Key::from_static(RENEWALS);
@@ -71,12 +75,13 @@ pub(crate) struct AdmissionQueue {
 struct Queue {
     /// The oldest is first.
     waiting: VecDeque<Arrival>,
-    flooded_until: Instant,
+    /// When a request last waited in vain.
+    refused_at: Option<Instant>,
 }
 
 impl AdmissionQueue {
     pub fn next_due(&self, cx: &Context) -> Instant {
-        let oldest = self.queues.values().map(|queue| queue.next_due(cx));
+        let oldest = self.queues.values().map(|queue| queue.next_due(cx).0);
         oldest.chain(self.arrivals.iter().map(|arrival| arrival.deadline)).min().unwrap_or(Instant::NEVER)
     }
 
@@ -154,7 +159,7 @@ impl AdmissionQueue {
             } else {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
-                    // A queue looks only at its oldest request's deadline.
+                    // A long queue looks only at its oldest request's deadline.
                     Err(_) if arrival.deadline < now + MAX_WAIT => {
                         arrival.refuse(cx, RefusalReason::WindowFull, answers)
                     }
@@ -167,7 +172,7 @@ impl AdmissionQueue {
         }
         self.queues.retain(|_, queue| {
             queue.serve(cx, &mut admitted, answers);
-            !queue.waiting.is_empty() || now < queue.flooded_until
+            !queue.waiting.is_empty() || queue.has_refused_within(now, WAIT_OF_A_FEW)
         });
         Fetch::coalesce(&mut cx.io, &mut admitted.fetches);
         admitted
@@ -243,16 +248,26 @@ impl Arrival {
 }
 
 impl Queue {
-    /// When the oldest request has waited long enough.
-    fn next_due(&self, cx: &Context) -> Instant {
+    fn has_refused_within(&self, now: Instant, span: Duration) -> bool {
+        self.refused_at.is_some_and(|at| now < at + span)
+    }
+
+    /// When a request will next have waited long enough, and its place.
+    fn next_due(&self, cx: &Context) -> (Instant, usize) {
         let wait = if is_alone(cx) {
             LONE_WAIT
-        } else if cx.io.now < self.flooded_until {
+        } else if self.has_refused_within(cx.io.now, FLOOD_LASTS) {
             WAIT_IN_A_FLOOD
-        } else {
+        } else if cx.flow.open_requests.len() > FEW_REQUESTS
+            || self.has_refused_within(cx.io.now, WAIT_OF_A_FEW)
+        {
             MAX_WAIT
+        } else {
+            let due =
+                |it: &Arrival| it.arrived + ((it.deadline - it.arrived) / 2).clamp(MAX_WAIT, WAIT_OF_A_FEW);
+            return self.waiting.iter().map(due).zip(0..).min().unwrap_or((Instant::NEVER, 0));
         };
-        self.waiting.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait))
+        (self.waiting.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait)), 0)
     }
 
     fn serve(&mut self, cx: &mut Context, admitted: &mut Admitted, answers: &mut Answers) {
@@ -261,14 +276,15 @@ impl Queue {
         {
             admitted.add(cx, newest, segments);
         }
-        while self.next_due(cx) <= cx.io.now
-            && let Some(oldest) = self.waiting.pop_front()
+        while let (due, place) = self.next_due(cx)
+            && due <= cx.io.now
+            && let Some(overdue) = self.waiting.remove(place)
         {
-            if is_alone(cx) && cx.io.now >= oldest.arrived + LONE_WAIT {
-                admitted.add(cx, oldest, Segments::new());
+            if is_alone(cx) && cx.io.now >= overdue.arrived + LONE_WAIT {
+                admitted.add(cx, overdue, Segments::new());
             } else {
-                self.flooded_until = cx.io.now + FLOOD_LASTS;
-                oldest.refuse(cx, RefusalReason::WindowFull, answers);
+                self.refused_at = Some(cx.io.now);
+                overdue.refuse(cx, RefusalReason::WindowFull, answers);
             }
         }
     }

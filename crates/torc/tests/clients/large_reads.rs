@@ -79,5 +79,5 @@ async fn a_transaction_of_gets_at_many_revisions_is_answered() {
         Request::RequestRange(pb::RangeRequest { key, revision, ..Default::default() })
     };
     while write(&client, put("key", "")).await < first + 20_000 {}
-    client.call_until_admitted(Transport::Grpc, &txn((0..20_000).map(get))).await.unwrap();
+    client.call(Transport::Grpc, &txn((0..20_000).map(get))).await.unwrap();
 }

@@ -16,10 +16,7 @@ async fn large_values_are_backed_up_over_a_slow_link() {
     let (fleet, proxy, taps) = tapped_ring(&[]).await;
     let client = Client::new(fleet.endpoint());
     for (number, size) in [3500 << 10, 500 << 10, 500 << 10].into_iter().enumerate() {
-        client
-            .call_until_admitted(Transport::Grpc, &put(format!("photo/{number}"), vec![7; size]))
-            .await
-            .unwrap();
+        client.call(Transport::Grpc, &put(format!("photo/{number}"), vec![7; size])).await.unwrap();
     }
     taps.lock().unwrap().bytes_per_second = Some(320 << 10);
     let file = &fleet.folder().join("backup").display().to_string();

@@ -22,7 +22,7 @@ async fn restores_only_a_whole_file_and_overwrites_nothing() {
     let ring = Ring::start(5);
     let (endpoint, folder) = (ring.endpoints[0], tempfile::tempdir().unwrap());
     let client = Client::new(endpoint);
-    let send = async |request| client.call_until_admitted(Transport::Grpc, &request).await.unwrap();
+    let send = async |request| client.call(Transport::Grpc, &request).await.unwrap();
     let path = |name: &str| folder.path().join(name).display().to_string();
 
     // The first key of all, the last, and more large values in a row than one page may hold.

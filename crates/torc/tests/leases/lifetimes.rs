@@ -120,12 +120,7 @@ async fn the_renewals_of_a_stream_share_commits_and_each_gets_its_own_answer() -
     let ttl_of = |id: i64| if id % 10 == 0 { 0 } else { 600 + id % 3 };
     let grants = stream::iter(1..=500).filter(|&id| std::future::ready(ttl_of(id) > 0)).map(|id| {
         let mut client = client.clone();
-        eventually(async move || {
-            match client.lease_grant(ttl_of(id), Some(LeaseGrantOptions::new().with_id(id))).await {
-                Err(shed) if shed.to_string().contains("too many requests") => Err(shed.to_string()),
-                reply => Ok(reply),
-            }
-        })
+        async move { client.lease_grant(ttl_of(id), Some(LeaseGrantOptions::new().with_id(id))).await }
     });
     grants.buffer_unordered(8).try_collect::<Vec<_>>().await?;
 

@@ -12,8 +12,6 @@ use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 pub use torc_etcd_api::pb::request_op::Request;
 
-use super::fleet::eventually;
-
 #[derive(Clone, Copy, Debug)]
 pub enum Transport {
     Grpc,
@@ -52,16 +50,6 @@ impl Client {
             Transport::Grpc => self.call_grpc(request.clone()).await,
             Transport::Json => self.call_json(request).await,
         }
-    }
-
-    /// For a large write, which has to wait out the pause that the one before it has caused on a slow machine. It is sent
-    /// again only if it was shed, and so has had no effect.
-    pub async fn call_until_admitted(&self, transport: Transport, request: &Request) -> Reply {
-        eventually(async || match self.call(transport, request).await {
-            Err(Failure { message, .. }) if message == "etcdserver: too many requests" => Err(message),
-            reply => Ok(reply),
-        })
-        .await
     }
 
     async fn call_grpc(&self, request: Request) -> Reply {

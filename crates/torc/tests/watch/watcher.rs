@@ -97,5 +97,5 @@ pub fn delete(key: &'static str) -> Request {
 
 /// Gives the revision.
 pub async fn write(client: &Client, request: Request) -> i64 {
-    revision_of(&client.call_until_admitted(Transport::Grpc, &request).await.unwrap())
+    revision_of(&client.call(Transport::Grpc, &request).await.unwrap())
 }

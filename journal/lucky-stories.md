@@ -29,3 +29,7 @@ Three stories are unchanged, although their time limits are missed now and then:
 
 **Wrong guesses.** The story of a repair's bandwidth was thought to fail because its newcomer joined late. In truth it had passed only when the thin copy carried all the data, since a full copy first waits for a reboot.
 A second recovery seemed to hide a loss. But the members had meanwhile installed the first plan, whose loss was accepted, and the outcome named it.
+
+**A later search.** `TORC_SIM_SALT=N` now gives every story other dice.
+`a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing` failed with half of all salts. A reader had set aside the objection of a member that had just let go of a lock, met a second objection, and then waited for the third member, which was silent.
+It now begins its next round at the second objection.

@@ -63,7 +63,7 @@ impl Scenario {
             // A script's filler stands for data that does not compress. One that wants otherwise can `retune`.
             tuning: Tuning { packing: Packing::Never, ..tuning },
         };
-        Self(World::new(spec, Dice::new(seed), Trace::Silent))
+        Self(World::new(spec, Dice::new(seed ^ (salt() << 32)), Trace::Silent))
     }
 
     /// Runs until every group is fully replicated and none has changed for a few seconds.
@@ -120,6 +120,12 @@ impl Scenario {
         }
         None
     }
+}
+
+/// `TORC_SIM_SALT=N` gives every story other dice. That finds the claims which hold only by the luck of their seed. It is off
+/// because some stories then miss their scene. See journal/lucky-stories.md.
+fn salt() -> u64 {
+    std::env::var("TORC_SIM_SALT").map_or(0, |salt| salt.parse().expect("TORC_SIM_SALT should be a number"))
 }
 
 impl Deref for Scenario {

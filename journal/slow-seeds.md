@@ -39,3 +39,15 @@ and the story counted them as holders. With the spares at the dead members' site
 
 The story in which nine clients each load a new prefix passes by the luck of its seed. At `cd742798`, a batch waits all 25 s on the rings of seeds 4 to 8, and on none of 1 to 3.
 `no_batch_starves_on_any_ring` keeps that in sight. The cause was not traced.
+
+## Why those two were slow
+
+At 6ae10142 both were run to their ends, and passed, in 507 and 118 s. Tracing had made them seem endless, since it draws a report of all seats after every turn.
+Their segments are as many as their data needs. But every read is cold in both, and each load from the disk woke maintenance, which then looked for a new job in every segment.
+Loads grow with the segments, so that work grew with their square, and took 84% of the time. A real node with many seats and a cold cache does the same.
+
+A node with over 64 segments now searches for new jobs only so often, and at least every 50 ms. Jobs that are under way go on at once. In `a_load_from_the_disk_costs_no_look_at_every_segment`,
+a node looked at each segment 2,789 times a second, and now 158 times. The two seeds then took 61 and 67 s on a crowded machine, with a flat profile.
+
+Every seed now fails once its nodes have done too much work, counted in turns, outputs, rows and looks at segments. Of 4,500 seeds the median had 1.6 million, and the heaviest 80 million. The bound is 300 million, and three more for each node.
+So the searches for planted bugs can again wait for all their threads, and a panic that escapes from one fails the test.

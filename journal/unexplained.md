@@ -40,15 +40,11 @@ These have been seen, but not explained or not confirmed.
   The errors were not recorded. A second run, on idle cores and a later commit, read everything within 4 s.
 - Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`1b1f19a5`). In a fourth, `large-lease` did not end in time.
   No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. Whether a starved ring would ever have recovered is not known.
-- Seed 44200082 takes over a quarter of an hour for 26 simulated seconds (`9e31d8bd`), and was not run to its end. Tickets fill many tiny segments there, and anti-entropy begins very often.
 - In seed 297 at `8c08ee1c`, five groups had no majority for over 17 s while a killed member caught up. Its copies seem to have kept to their lowest pace although no client could be served.
 - On 40 simulated nodes, `breaking-news` missed 327 and 753 operations of 170,000 at `c1593924`, against 256 and 358 at `26564efb`. It is no better without the combiner, and was not bisected.
 - A follower once saved nothing for two minutes after all its first nodes had left. It used to forget nodes that it could not reach when they were listed, which gives that symptom and is mended. In 190 runs the old code did not fail again.
 - A restore of 125 MiB right after `torc delete-range` took 82 s, and 8 s into a fresh range, on crowded cores. Replicas take the files row by row there, but used little processor time.
 - `scripts/cost 25 85000` takes 20 s longer since the benchmark loads by files. The wait for the spread of the segments is suspected.
 - Beside 400 wide watches at one gateway, a third of all requests were refused for a full window (`363cd6d6`). The ring shared three cores with other work, and the run was not repeated.
-- Seed 6600018 ends with "nodes were only killed, but an operator is needed" (`5d9ec4ce`). It has a wiped and a rolled-back disk, so the check may be wrong. It was not traced.
-- Some seeds with a planted bug run for over a quarter of an hour (`a368ad24`), and were not run to their end.
 - Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
 - Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
-- A simulated survivor that catches up at 2,000 bytes a second lets over 8 s pass between two groups' returns (`cff8c9ce`), which it did not at `9c0982de`. At 1,000, 2,500, 3,000 and 4,000 it passes, in 37, 23, 18 and 16 s. Catch-ups used to exceed the limit, which may explain it, but a stall is not ruled out.

@@ -1,36 +1,23 @@
 //! Faults that random seeds once missed. With each fix undone, they must now find it, and for the right reason.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::Duration;
+use std::iter::successors;
 
+use rayon::prelude::*;
 use torc_protocol::config::Bug;
 use torc_sim::{Fault, Options, Trace, simulate};
 
 /// Far more than any of them needs. The search ends at the first find.
 const SEEDS: u64 = 2048;
 
-fn assert_found(bug: Bug, fault: Fault, complaint: &'static str) {
+fn assert_found(bug: Bug, fault: Fault, complaint: &str) {
     let options = Options { bug: Some(bug), faults: Some(vec![fault]), ..Options::default() };
-    let search = options.clone();
-    let (next, (found, finds)) = (Arc::new(AtomicU64::new(0)), mpsc::channel());
-    // A failing run can take many minutes, so nobody waits for the other threads. They begin one by one, since most bugs are common.
-    let add_thread = move |_| {
-        let (next, found, options) = (next.clone(), found.clone(), search.clone());
-        thread::spawn(move || {
-            while let seed @ ..SEEDS = next.fetch_add(1, Relaxed) {
-                if simulate(seed, &options, Trace::Silent).failure.is_some_and(|it| it.contains(complaint)) {
-                    next.store(SEEDS, Relaxed);
-                    _ = found.send(());
-                }
-            }
-        });
+    let shows_it = |seed| {
+        let failure = simulate(seed, &options, Trace::Silent).failure;
+        failure.is_some_and(|failure| failure.contains(complaint))
     };
-    let mut threads = (0..rayon::current_num_threads()).map(add_thread);
-    let is_found_early = threads.any(|()| finds.recv_timeout(Duration::from_secs(2)).is_ok());
-    drop(threads);
-    let is_found = is_found_early || finds.recv().is_ok();
+    // A failing run is slow, so the blocks start small: a common bug is then not found by every thread at once.
+    let blocks = successors(Some(0..2), |last| (last.end < SEEDS).then(|| last.end..SEEDS.min(4 * last.end)));
+    let is_found = blocks.map(IntoParallelIterator::into_par_iter).any(|seeds| seeds.any(shows_it));
     assert!(is_found, "no seed fails with \"{complaint}\": torc-sim run --seeds {SEEDS}{options}");
 }
 

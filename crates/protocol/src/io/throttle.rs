@@ -10,6 +10,8 @@ const BUSY_FOR: Duration = Duration::from_secs(10);
 /// A transfer waits only for the bytes of its own precedence, and of those listed before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Precedence {
+    /// A source sends it for a group without a majority. Urgent pulls take no pauses, so this must not pay for those of other groups.
+    Outage,
     /// Until it has ended, a group has no majority or some keys stay locked.
     Awaited,
     /// It brings only what a replica has missed, and a vote depends on it.

@@ -114,6 +114,11 @@ impl Node {
         self.maintenance.reviews
     }
 
+    /// How often it has moved one segment's job along, or looked for a new one, in this run.
+    pub fn count_looks(&self) -> u64 {
+        self.maintenance.looks
+    }
+
     /// How many single segments it has looked at in this run, to see whether they still need looking after.
     pub fn count_visits(&self) -> u64 {
         self.maintenance.visits

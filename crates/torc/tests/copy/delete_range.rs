@@ -104,7 +104,7 @@ async fn a_watch_gets_all_the_keys_of_one_large_drop() {
             unchanged_since,
         };
         let drop = Request::RequestDeleteRange(drop);
-        Client::new(fleet.endpoint()).call_until_admitted(Transport::Grpc, &drop).await.unwrap();
+        Client::new(fleet.endpoint()).call(Transport::Grpc, &drop).await.unwrap();
     })
     .await;
 }

@@ -156,6 +156,10 @@ pub struct World {
     pub max_scans_a_turn: usize,
     /// Nor may it visit more rows.
     pub max_rows_a_turn: usize,
+    /// What the nodes have done so far, in about a microsecond of a real processor each.
+    pub(crate) effort: u64,
+    /// Computing takes no time here, so a ring that would drown in its own work shows only by exceeding this.
+    pub(crate) max_effort: u64,
     pub processor: Option<Processor>,
     /// Real nodes always do. Here most go on trying, which leaves them more chances to give a wrong answer.
     pub refuses_when_cut_off: bool,
@@ -205,6 +209,8 @@ impl World {
             max_packet_bytes: MAX_PACKET_BYTES,
             max_scans_a_turn: MAX_SCANS_A_TURN,
             max_rows_a_turn: MAX_ROWS_A_TURN,
+            effort: 0,
+            max_effort: u64::MAX,
             processor: None,
             refuses_when_cut_off: false,
             lease_settings: Default::default(),

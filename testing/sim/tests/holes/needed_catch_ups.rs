@@ -1,6 +1,7 @@
 //! A node that is busy with many repairs has to catch up in a small segment, whose group cannot do without it.
 
 use torc_checker::{Request, Span};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -18,8 +19,7 @@ fn fill(ring: &mut Scenario, prefix: &str, values: usize) {
     write(ring, VIA, |attempt| Request::of((0..values).map(|n| row(attempt, n))));
 }
 
-#[test]
-fn it_does_not_queue_behind_the_repairs() {
+fn three_nodes() -> Scenario {
     let tuning = Tuning {
         chunk_bytes: 2 * VALUE_BYTES,
         sample_bytes: VALUE_BYTES as u64,
@@ -28,7 +28,12 @@ fn it_does_not_queue_behind_the_repairs() {
         reboot_grace: SECOND,
         ..Tuning::default()
     };
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning);
+    Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, tuning)
+}
+
+#[test]
+fn it_does_not_queue_behind_the_repairs() {
+    let mut ring = three_nodes();
     (0..24).for_each(|part| fill(&mut ring, &format!("k{part:02}"), 100));
     ring.settle();
     ring.destroy(MachineId(2));
@@ -48,4 +53,31 @@ fn it_does_not_queue_behind_the_repairs() {
     ring.kill(MachineId(1));
     assert_eq!(read(&mut ring, VIA, Span::key(&format!("{start}/0000"))).len(), 1);
     ring.judge().unwrap();
+}
+
+/// A thin member takes no pauses, so its source is left with a debt of bandwidth.
+#[test]
+fn it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member() {
+    for [source, learner] in [[0, 1], [1, 0]].map(|pair| pair.map(MachineId)) {
+        let mut ring = three_nodes();
+        ring.settle();
+        ring.destroy(MachineId(2));
+        // Without anti-entropy, these writes stay recent.
+        lose(&mut ring, |it| it.carries(RequestKind::Pull) && it.from.0 < 2);
+        fill(&mut ring, "a", 150);
+        ring.retune(|tuning| tuning.copy_bandwidth = 4 * VALUE_BYTES as u64);
+        let thin = ring.add_machine();
+        let votes = |ring: &Scenario| ring.report(thin).is_some_and(|it| it.seats.iter().any(|it| it.voting));
+        assert!(ring.step_until(3 * PROMISE, votes));
+        heal(&mut ring);
+
+        ring.kill(learner);
+        write(&mut ring, source, |attempt| {
+            Request::of((0..10).map(|n| put(&format!("z{n}"), format!("{n} {attempt:VALUE_BYTES$}"))))
+        });
+        ring.kill(thin);
+        ring.start(learner);
+        assert_eq!(read(&mut ring, source, Span::key("z0")).len(), 1);
+        ring.judge().unwrap();
+    }
 }

@@ -151,3 +151,19 @@ fn one_slow_member_does_not_hold_up_the_replacement_of_a_dead_one() {
         "it still has its seat after 12 s"
     );
 }
+
+/// Anti-entropy and the collector load their rows from the disk, and each load wakes maintenance.
+#[test]
+fn a_load_from_the_disk_costs_no_look_at_every_segment() {
+    let mut ring = ring_of_small_segments(3);
+    let segments = Topology::of(&ring).groups.len() as u64;
+    let looks = |ring: &Scenario| ring.node(MachineId(0)).expect("it runs").count_looks();
+    ring.running().into_iter().for_each(|node| ring.shrink_cache(node, 1.0));
+    let (before, began) = (looks(&ring), ring.now());
+    for round in 0..300 {
+        let key = format!("m{:03}{}", round % 100, round % 8);
+        write(&mut ring, MachineId(1), |attempt| Request::of([put(&key, format!("{round} {attempt:0300}"))]));
+    }
+    let each = (looks(&ring) - before) / segments / (ring.now() - began).as_secs();
+    assert!(each < 400, "it has looked at each of {segments} segments {each} times a second");
+}

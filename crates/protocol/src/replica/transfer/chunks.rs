@@ -66,6 +66,7 @@ pub(crate) fn next_chunk(
     replica: &Replica,
     dropped: &RangeTombstones,
     cursor: &PullCursor,
+    precedence: Precedence,
 ) -> Reply {
     if !replica.is_source(io.me)
         || cursor.ranges_from(replica, &Key::new()).any(|range| replica.has_hole_in(&range))
@@ -76,7 +77,6 @@ pub(crate) fn next_chunk(
         return Reply::ChangeIndexTruncated;
     };
     let file = rows.finish();
-    let precedence = if cursor.is_background { Precedence::Bulk } else { Precedence::Awaited };
     io.uplink.spend(precedence, io.pull_rate(precedence), io.now, file.size());
     let pause = io.uplink.next_at(precedence) - io.now;
     Reply::Chunk(Box::new(Chunk {

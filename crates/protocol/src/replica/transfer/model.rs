@@ -12,7 +12,7 @@ use fastrand::Rng;
 use super::chunks::next_chunk;
 use super::failed::Failed;
 use super::ingest::Ingest;
-use crate::io::{Disk, Io};
+use crate::io::{Disk, Io, Precedence};
 use crate::replica::gc::GarbageCollector;
 use crate::replica::mvcc::layout::{parse, whole_buckets};
 use crate::replica::mvcc::{history, versions};
@@ -204,6 +204,7 @@ impl Group {
             source.server.replicas.get(key).unwrap(),
             &source.server.participant.range_tombstones,
             &cursor,
+            Precedence::Bulk,
         ) {
             Reply::ChangeIndexTruncated => pull.begin_full_copy(),
             Reply::Chunk(chunk) => match pull.absorb(io, server, key, pull.open(*chunk).unwrap()) {
@@ -543,7 +544,13 @@ fn a_full_member_does_not_catch_up_without_a_repair_that_it_has_missed() {
             let mut outcome = Ok(false);
             while let Ok(false) = outcome {
                 let cursor = pull.cursor(&full.io, full.server.replicas.get(key).unwrap(), 1, false).unwrap();
-                let reply = next_chunk(&mut source.io, repaired, &participant.range_tombstones, &cursor);
+                let reply = next_chunk(
+                    &mut source.io,
+                    repaired,
+                    &participant.range_tombstones,
+                    &cursor,
+                    Precedence::Bulk,
+                );
                 let Reply::Chunk(chunk) = reply else { panic!("{reply:?}") };
                 outcome = pull.absorb(&mut full.io, &mut full.server, key, pull.open(*chunk).unwrap());
             }

@@ -34,3 +34,6 @@ A model found this in a record of clients' calls at 6ae10142. After a lossy reco
 An absent counter had counted as written at time zero. Now its tombstone, a delete in the same transaction, or a last key that is younger than the recovery each show that it was not lost. That costs nothing. The test is `a_counter_that_is_deleted_after_a_recovery_begins_at_one`.
 
 Once the tombstone is collected, a deleted counter whose keys all precede the recovery looks just like a lost one, and still goes on after them. To begin at 1 there would put new entries of a damaged feed below its live ones.
+
+The first version of this fix also ignored young keys beside a live counter. A model testing it restored the lost entries with `--missing-only`, and every `next` then failed. The age of the last key now counts only if the counter is absent
+(`a_counter_that_was_set_back_goes_on_after_keys_that_have_been_restored`).

@@ -23,8 +23,9 @@ impl Evaluator<'_> {
         if matches!(atomic, Atomic::PutNext(_))
             && let Some(loss) = self.loss_since_write(key, stored_or_deleted)
         {
-            let Some(last) = self.last_number(key, loss) else { return Ok(Page::default()) };
-            if last > 0 && Some(last) >= parse_number(&value) {
+            let Some((last, created)) = self.last_number(key) else { return Ok(Page::default()) };
+            let was_deleted = before.is_none() && created >= loss;
+            if !was_deleted && last > 0 && Some(last) >= parse_number(&value) {
                 value = apply(atomic, Some(last.to_string().as_bytes()))?;
             }
         }
@@ -45,17 +46,15 @@ impl Evaluator<'_> {
         (written < loss && self.writes.count_spans_in(&KeyRange::single(key)) == 0).then_some(loss)
     }
 
-    /// The highest among the counter's numbered keys, if that is from before the `loss`, or else zero. It gives nothing until
-    /// those have been read.
-    fn last_number(&mut self, counter: &Key, loss: Timestamp) -> Option<i64> {
+    /// The highest among the counter's numbered keys, or zero, and when it was created. It gives nothing until those have been read.
+    fn last_number(&mut self, counter: &Key) -> Option<(i64, Timestamp)> {
         let all = Need::all(numbered_keys(counter), Detail::Keys);
         let (_, seen) = self.fact(Need { direction: Direction::Descending, limit: LAST_KEYS_READ, ..all })?;
         let number_of = |Row { key, version, .. }: &Row| {
             let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
             (number > 0 && numbered_key(counter, number) == *key).then_some((number, version.created))
         };
-        let last = seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of);
-        Some(last.filter(|&(_, created)| created < loss).map_or(0, |(number, _)| number))
+        Some(seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of).unwrap_or_default())
     }
 
     fn create(&mut self, key: Key, value: &Value) -> Result<Page, Refusal> {

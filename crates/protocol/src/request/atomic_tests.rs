@@ -166,6 +166,14 @@ fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
 }
 
 #[test]
+fn a_counter_that_was_set_back_goes_on_after_keys_that_have_been_restored() {
+    let (need, mut seen) = fact_about(&"n".into(), Some(Version { at: Timestamp(1), ..STORED }));
+    seen.rows[0].value = "8".into();
+    let facts = Facts::from_iter([(need.with_values().unwrap(), seen)]);
+    assert_eq!(counter_after_running(two_nexts(), facts, 11, STORED.created.0).unwrap(), "n=13");
+}
+
+#[test]
 fn a_counter_that_is_deleted_after_a_recovery_begins_at_one() {
     // Key 1 exists in each case. Here the whole feed is younger than the recovery.
     assert_eq!(counter_after(None, 11, 1), Err(Refusal::NumberTaken));

@@ -11,3 +11,5 @@
 **Test.** `a_node_stays_at_its_site_if_its_renewed_invitation_names_none`.
 
 **Cost.** Going back to the default site takes `--site default`.
+
+**The upgrade itself is the last restart at which this shows**, as a model testing upgrades at 6ae10142 found. A folder of 363cd6d6 has no record of its site, except in the views of its seats, and a spare has none. The changelog has the step.

@@ -11,7 +11,7 @@ and turned a waiting senior away after 0.4 s. A write could stay at its combiner
 
 | unserved of 400, in six seeds | at members | at gateways |
 |---|---|---|
-| before | 266 to 400 | not run |
+| before | 266 to 400 | 398 to 400, with two of the limits put back |
 | with the limits of the locks and of recovery | 152 to 253 | 155 to 205 |
 | also with those of a write's stay and age | 32 to 223 | 0 to 113 |
 | also with that of a waiting senior | 32 to 169 | 0 to 149 |

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
-use torc_sim::scenes::UNTIL_IT_SHOWS;
+use torc_sim::scenes::assert_seldom_fails;
 use torc_sim::script::{SECOND, heal, lose, put};
 use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
 
@@ -136,14 +136,13 @@ fn a_listing_is_soon_calm_when_the_central_site_returns() {
     calm_after(lose_the_central_site_for_a_while);
 }
 
-/// An open bug, which has only been seen while packets overtake each other.
+/// The former sequencer's writers take longer to end while packets overtake each other.
 #[test]
-#[should_panic(expected = "the listing is not calm")]
 fn a_listing_is_always_calm_when_the_central_site_returns() {
-    for seed in UNTIL_IT_SHOWS {
+    assert_seldom_fails(0, 48, |seed| {
         let telling = aftermath(seed, false, lose_the_central_site_for_a_while);
-        assert!(is_calm(&telling), "the listing is not calm with seed {seed}: {telling:?}");
-    }
+        is_calm(&telling).then_some(()).ok_or(format!("the listing is not calm: {telling:?}"))
+    });
 }
 
 /// That is two seconds later, while the listing's seats are moving back too.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{MachineId, World};
+use super::{MachineId, World, WorldEvent};
 
 /// A synced append writes its data, the file system's journal and that journal's commit block.
 const OPERATIONS_PER_SYNC: u32 = 3;
@@ -60,13 +60,16 @@ impl World {
         }
     }
 
-    /// The syncs that are queued keep their times, so the disk hangs until they are done.
+    /// The syncs that are queued keep their times, so the disk hangs until they are done. The queued loads end then too.
     pub fn lift_disk_cap(&mut self, id: MachineId) {
         let machine = &mut self.machines[id.0];
         if machine.disk_speed.take().is_some() {
             machine.disk_hangs_until = machine.disk_hangs_until.max(machine.disk_busy_until);
             let queue = machine.disk_hangs_until.saturating_sub(self.now);
             self.note(format_args!("{id:?} has a fast disk again, behind a queue of {queue:.3?}"));
+            let is_load =
+                |event: &WorldEvent| matches!(event, WorldEvent::LoadDone { machine, .. } if *machine == id);
+            self.schedule.hasten(self.now + queue, is_load);
         }
     }
 }

@@ -37,6 +37,14 @@ impl<T> Schedule<T> {
         self.entries.remove(&slot)
     }
 
+    /// Brings the chosen entries forward to `at`, unless they are due before that.
+    pub fn hasten(&mut self, at: Duration, is_chosen: impl Fn(&T) -> bool) {
+        let later = self.entries.extract_if(Slot { at, serial: u64::MAX }.., |_, entry| is_chosen(entry));
+        for (_, entry) in Vec::from_iter(later) {
+            self.plan(at, entry);
+        }
+    }
+
     pub fn next_at(&self) -> Duration {
         self.entries.first_key_value().map_or(Duration::MAX, |(slot, _)| slot.at)
     }

@@ -609,3 +609,17 @@ fn a_combiner_with_a_full_link_serves_some_on_time_and_refuses_the_rest() {
 fn a_combiner_gets_three_quarters_of_what_its_link_could_carry() {
     demand_of_a_full_link(|writes| writes.on_time >= 150);
 }
+
+/// No decision arrives for two seconds, so each batch meets the locks of an earlier one.
+#[test]
+fn a_combiner_that_meets_a_lasting_lock_slows_down() {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, Tuning::default());
+    ring.settle();
+    let mut adders = Adders::new(ring);
+    adders.add_for(SECOND, 1000, |_, _| {});
+    lose(&mut adders.ring, |it| it.carries(RequestKind::Decide) || it.carries(RequestKind::PromiseVotes));
+    let before = adders.ring.events().get(Event::Aborted);
+    adders.add_for(2 * SECOND, 10, |_, _| {});
+    let aborted = adders.ring.events().get(Event::Aborted) - before;
+    assert!((10..500).contains(&aborted), "{aborted} attempts have failed in two seconds");
+}

@@ -22,6 +22,10 @@ use crate::wire::{Caller, CombineRequest, Combined, Reply, TxnId, TxnPart};
 const MEMORY: Duration = Duration::from_secs(3);
 /// Each exchange of locks can show one more key that depends on another's value.
 const MAX_EXCHANGES: u32 = 4;
+/// After so many failures in a row, each further one adds a millisecond to its pause, up to the second number. An orphan's lock
+/// may stay for seconds.
+const QUICK_RETRIES: u64 = 8;
+const MAX_ADDED_MILLIS: u64 = 30;
 const MAX_READ_BYTES: usize = 1 << 20;
 /// A write has three seconds to be locked and its batch five to be accepted, which keeps both within the ten that are promised.
 const WAIT_PER_LATENESS: f64 = 0.6;
@@ -50,6 +54,8 @@ pub(crate) struct Combiner {
     /// It stays the same while a batch is evaluated again, or that would not fit its locks.
     max_bytes: usize,
     exchanges: u32,
+    /// Since a batch last got its locks.
+    failures: u64,
     /// How long the last batch took to be granted its locks, which is before their sync.
     lock_time: Duration,
     stage: Stage,
@@ -68,6 +74,7 @@ impl Combiner {
             batch: Batch::default(),
             max_bytes: 0,
             exchanges: 0,
+            failures: 0,
             lock_time: Duration::ZERO,
             stage: Stage::Pausing(now),
             stage_began: now,
@@ -171,7 +178,10 @@ impl Combiner {
             }
             Stage::Locking(locking) => {
                 let failure = match locking.advance(cx, &Uploads::default()) {
-                    Poll::Ready(Ok(locked)) => return Poll::Ready(self.after_locking(cx, locked)),
+                    Poll::Ready(Ok(locked)) => {
+                        self.failures = 0;
+                        return Poll::Ready(self.after_locking(cx, locked));
+                    }
                     Poll::Ready(Err(failure)) => failure,
                     // Nobody could do without that segment.
                     Poll::Pending
@@ -383,7 +393,11 @@ impl Combiner {
                     self.queue.note_obstacle(now, range.intersect(&CLIENT_KEYS), backoff, false);
                 }
             }
-            _ => return self.pause(now + backoff),
+            _ => {
+                self.failures += 1;
+                let added = self.failures.saturating_sub(QUICK_RETRIES).min(MAX_ADDED_MILLIS);
+                return self.pause(now + backoff + Duration::from_millis(added));
+            }
         }
         self.pause(now)
     }

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+#[derive(Clone)]
 pub struct Dice(SmallRng);
 
 impl Dice {

@@ -59,6 +59,8 @@ pub enum Fault {
     NarrowDisk,
     /// For a while, they stand still again and again, each time for less than a failure detector would notice.
     Stall,
+    /// Their disks have no room, for a while or until the faults end.
+    FullDisk,
 }
 
 impl Fault {

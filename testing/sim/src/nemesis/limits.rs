@@ -1,4 +1,6 @@
-//! Machines that are too slow for a while. A run has little data, so the limits are far below any real ones.
+//! Machines that are too slow or too full for a while. A run has little data, so the limits are far below any real ones.
+
+use torc_protocol::room::{Room, Space};
 
 use super::{Action, Nemesis};
 use crate::world::{MachineId, World};
@@ -18,6 +20,17 @@ impl Nemesis {
         for victim in self.few_or_all(world, victim) {
             world.narrow_disk(victim, operations, bytes);
             self.later(world, Action::LiftLimits(victim));
+        }
+    }
+
+    pub(super) fn fill_disks(&mut self, world: &mut World, victim: MachineId) {
+        let space = self.dice.one_of([Space::Low, Space::Scarce, Space::Scarce, Space::Exhausted]);
+        if self.dice.chance(0.3) {
+            return world.set_room(victim, Room { spare: 0, space });
+        }
+        for victim in self.few_or_all(world, victim) {
+            world.set_room(victim, Room { spare: 0, space });
+            self.later(world, Action::MakeRoom(victim));
         }
     }
 

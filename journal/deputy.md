@@ -68,7 +68,7 @@ In the last column (`ca0d8324`), the tail's grant to the coordinator waits up to
 - The audit on real processes broke no promise, and showed next to nothing: 14 of its 11,761 commits were a deputy's. Nobody else tried to break the design.
 - The fixed seeds were not run to their end, and the story for a coordinator that aborts beside its deputy did not expose that planted bug.
 - Three older stories failed. One expects that the coordinator does not learn of a commit from the managers. One, about a gateway's window, only reads, and was not traced.
-  The third allows a full node 10% over its quota. With relayed votes it fails in 7 of 12 seeds too, by up to 15%.
+  The third allows a full node 10% over its quota. With relayed votes it fails in 7 of 12 seeds too, by up to 15%. That was `a_full_ring_refuses_writes_until_something_is_deleted`. Since [a full member stores no puts](full-member-stored-puts.md), seeds 5 to 20 end 5 or 6% over, and the test runs twelve.
 
 ## For whoever tries again
 

@@ -1,12 +1,28 @@
-# A full member stops its group's collection of tombstones
+# A full member stopped its group's collection of tombstones
 
-**Found** by a model testing the core at 363cd6d6. It is still open, and `tombstones_are_collected_although_a_full_member_has_missed_a_write` shows it.
+**Found** by a model testing the core at 363cd6d6.
 
-**Cause.** Tombstones go only below every member's resolved timestamp. That of a member which has no room for a value stands still.
+**Cause.** Tombstones went only below every member's resolved timestamp. That of a member which has no room for a value stands still.
 
-Two fixes were worked out on paper, and neither was built.
-
-| option | what stands in the way |
+| option | why it was or was not taken |
 |---|---|
 | Vacate its seat, as for a member that stays away. | It would no longer vote on reads and deletes, nor get the deletions that make room. |
-| Collect up to where it has all the deletions, and have it fetch the values by key once it has room, as after a missed repair. | A catch-up, the mending of damage and a recovery all take a copy whose cursor is below the others' collection for a former member's, and give it up. This one may hold a deletion that it has voted for. So that second cursor has to be stored, carried in `Coverage`, and modelled. No random fault fills a member yet. |
+| **Collect up to where it has all the deletions.** | Taken. |
+
+**Fix.** A member that has lacked room for longer than the history is *excused*. It stores and reports a second timestamp, up to which it has every deletion, and the others collect up to there.
+A catch-up, the mending of damage and a recovery judge its copy by that one, since it may hold a deletion that it has voted for. Once it has room, it fetches the values by key, as after a missed repair.
+
+Four rules keep that safe.
+
+- It keeps its own tombstones, since a key that is missing below a replica's collection counts as deleted.
+- Nobody makes a full copy from it.
+- It goes no further than all the others have resolved, so only one member is ever excused. With two, a thin newcomer could have them and another thin one as its only sources.
+- A thin newcomer whose base lies below what its sources have collected makes a full copy. It used to begin at the collection, because every member had all up to there. Without this rule, the excused member and two thin ones called an acknowledged key absent in the simulator.
+
+**Tests.** `tombstones_are_collected_although_a_full_member_has_missed_a_write` and the two after it. A tenth of the random seeds now fill disks. About 1,500 seeds with that fault passed, in which a replica was excused over 500 times. No exhaustive model has an excused member.
+
+**Cost.** A field in the replica's record, in heartbeats and in chunks. A member that gets room has a source read the whole segment once. While one is excused, the second dead member of five is replaced only by a full copy.
+
+## What stays open
+
+Collection still stops if two members have missed writes, if the full one has lost its vote in a reboot (`tombstones_are_collected_although_a_full_member_has_lost_its_vote`), or once it holds 1,024 range tombstones, which is all that one message may carry.

@@ -38,7 +38,13 @@ and the story counted them as holders. With the spares at the dead members' site
 ## Batches that starve
 
 The story in which nine clients each load a new prefix passes by the luck of its seed. At `cd742798`, a batch waits all 25 s on the rings of seeds 4 to 8, and on none of 1 to 3.
-`no_batch_starves_on_any_ring` keeps that in sight. The cause was not traced.
+`no_batch_starves_on_any_ring` keeps that in sight.
+
+Seeds 4 to 6 were traced at `6ae10142`. The clients keep 1,152 batches in flight, and the ring commits only 950 to 1,130 in the first ten seconds, while it splits the one segment and moves some 300 seats. On seeds 5 and 6 that lasts for over 15 s.
+Each member serves its oldest batch first, but there is no order among segments, so the first batches seem to stay behind in whichever are spread last. After 25 s, 53 and 20 of them were left.
+
+A batch asks the members at random, and so has a place in five queues. We tried having it always ask the same one, by a hash of its key. The longest wait was then 23 s on seed 5, and still all 25 s on seed 6, so that was not kept.
+What is missing is a faster spread. The refusals have no effect, as promise 24 asks.
 
 ## Why those two were slow
 

@@ -93,6 +93,9 @@ Nine nodes on three machines lost their power together, and with it their unsync
 In that last run **the load gave up at 20%**. It finished no piece in its first 125 s, and hardly any after the recovery, even once the edits had ended. That was not traced, and its values were not audited.
 `torc verify` counted exactly the edits' 283,027 keys and the load's 271,022 acknowledged ones.
 
+We later repeated that with nine processes on one machine, which were all killed five or seven times and started as after a power cut, the last time without two, and then recovered. All five loads ended, and their audits were clean.
+In the one run whose log we read closely, early cuts kept the load from beginning at all, which may explain the first 125 s. The stall after the recovery did not come back. [Slow syncs used to stop every file](loads-onto-slow-disks.md), but whether that was its cause is not known.
+
 ## Wrong guesses
 
 - That `--audit-percent` made the audit small. It listed every key first, and kept each stretch with an edit, which soon is all of them. It now samples articles, and reads every edited body.

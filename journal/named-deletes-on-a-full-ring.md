@@ -20,4 +20,7 @@ To take them all would let such requests add 4 MiB each to a disk that is alread
 The coordinator now says in each prepare whether the transaction deletes a client's key and stores nothing but its receipt. The test is `a_full_ring_takes_the_receipt_of_a_large_answer`. It had stood in for a delete with a
 request that only read, which is still refused, and now deletes. The cost is that the deleted values keep their room until the label is used again, or its lease ends.
 
+At first full disks took such receipts too. A model testing that emptied a queue of 2 MB values, and after 23 deletes no disk had a byte left, even for reads. So they may now exceed only a quota
+(`no_large_receipt_takes_from_the_reserve_of_a_disk`). A full disk has to refuse: it cannot both keep the values for a repeat, as promise 51 asks, and give their room back.
+
 A name also needs a lease, and a full ring grants none, as in etcd.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::keys::KeyRange;
+use torc_protocol::room::{Room, Space};
 use torc_sim::{Layout, Lookups, MachineId, Reading, Scenario, Topology, Trial, Workload};
 
 const NODES: usize = 25;
@@ -161,19 +162,31 @@ fn a_full_ring_lets_a_waiters_key_be_pinned() {
     assert!(put(row, 0), "the read is refused");
 }
 
-#[test]
-fn a_full_ring_takes_the_receipt_of_a_large_answer() {
+/// Whether a ring that is beyond its quota, and has so much `space` on its disks, takes a delete with a large receipt.
+fn takes_a_large_receipt(space: Space, also_puts: bool) -> bool {
     let tuning = Tuning { max_bytes: 5000, sample_bytes: 1, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
     let put = |key: &str| Step::Put { key: key.into(), value: "x".repeat(20_000), previous: false };
-    let mut is_taken = |steps: &[Step]| {
+    let is_taken = |ring: &mut Scenario, steps: Vec<Step>| {
         ring.run_for(MINUTE / 30);
-        matches!(ring.call(MachineId(0), Request::of(steps.to_vec()), MINUTE), Outcome::Answered(_))
+        matches!(ring.call(MachineId(0), Request::of(steps), MINUTE), Outcome::Answered(_))
     };
-    let (receipt, delete) = (put("\0\0receipt/lease-idjob"), Step::Delete(Span::key("filler")));
-    assert!(is_taken(&[put("filler")]));
-    assert!(!is_taken(&[receipt.clone(), delete.clone(), put("more")]));
-    assert!(is_taken(&[receipt, delete]), "a named delete is refused");
+    assert!(is_taken(&mut ring, vec![put("filler")]));
+    ring.running().into_iter().for_each(|id| ring.set_room(id, Room { spare: 0, space }));
+    let mut steps = vec![put("\0\0receipt/lease-idjob"), Step::Delete(Span::key("filler"))];
+    steps.extend(also_puts.then(|| put("more")));
+    is_taken(&mut ring, steps)
+}
+
+#[test]
+fn a_full_ring_takes_the_receipt_of_a_large_answer() {
+    assert!(takes_a_large_receipt(Space::Enough, false), "a named delete is refused");
+    assert!(!takes_a_large_receipt(Space::Enough, true));
+}
+
+#[test]
+fn no_large_receipt_takes_from_the_reserve_of_a_disk() {
+    assert!(!takes_a_large_receipt(Space::Low, false));
 }
 
 #[test]

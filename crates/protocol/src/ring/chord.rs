@@ -73,6 +73,8 @@ pub(crate) struct Ring {
     /// The tick at which a pointer last changed.
     last_shift: u64,
     ticks: u64,
+    /// Until then, a newcomer also makes itself known to a spare of which an answer tells it.
+    greets_until: Instant,
     /// The lookups that this node has answered.
     pub lookups_by_hops: [u64; MAX_HOPS as usize + 1],
     /// Another address at which gossip has placed this node, and when it last did. A copy of its disk may run there.
@@ -104,6 +106,7 @@ impl Ring {
             last_rank: 0,
             last_shift: 0,
             ticks: 0,
+            greets_until: Instant(0),
             lookups_by_hops: Default::default(),
             rumoured_at: None,
             wall_clock_offset: 0,
@@ -166,7 +169,10 @@ impl Ring {
 
     /// For a node that has just become fit to be a contact. Those that joined at the same time have been told nothing of each
     /// other, and would stay apart if the members died now. Of any two, the later hears of the earlier in this way.
-    pub fn greet_contacts(&self, cx: &mut Context) {
+    pub fn greet_contacts(&mut self, cx: &mut Context) {
+        if self.contacts.all().next().is_some() {
+            self.greets_until = cx.io.now + cx.io.tuning.probe_interval;
+        }
         for descriptor in self.contacts.all() {
             let probe = self.probe(cx, Some(0));
             cx.io.send(descriptor.peer, probe);
@@ -358,6 +364,14 @@ impl Ring {
         }
         let has_stayed =
             self.contacts.get(node).is_some_and(|known| known.position == reply.descriptor.position);
+        let is_stranger = |it: &&Arc<NodeDescriptor>| {
+            it.is_spare() && it.peer.id != cx.io.me.peer.id && self.contacts.get(it.peer.id).is_none()
+        };
+        if cx.io.now < self.greets_until
+            && let Some(stranger) = reply.gossip.iter().find(is_stranger)
+        {
+            self.ping(cx, stranger.peer);
+        }
         let their_pointer = reply.pointer.iter().flat_map(|(_, descriptor)| descriptor.clone());
         self.learn(cx, reply.gossip.into_iter().chain(their_pointer).chain([reply.descriptor.clone()]));
         // A node that has moved points into another part of the ring, which would spoil every longer pointer.

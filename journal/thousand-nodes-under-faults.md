@@ -13,6 +13,13 @@ that every `/health` was true. Each fault struck once.
 | All are killed and started again | 12 s |
 | All get only three cores for a minute, without the audit | 101 s |
 
-The audit passed with 7,052 answers, and `torc verify` agreed on 701,293 keys in 31 s. Nothing committed for 29 s around the site's return, and for 46 s around the restart. The import of a million keys had been stopped after 100 s, and was not traced.
+The audit passed with 7,052 answers, and `torc verify` agreed on 701,293 keys in 31 s. Nothing committed for 29 s around the site's return, and for 46 s around the restart. The import of a million keys had been stopped after 100 s. On 100 processes it went steadily, and took 95.
 
 The simulator did show [two loops of probes](probes-of-a-crowd.md) that sustain themselves on slower members. They are mended.
+
+## A hundred processes
+
+With those fixes and assertions, 100 processes under the same light audit were whole 5 s after churn, 8 s after a site's pause and 6 s after a kill of all. The audit and `torc verify` passed.
+
+The audit of seed 94106, with its own full load, failed twice while other tests took the machine to a load of 150 to 400. In the second run the ring got 3.5 cores, while 40 to 65 of its threads waited for one. Both times nearly half of the
+requests were refused for a full window, and `/health` still said "overloaded" 90 s after a fault, which breaks promises 13 and 18. No answer was wrong. It was not repeated on quiet cores, nor with the earlier code, so starvation is the likely cause but not a proven one.

@@ -11,3 +11,5 @@ further recoveries widen the one gap, so no number of them brings a revision bac
 The test is `a_healthy_range_keeps_a_held_revision_from_before_its_orphan`, and the simulator now objects to any read that is refused outside a gap.
 
 **What is left.** A watch cannot cross the gap, since a replica cannot tell a watcher that has come from below from one that saw the dropped write. The gap covers all the segment's keys. A lossy range's gap still starts at zero.
+
+The model `testing/models/src/era/history.rs` now checks a lossy range's gap. It refutes one that begins at the newest surviving version, one without a leap, and one that replaces an earlier gap.

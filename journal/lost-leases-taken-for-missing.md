@@ -23,3 +23,6 @@ the first renewals watch them even if there are none. The search ends with a pas
 **What stays.** A combiner does not know of losses. So a named request that it runs can still record that *another* lease than the name's does not exist. That comes from reading.
 
 The row of that search then showed in the count of `torc verify`, on a ring without leases. It still compares the hidden rows, but now counts only the keys of clients.
+
+**The combiner, later.** A batch already gave such a write back, if it knew the view of the lease's row. `nor_does_a_combiner_record_that_it_is_missing` now shows that. A batch that lacked one of its views is now evaluated again under its locks.
+That gap was found by reading, and no test reaches it.

@@ -28,3 +28,5 @@ their intents add, and the plan names those of its orphans. Every node of the er
 | Have the members store a mark in place of a dropped receipt. | Versions that no transaction has committed could make replicas differ. |
 
 The tests are `a_dropped_put_leaves_a_lease_its_named_requests` and the two after it. The cost is one more field in a node's record of its era, in disk format 13.
+
+The second recovery now has its test, `a_second_recovery_does_not_grant_a_lease_again_that_has_ended_since_the_first`. Its first version passed without the fix, since the key has to be older than the first recovery.

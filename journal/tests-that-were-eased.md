@@ -55,3 +55,8 @@ founder. The story was wrong to demand service then. It now runs 60 seeds, each 
 ## The story of a late view after a crash loop
 
 It failed with 3 of 30 other seeds. Its operator declared a disk lost in the very moment of its end, while its last packets were on their way, and a node that is heard from is rightly not taken for lost. The operator now says it again 100 ms later.
+
+## Three stories of recoveries
+
+Each has its first scene back, and passes. The former member in `holes/thin_recovery.rs` is away for both the shorter and the longer time. The half of a split in `holes/recovery.rs` skips no seed.
+In `holes/disputed_commits.rs` the survivors again miss the old side's leap, beside the scene in which they hear it. Their copies then seem a year old, so that operator accepts the loss of older data.

@@ -171,7 +171,10 @@ fn nor_does_a_combiner_record_that_it_is_missing() {
 #[test]
 fn a_second_recovery_does_not_grant_a_lease_again_that_has_ended_since_the_first() {
     let scene = |seed| {
-        let mut dispute = after_a_loss(Dispute::cast(seed, None)?, |_| {});
+        let mut dispute = Dispute::cast(seed, None)?;
+        dispute.demand(Request::Grant { lease: OLD, seconds: 6000 });
+        dispute.attach("z", OLD);
+        let mut dispute = after_a_loss(dispute, |_| {});
         (0..8).for_each(|_| _ = dispute.ring.add_machine());
         await_repairs(&mut dispute.ring);
         let topology = dispute.ring.settle();
@@ -184,8 +187,6 @@ fn a_second_recovery_does_not_grant_a_lease_again_that_has_ended_since_the_first
     };
     let mut dispute = scenes(1, scene).next().expect("there is one");
     lose(&mut dispute.ring, is_always_lost);
-    dispute.demand(Request::Grant { lease: OLD, seconds: 600 });
-    dispute.attach("z", OLD);
     let mut dispute = after_a_loss(dispute, |it| it.demand(Request::Revoke { lease: OLD }));
     dispute.ring.run_for(2 * PROMISE);
     assert_eq!(dispute.ask(Request::Inspect { lease: OLD }), Reply::NoLease);

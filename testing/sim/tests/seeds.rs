@@ -59,7 +59,7 @@ fn crowd_of_wide_watches() -> Events {
 
 #[test]
 fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
-    let mut tally = pass(seeds(400), Options::default());
+    let mut tally = pass(seeds(2560), Options::default());
     assert!(tally["node.page_shared"] > 100, "the seeds seldom share a page");
     *tally.entry("node.sweep_shared".into()).or_default() += crowd_of_wide_watches().get(Event::SweepShared);
     // Seats are vacated only after long absences in rings without a spare.
@@ -91,7 +91,7 @@ fn so_do_as_many_seeds_with_only_the_everyday_faults() {
         Usurper,
     ];
     let rarer = [&rarer[..], &Fault::RECOVERIES].concat();
-    pass(seeds(400), Options { without: Some(rarer), ..Options::default() });
+    pass(seeds(2560), Options { without: Some(rarer), ..Options::default() });
 }
 
 /// Recoveries among splits, merges and covers, with every mishap and every kind of loss that needs no old disk.

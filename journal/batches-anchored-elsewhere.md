@@ -10,6 +10,9 @@
 
 **The tests** are `a_busy_key_is_not_left_locked_by_members_that_write_only_their_receipts` and `a_busy_key_is_not_left_locked_by_a_combiner_that_dies_with_the_tickets_segment`.
 
-**The cost.** A write that only reads the busy key runs by itself if no writer of that key follows it into a batch.
+**The first version starved other writers.** It sent away every member that only read the busy key, if no writer of that key followed it. A model testing it had 40 clients compare one busy key and add to another. They fought over the second by locks, for up to 9 s.
+A batch that writes nothing in the contended range is now anchored at another key of a client (`writers_of_one_busy_key_that_read_another_share_batches`).
+
+**The cost.** Such a batch holds a read lock on the busy key while its own segment is lost, like any other transaction in doubt.
 
 **What stays.** Writes that were sent to a dead combiner [end as unknown](outages-that-spread.md#open-a-write-whose-combiner-dies-together-with-the-tickets-segment) while their tickets are out of reach.

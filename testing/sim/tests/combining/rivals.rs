@@ -5,7 +5,7 @@ use torc_protocol::keys::{KeyRange, Value};
 use torc_sim::scenes::scenes;
 use torc_sim::script::{PROMISE, SECOND};
 
-use super::adders::{Adders, Call, put};
+use super::adders::{Adders, Call, add, put};
 use super::warm_up;
 
 fn open_of(adders: &Adders, kind: &str) -> usize {
@@ -39,6 +39,24 @@ fn a_crowd_that_swaps_one_key_by_its_value_is_answered_and_gets_on() {
         let swapped = adders.ended.iter().filter_map(result_of_swap).filter(|(held, _)| *held).count();
         println!("{swapped} of {} have swapped, the slowest in {slowest:?}", adders.ended.len());
         assert!(slowest < 4 * SECOND && swapped >= 40);
+    }
+}
+
+#[test]
+fn writers_of_one_busy_key_that_read_another_share_batches() {
+    for mut adders in scenes(warm_up).take(4) {
+        adders.add_for(2 * SECOND, 200, |_, _| {});
+        for number in 0..2000 {
+            if number % 200 < 4 {
+                adders.send("add", [add("a")]);
+            }
+            adders.send("guarded", [Operation::Read(Read::of(KeyRange::single(b"a"))), add("b")]);
+            adders.run_for(SECOND / 200);
+        }
+        let slowest = adders.slowest("guarded");
+        println!("the slowest took {slowest:?}");
+        assert!(slowest < 2 * SECOND);
+        adders.check_sum("b").unwrap();
     }
 }
 

@@ -162,20 +162,28 @@ impl Batch {
         TxnPart::whole(reads.collect(), writes)
     }
 
-    /// How many members it has, without those at its end that write nothing in `contended`.
+    /// Where its anchor may lie. That is `contended`, unless the members only read there and write other keys of clients.
+    fn anchorage(&self, contended: &KeyRange) -> KeyRange {
+        let writes_in = |range: &KeyRange| self.writes.iter().any(|(_, write)| range.contains(&write.key));
+        if !writes_in(contended) && writes_in(&CLIENT_KEYS) { CLIENT_KEYS } else { contended.clone() }
+    }
+
+    /// How many members it has, without those at its end that write no possible anchor.
     pub fn up_to_last_writer_in(&self, contended: &KeyRange) -> usize {
+        let anchorage = self.anchorage(contended);
         self.writes
             .iter()
-            .rfind(|(_, write)| contended.contains(&write.key))
+            .rfind(|(_, write)| anchorage.contains(&write.key))
             .map_or(0, |(place, _)| place + 1)
     }
 
-    /// It lies in `contended`, so that no other segment's outage can leave that locked. An anchor has to be written at the commit
+    /// It lies in `contended` if it can, so that no other segment's outage can leave that locked. An anchor has to be written at the commit
     /// timestamp, so a batch whose last member writes nothing there may lock, but not commit.
     pub fn anchor(&self, contended: &KeyRange) -> Key {
         let of_last = self.writes.iter().filter(|(place, _)| self.ticks_early(*place) == 0);
         let keys = of_last.map(|(_, write)| &write.key).chain(&self.keys);
-        keys.min_by_key(|key| !contended.contains(key)).expect("it has a ticket").clone()
+        let anchorage = self.anchorage(contended);
+        keys.min_by_key(|key| !anchorage.contains(key)).expect("it has a ticket").clone()
     }
 
     pub fn writes_last(&self, key: &Key) -> bool {

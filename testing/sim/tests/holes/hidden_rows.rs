@@ -94,6 +94,8 @@ fn so_is_one_that_is_deleted_there() {
 /// Also gives a drop of all those keys, unless they have been written since.
 fn ring_after_a_busy_second() -> (Scenario, Request) {
     let mut ring = ring_of_one_segment();
+    // Anti-entropy compares the same rows a chunk at a time, and must not use up the limit below.
+    ring.retune(|tuning| tuning.chunk_rows = 64);
     let rows = (0..KEYS).map(|number| (format!("k{number:05}"), number.to_string()));
     let Outcome::Answered(loaded) = ring.call(VIA, Request::load(rows.collect()).unwrap(), PROMISE) else {
         panic!("the keys are not loaded")

@@ -18,7 +18,7 @@ When a narrow disk became fast again, the loads that were queued kept their time
 Two of five members died, and a handoff that had been under way replaced a third one a second later. The group then needed the newcomer, whose catch-up took 7.2 s for two pulls.
 Its disk was busy with syncs of 250 ms and a third of its reads were cold. The gaps fit the dozen loads that a chunk may need, one after another, each of which waits for a sync. The transaction's recovery was still under way at the tenth second.
 
-It is open, and breaks promise 5. Nothing was built:
+It is open, and breaks promise 5. `a_needed_member_with_a_cold_cache_and_slow_syncs_is_back_in_time` shows that cause: with a warm cache the member is in time. Nothing was built:
 
 | option | what stands in the way |
 |---|---|

@@ -92,20 +92,3 @@ fn a_reader_at_the_far_site_takes_one_round_trip_whichever_disk_hangs() {
         }
     }
 }
-
-/// The simulator used to keep the times of the queued loads, so that the fault lasted for minutes after its end.
-#[test]
-fn a_narrow_disk_that_is_fast_again_works_off_its_loads() {
-    let mut ring = Scenario::calm(1, Layout::even(3, 3), Tuning::default());
-    ring.settle();
-    for node in ring.running() {
-        ring.shrink_cache(node, 1.0);
-        ring.narrow_disk(node, 5.0, 1 << 20);
-    }
-    for client in 0..500 {
-        ring.submit(MachineId(0), client, Request::of([get(&format!("k{client}"))]), SECOND);
-    }
-    ring.run_for(SECOND);
-    ring.running().into_iter().for_each(|node| ring.lift_disk_cap(node));
-    assert!(read(&mut ring, MachineId(1), Span::key("other")).is_empty());
-}

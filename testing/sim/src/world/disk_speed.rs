@@ -73,3 +73,28 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torc_checker::Request;
+    use torc_protocol::config::Tuning;
+
+    use crate::script::{SECOND, get};
+    use crate::{Layout, MachineId, Scenario};
+
+    #[test]
+    fn a_narrow_disk_that_is_fast_again_works_off_its_loads() {
+        let (mut ring, node) = (Scenario::calm(1, Layout::even(3, 3), Tuning::default()), MachineId(0));
+        ring.settle();
+        ring.shrink_cache(node, 1.0);
+        ring.narrow_disk(node, 5.0, 1 << 20);
+        for client in 0..500 {
+            ring.submit(node, client, Request::of([get(&format!("k{client}"))]), SECOND);
+        }
+        ring.run_for(SECOND);
+        assert!(ring.schedule.backlog() > 400, "the loads should have queued");
+        ring.lift_disk_cap(node);
+        ring.run_for(10 * SECOND);
+        assert!(ring.schedule.backlog() < 100, "the loads are still queued");
+    }
+}

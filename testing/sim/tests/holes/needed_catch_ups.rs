@@ -81,3 +81,31 @@ fn it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member() {
         ring.judge().unwrap();
     }
 }
+
+/// Whether a member that its group needs is back within ten seconds, while its disk is busy with one sync of 500 ms after another.
+fn is_back_in_time_on_a_busy_disk(cold_share: f64) -> bool {
+    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(3, 3) }, Tuning::default());
+    let [dead, needed] = [1, 2].map(MachineId);
+    ring.settle();
+    ring.kill(needed);
+    for part in 0..12 {
+        let row = |attempt, n| put(&format!("k{part}/{n}"), format!("{part} {n} {attempt}"));
+        write(&mut ring, VIA, |attempt| Request::of((0..1000).map(|n| row(attempt, n))));
+    }
+    ring.kill(dead);
+    ring.start(needed);
+    ring.shrink_cache(needed, cold_share);
+    for _ in 0..20 {
+        ring.hang_disk(needed, SECOND / 2);
+        ring.run_for(SECOND / 2);
+    }
+    ring.report(needed).expect("it runs").seats.iter().all(|seat| seat.voting)
+}
+
+/// An open bug: each of its loads waits for a sync, and a chunk takes up to a dozen in a row.
+#[test]
+#[should_panic(expected = "a cold cache keeps the group from its majority")]
+fn a_needed_member_with_a_cold_cache_and_slow_syncs_is_back_in_time() {
+    assert!(is_back_in_time_on_a_busy_disk(0.0), "even a warm cache is too slow");
+    assert!(is_back_in_time_on_a_busy_disk(0.3), "a cold cache keeps the group from its majority");
+}

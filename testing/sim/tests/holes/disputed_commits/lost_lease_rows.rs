@@ -135,15 +135,16 @@ fn a_lease_is_not_taken_for_missing_before_it_is_granted_again() {
 #[test]
 #[should_panic(expected = "the lease is late")]
 fn a_lease_whose_list_of_keys_is_short_ends_on_time() {
-    let mut dispute = Dispute::any();
-    grant_with_distant_keys(&mut dispute, &[]);
-    dispute.demand(Request::Grant { lease: OLD, seconds: 10 });
-    let mut dispute = after_a_loss(dispute, |it| it.attach("zz", OLD));
-    dispute.ring.run_for(12 * SECOND);
-    let on_time = dispute.version_of("zz");
-    dispute.ring.run_for(9 * PROMISE);
-    assert_eq!(dispute.version_of("zz"), None, "it never ends");
-    assert_eq!(on_time, None, "the lease is late");
+    for mut dispute in torc_sim::scenes::scenes(|seed| Dispute::cast(seed, None)).take(40) {
+        grant_with_distant_keys(&mut dispute, &[]);
+        dispute.demand(Request::Grant { lease: OLD, seconds: 10 });
+        let mut dispute = after_a_loss(dispute, |it| it.attach("zz", OLD));
+        dispute.ring.run_for(12 * SECOND);
+        let on_time = dispute.version_of("zz");
+        dispute.ring.run_for(9 * PROMISE);
+        assert_eq!(dispute.version_of("zz"), None, "it never ends");
+        assert_eq!(on_time, None, "the lease is late");
+    }
 }
 
 #[test]

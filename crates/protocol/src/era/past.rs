@@ -258,7 +258,7 @@ fn sources<'a>(line: &Line<'a>, top: &Held) -> Vec<Held<'a>> {
         sources.clear();
     }
     // A copy that has missed deletions whose tombstones are gone would bring those keys back.
-    let cursor = |it: &Held| it.holding.coverage.cursor().map(|at| at.max(it.holding.excused_to));
+    let cursor = |it: &Held| it.holding.coverage.cursor();
     let collected = sources.iter().filter_map(|it| cursor(it).min(Some(it.holding.tombstone_gc_ts))).max();
     sources.retain(|it| cursor(it) >= collected);
     sources

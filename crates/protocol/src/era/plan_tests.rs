@@ -118,7 +118,6 @@ impl Disks {
     fn hold(&mut self, node: u64, view: &View) -> &mut Holding {
         let holdings = &mut self.inventory(node).holdings;
         holdings.push(Holding {
-            excused_to: Timestamp::ZERO,
             range: view.range.clone(),
             view: Arc::new(view.clone()),
             has_stake: true,

@@ -69,9 +69,8 @@ impl Maintenance {
             }
             // No tombstone goes while a seat is thin, and a pin would hold the next thin member's base back.
             if !replica.view.has_thin_seat() {
-                let pinned = reconciler.pinned_resolved_ts(cx.io.now);
-                heartbeat.watermarks.resolved_ts = heartbeat.watermarks.resolved_ts.min(pinned);
-                heartbeat.excused_to = heartbeat.excused_to.min(Some(pinned));
+                heartbeat.watermarks.resolved_ts =
+                    heartbeat.watermarks.resolved_ts.min(reconciler.pinned_resolved_ts(cx.io.now));
             }
             heartbeat.is_quiescent = may_quiesce
                 && heartbeat.voting

@@ -101,7 +101,6 @@ impl Server {
             view: replica.view.clone(),
             has_stake: replica.has_stake(io.me),
             coverage: replica.coverage(io),
-            excused_to: replica.excused_to,
             has_been_away: replica.cursor() < self.absence.returned_at,
             lacks_history: replica.holes.iter().any(Hole::is_in_history),
             replica_id: replica.replica_id,
@@ -277,7 +276,6 @@ fn keep(io: &Io, old: &Replica, new: Replica, is_source: bool) -> Replica {
         watermarks: old.watermarks,
         thin_cursor: old.thin_cursor,
         repair_round: old.repair_round,
-        excused_to: old.excused_to,
         // Nobody merges this copy until it has filled them, or given their history up.
         holes: old.holes.clone(),
         newest_at: old.newest_at,

@@ -127,7 +127,7 @@ impl Filling {
         (resolved_ts, collected): (Timestamp, Timestamp),
     ) -> Result<Self, Failed> {
         let replica = server.replicas.get_mut(key).ok_or(Failed)?;
-        if collected > replica.deletion_cursor() {
+        if collected > replica.cursor() {
             _ = replica.poll_wipe(io);
             return Err(Failed);
         }
@@ -136,7 +136,6 @@ impl Filling {
             // The sources may have a later write only as an intent, which must then still be applied here.
             let cursor = replica.thin_cursor.as_mut().unwrap_or(&mut replica.watermarks.resolved_ts);
             *cursor = resolved_ts.max(replica.watermarks.tombstone_gc_ts).min(*cursor);
-            replica.excused_to = replica.excused_to.min(resolved_ts);
             replica.save(io);
         }
         let holes = holes.into_iter().map(|hole| hole.keys).collect();
@@ -166,7 +165,7 @@ impl Filling {
     ) -> Result<(), Failed> {
         let replica = server.replicas.get_mut(key).ok_or(Failed)?;
         let theirs = chunk.watermarks;
-        if theirs.tombstone_gc_ts > replica.deletion_cursor()
+        if theirs.tombstone_gc_ts > replica.cursor()
             || is_most_complete && theirs.resolved_ts < self.resolved_ts
         {
             return Err(Failed);
@@ -177,7 +176,7 @@ impl Filling {
         let ours = &mut replica.watermarks;
         ours.history_gc_ts = ours.history_gc_ts.max(theirs.history_gc_ts);
         if !is_thin {
-            ours.tombstone_gc_ts = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts.min(ours.resolved_ts));
+            ours.tombstone_gc_ts = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
         }
         let collected = ours.tombstone_gc_ts.max(theirs.tombstone_gc_ts);
         if is_most_complete {

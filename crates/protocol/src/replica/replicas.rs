@@ -26,8 +26,8 @@ impl Replicas {
             Some(PREFIX_END),
             Direction::Ascending,
             &mut |_, record| {
-                // Records of earlier formats end before `repair_round` or `excused_to`, which are then zero.
-                let mut replica: Replica = decode(&[record, &[0, 0]].concat());
+                // Before disk format 13 a record ends before `repair_round`, which is then zero.
+                let mut replica: Replica = decode(&[record, &[0]].concat());
                 if io.planted(Bug::TrustOldDisk)
                     && let Some(arc) = replica.view.arc_of(io.me.peer.id)
                 {

@@ -29,7 +29,6 @@ impl Server {
             complete: replica.is_complete(io.me),
             is_thin: replica.is_thin(),
             watermarks: replica.watermarks,
-            excused_to: replica.is_excused().then_some(replica.excused_to),
             closed_ts: self.participant.closed_ts(io, &replica.range),
             txn_resolved_ts: self.manager.txn_resolved_ts(&replica.range),
             settled_at: None,
@@ -74,12 +73,7 @@ impl Server {
         let watermarks = replica.watermarks;
         let full = group.healthy.iter().filter(|heartbeat| !heartbeat.is_thin);
         let theirs = full.map(|heartbeat| heartbeat.watermarks.resolved_ts);
-        replica.common_resolved_ts = theirs.clone().fold(replica.cursor(), Timestamp::min);
-        if replica.has_deletions_to > replica.deletion_cursor()
-            && self.participant.has_room_for_drops(&replica.range)
-        {
-            replica.excuse(io, theirs.collect());
-        }
+        replica.common_resolved_ts = theirs.fold(replica.cursor(), Timestamp::min);
 
         let now = io.timestamp();
         if replica.last_activity_ts > replica.cursor() {
@@ -113,20 +107,6 @@ impl Server {
     }
 }
 
-impl Replica {
-    /// For a member without room, given what each full voter has `resolved`. It goes no further than all the others, so only one
-    /// member is ever excused, and any learner gets as far from another source.
-    fn excuse(&mut self, io: &mut Io, mut resolved: Vec<Timestamp>) {
-        resolved.sort_by_key(|&at| std::cmp::Reverse(at));
-        let of_others = resolved.get(self.view.members.len() - 2).copied().unwrap_or_default();
-        let to = self.has_deletions_to.min(of_others).min(self.watermarks.history_gc_ts);
-        if to > self.deletion_cursor() && !self.is_thin() {
-            self.excused_to = to;
-            self.save(io);
-        }
-    }
-}
-
 /// Raises the history and tombstone GC timestamps, and returns the next transaction GC timestamp. `everyone` is each
 /// member's heartbeat, if all of them vote.
 fn raise_gc_timestamps(
@@ -147,10 +127,8 @@ fn raise_gc_timestamps(
     {
         // The holder of a thin seat can return without a bulk copy only while the tombstones are there.
         if !replica.view.has_thin_seat() {
-            let deleted = everyone.iter().map(|it| it.excused_to.unwrap_or(it.watermarks.resolved_ts));
-            // Below this timestamp a missing key counts as deleted, so a copy that lacks values keeps its own tombstones.
-            let own = history_gc_ts.min(before.resolved_ts);
-            tombstone_gc_ts = raise(tombstone_gc_ts, deleted.fold(own, Timestamp::min));
+            let resolved = everyone.iter().map(|heartbeat| heartbeat.watermarks.resolved_ts);
+            tombstone_gc_ts = raise(tombstone_gc_ts, resolved.fold(history_gc_ts, Timestamp::min));
         }
         let txns_resolved = everyone.iter().map(|heartbeat| heartbeat.txn_resolved_ts);
         txn_gc_ts = raise(txn_gc_ts, txns_resolved.fold(Timestamp::MAX, Timestamp::min));

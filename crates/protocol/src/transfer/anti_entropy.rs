@@ -59,7 +59,7 @@ impl AntiEntropy {
             others.sort_by_key(|(_, heartbeat)| std::cmp::Reverse(heartbeat.watermarks.resolved_ts));
             let fetched = replica.has_deletions_to;
             let is_due = others.iter().any(|(_, heartbeat)| heartbeat.watermarks.resolved_ts > fetched)
-                && io.timestamp() > fetched + PAUSE_WITHOUT_ROOM.min(io.tuning.history / 2);
+                && io.timestamp() > fetched + PAUSE_WITHOUT_ROOM;
             if fetched > replica.cursor() && expired.is_empty() && !is_due {
                 return None;
             }

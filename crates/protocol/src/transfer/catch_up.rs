@@ -323,7 +323,7 @@ fn plan(
     // A source has collected tombstones that this replica never saw, so only a full copy shows what is deleted.
     let collected =
         others.iter().map(|(_, status)| status.watermarks.tombstone_gc_ts).max().unwrap_or_default();
-    let is_stale = collected > replica.deletion_cursor();
+    let is_stale = collected > replica.cursor();
     let is_whole = replica.contents == Contents::Whole;
     let thin = replica.view.member(io.me.peer.id).ok_or(Failed)?.thin.as_ref();
     let is_thin = thin.is_some();
@@ -346,11 +346,7 @@ fn plan(
         // A disk that has caught up in this seat may have voted since, and must keep what it voted for.
         (Some(_), _) if replica.is_complete(io.me) && !is_stale && !io.planted(Bug::ThinClearsAgain) => {}
         (Some(_), _) if is_whole && !is_stale && replica.view.merges_copy_of(io.me.peer.id) => {}
-        // The change index no longer lists all the writes above the base, and an excused member may lack them too.
-        (Some(thin), Some(&&(best, _))) if collected > thin.base => {
-            steps.push(Step::HeadStart(Pull::everything(best)))
-        }
-        (Some(thin), _) => steps.push(Step::Afresh { thin_cursor: Some(thin.base) }),
+        (Some(thin), _) => steps.push(Step::Afresh { thin_cursor: Some(thin.base.max(collected)) }),
         (None, Some(&&(best, _))) if is_stale || !is_whole || replica.is_thin() => {
             steps.push(Step::HeadStart(Pull::everything(best)))
         }

@@ -48,7 +48,7 @@ impl<'a> HoleSources<'a> {
     fn supply_of_one(&self, replica: &Replica) -> Option<Supply> {
         self.statuses.iter().find_map(|answer @ (_, status)| {
             let is_usable =
-                status.coverage.is_copy() && status.watermarks.tombstone_gc_ts <= replica.deletion_cursor();
+                status.coverage.is_copy() && status.watermarks.tombstone_gc_ts <= replica.cursor();
             let is_there = |hole: &&Hole| {
                 is_usable && hole.until <= status.watermarks.resolved_ts && !status.has_hole_in(&hole.keys)
             };

@@ -243,7 +243,6 @@ impl Pull {
                     self.is_source_crowded = chunk.pause > MAX_PAUSE;
                     self.arrived = Some(Box::new((chunk, rows)));
                 }
-                Reply::ChangeIndexTruncated if self.ingest.skip_excused_time(replica) => {}
                 Reply::ChangeIndexTruncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
                 _ => return Poll::Ready(Err(Failed)),
             }

@@ -267,8 +267,6 @@ pub(crate) struct Holding {
     pub view: Arc<View>,
     pub has_stake: bool,
     pub coverage: Coverage,
-    /// It lacks no deletion up to here, although it may have lacked room for values.
-    pub excused_to: Timestamp,
     /// Whether its node was stopped for longer than the history while the ring ran, and it has not caught up since.
     pub has_been_away: bool,
     /// Whether it has yet to mend damaged history, which may lower its resolved timestamp.

@@ -34,8 +34,6 @@ pub(crate) struct Heartbeat {
     /// Whether its copy is thin. Its resolved timestamp is then zero.
     pub is_thin: bool,
     pub watermarks: Watermarks,
-    /// Set while it lacks room for values above its resolved timestamp. The others may collect tombstones up to here.
-    pub excused_to: Option<Timestamp>,
     /// It has applied every write at or below this that it has voted for, and will vote for no other. Anti-entropy
     /// with a majority of such members resolves this timestamp.
     pub closed_ts: Timestamp,

@@ -84,7 +84,6 @@ pub(crate) fn next_chunk(
         range_tombstones: cursor.range_tombstones(replica, dropped, next.as_ref()),
         next,
         watermarks: cursor.watermarks_of(replica),
-        is_excused: replica.is_excused(),
         repair_round: replica.repair_round,
         clock: io.timestamp(),
         pause,

@@ -16,6 +16,13 @@ and turned a waiting senior away after 0.4 s. A write could stay at its combiner
 | also with those of a write's stay and age | 32 to 223 | 0 to 113 |
 | also with that of a waiting senior | 32 to 169 | 0 to 149 |
 
-**The tests** are `a_busy_key_is_written_although_a_sync_takes_a_second` and `a_busy_key_is_written_on_slow_disks_through_gateways`.
+**The tests** are `syncs_of_a_second_do_not_stop_a_busy_key_altogether` and `a_busy_key_is_written_on_slow_disks_through_gateways`.
 
 **The cost.** On such disks the locks of a stuck coordinator last two seconds longer. A write takes four to eight of its ten seconds, so one lost batch still costs many their deadlines.
+
+## What stays open
+
+The table's last row was luck. With other dice, 13 of 48 rings left over half of their writes unserved, and the worst 354. So `a_busy_key_is_written_although_a_sync_takes_a_second` keeps its bound, and is expected to fail.
+
+In a trace, a write that had been given back committed by itself. The next batch then locked on a wrong guess, read, and locked again, by when most of its members were too old. Those were given back in turn.
+Eight changes were tried, alone and in groups, on 24 or 36 rings each: longer limits on a write's stay, its age, its ticket, its locks, their recovery and a batch's other segments, and weeding out old members sooner or before each exchange of locks. None brought all rings below the bound, and none was kept.

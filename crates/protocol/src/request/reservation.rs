@@ -33,6 +33,10 @@ impl Reservation {
         !self.ranges.is_empty()
     }
 
+    pub fn includes(&self, key: &[u8]) -> bool {
+        self.ranges.contains(&KeyRange::single(key))
+    }
+
     /// Returns whether it has got the locks.
     pub fn obtain(&mut self, cx: &mut Context, first_tried: Timestamp) -> Poll<bool> {
         let locking = match &mut self.locking {

@@ -26,9 +26,8 @@ A node's report has one more field. `--keep` may keep one more full backup.
 
 ## When both sides have leapt
 
-Both sides of a partition then gave out the same revisions again, since each added a year to the same time. A leap is now longer by a random part of three days, drawn from the era's nonce. A revision from a side that has leapt less lies in the gap.
-One from a side that has leapt further lies ahead, so a ring whose time has leapt cancels a watch that begins over ten minutes ahead.
+Both sides of a partition then give out the same revisions again, since each adds a year to the same time. 9f7bf732 made a leap longer by a random part of three days. A revision from a side that had leapt less lay in the gap, and for the other case
+a ring that had leapt cancelled any watch that began over ten minutes ahead. Whole years would have kept the old bound, but used up the revisions below 2^53.
 
-Whole years would have kept the old bound, but used up the revisions below 2^53. To refuse every revision that a leap has skipped would also cover the ranges without a gap, but a follower's own cursor may pass through those.
-
-The test is `no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well`. The one after it is expected to fail: the two leaps can be equal, or a watcher can stay away for as long as they differ. The cost is the shorter bound, and that a reader's hold may outlast a leap by three more days.
+That was undone. It took back two documented promises, a leap of one year and watches up to half a year ahead, and let a reader's hold last three more days. Equal leaps still passed unwarned, and two tests of followers could no longer set their scene.
+`no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well` is expected to fail.

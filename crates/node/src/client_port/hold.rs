@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use torc_etcd_api::{Backend, COMPACTED};
-use torc_protocol::api::{Detail, LEAP, LEAP_SPREAD, MAX_KEY_BYTES, Operation, Read, Refusal, Transaction};
+use torc_protocol::api::{Detail, MAX_KEY_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::{CLIENT_KEYS, escape};
 use torc_protocol::time::Timestamp;
@@ -114,21 +114,23 @@ pub(super) fn check_ring(node: &Handle, uri: &Uri) -> Result<(), (StatusCode, &'
     is_meant.then_some(()).ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node does not answer for that ring"))
 }
 
-/// Leaves out the most by which recoveries may have made the ring's time leap. Each leap is rounded down by about a second.
+/// Leaves out the years by which recoveries have made the ring's time leap. Each leap is rounded down by about a second.
 fn age_of(at: Timestamp, now: Timestamp) -> Duration {
-    let (micros, year) = ((now + Duration::from_mins(1)).0.saturating_sub(at.0), LEAP.as_micros() as u64);
-    Duration::from_micros(micros % year).saturating_sub(LEAP_SPREAD * (micros / year) as u32)
+    let micros = (now + Duration::from_mins(1)).0.saturating_sub(at.0);
+    Duration::from_micros(micros % torc_protocol::api::LEAP.as_micros() as u64)
 }
 
 #[cfg(test)]
 mod tests {
+    use torc_protocol::api::LEAP;
+
     use super::*;
 
     #[test]
     fn a_leap_of_the_rings_time_does_not_end_a_readers_hold() {
         let has_ended = |span| age_of(Timestamp(5), Timestamp(5) + span) > LONGEST_HOLD_OF_READER;
         let (second, long) = (Duration::from_secs(1), 2 * LONGEST_HOLD_OF_READER);
-        assert_eq!([second, LEAP - second, 2 * (LEAP + LEAP_SPREAD) + second].map(has_ended), [false; 3]);
-        assert_eq!([long, LEAP + LEAP_SPREAD + long].map(has_ended), [true; 2]);
+        assert_eq!([second, LEAP - second, 2 * LEAP + second].map(has_ended), [false; 3]);
+        assert_eq!([long, LEAP + long].map(has_ended), [true; 2]);
     }
 }

@@ -10,7 +10,7 @@ use super::pieces::{PlannedRange, pieces};
 use super::seating::Seating;
 use super::signer::Signers;
 use crate::replica::whole_buckets;
-use crate::types::{Era, KeyRange, LEAP, LEAP_SPREAD, Location, Loss, NodeId, Peer, Timestamp};
+use crate::types::{Era, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
 use crate::wire::{Assignment, GivenUp, Merging, PlanSummary, Share, ShortLists, Signature, View};
 
 #[derive(Debug)]
@@ -42,7 +42,7 @@ impl EraPlan {
         let pieces = pieces(signers, last)?;
         let silent = silent(signers, &pieces);
         let clock = signers.values().map(|it| it.inventory.clock).fold(last.began_at, Ord::max);
-        let leap = leap_from(clock, era, last, signers);
+        let leap = leap_from(clock, last, signers);
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
@@ -148,14 +148,13 @@ fn short_lists(last: &PlanSummary, signers: &Signers, assignments: &[Assignment]
 
 /// A time beyond those of the nodes that are given up. Theirs may have run on while that of the signers stood still, and may
 /// even run on from now.
-fn leap_from(clock: Timestamp, era: Era, last: &PlanSummary, signers: &Signers) -> Timestamp {
+fn leap_from(clock: Timestamp, last: &PlanSummary, signers: &Signers) -> Timestamp {
     let mut wall_clocks = Vec::from_iter(signers.values().map(|it| it.inventory.wall_clock));
     wall_clocks.sort();
     // Spares do not log the ring's time, which every earlier era may have put a leap ahead of the wall clocks.
     let are_all_spares = signers.values().all(|it| it.inventory.holdings.is_empty());
-    let lead = (LEAP + LEAP_SPREAD) * if are_all_spares { last.former.len() as u32 } else { 0 };
-    let length = LEAP + LEAP_SPREAD * (era.nonce as u32) / u32::MAX;
-    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2] + lead) + length)
+    let lead = LEAP * if are_all_spares { last.former.len() as u32 } else { 0 };
+    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2] + lead) + LEAP)
 }
 
 fn silent(signers: &Signers, pieces: &[PlannedRange]) -> BTreeMap<NodeId, (Peer, Location)> {

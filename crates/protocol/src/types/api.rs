@@ -32,8 +32,6 @@ pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
 /// How far the ring's time leaps when an operator gives up writes. The nodes that had them would have to run for so long
 /// to give out a revision that their successors accept. Revisions stay below 2^53 for some 200 such leaps.
 pub const LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
-/// Each leap is longer by a random part of this, so that two sides of a partition that both leap give out different revisions.
-pub const LEAP_SPREAD: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// Runs `then` if every condition holds, and `otherwise` if not.
 ///

@@ -51,11 +51,6 @@ pub fn is_leap_ahead(after: Timestamp, now: Timestamp) -> bool {
     after > now + LEAP / 2
 }
 
-/// The same where the ring's time has leapt, so that another side of a partition may have leapt only a little further.
-pub fn is_beyond_own_leap(after: Timestamp, now: Timestamp) -> bool {
-    after > now + std::time::Duration::from_mins(10)
-}
-
 /// Every change in a range with a timestamp above `after` and up to `until`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeBatch {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Revision, Span, Step};
-use torc_protocol::api::{HOLD_LASTS, LEAP, LEAP_SPREAD};
+use torc_protocol::api::{HOLD_LASTS, LEAP};
 use torc_protocol::era::IssuedPlan;
 use torc_protocol::identity::RingId;
 use torc_protocol::keys::KeyRange;
@@ -16,7 +16,6 @@ use torc_protocol::time::Timestamp;
 
 use super::translate;
 
-const LONGEST_LEAP: Duration = LEAP.saturating_add(LEAP_SPREAD);
 /// How far above its clock a node logs its ceiling.
 const PUSH_OF_A_RESTART: Duration = Duration::from_secs(2);
 /// Each reading of a clock is a microsecond above the last, so a burst of them runs a little ahead.
@@ -88,9 +87,9 @@ impl RingTime {
             let reached = self.origin + now + self.explained_lead();
             assert!(!plan.lossy.is_empty(), "a plan leaps although it gives nothing up");
             let keeps_nothing = plan.lossy == [(KeyRange::ALL, Timestamp::ZERO)];
-            let lead = if keeps_nothing { LONGEST_LEAP * recoveries } else { Duration::ZERO };
+            let lead = if keeps_nothing { LEAP * recoveries } else { Duration::ZERO };
             assert!(
-                at <= reached.max(latest_wall + lead) + LONGEST_LEAP,
+                at <= reached.max(latest_wall + lead) + LEAP,
                 "a plan leaps further than the clocks explain"
             );
             if self.origin < at - now {
@@ -242,7 +241,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn no_plan_may_leap_further_than_the_clocks_explain() {
-        let at = Timestamp::ZERO + 2 * HOUR + LONGEST_LEAP;
+        let at = Timestamp::ZERO + 2 * HOUR + LEAP;
         RingTime::default().note_plan(NOW, &plan(&[KeyRange::ALL], Some(at), at), Timestamp::ZERO + HOUR, 0);
     }
 
@@ -255,24 +254,24 @@ mod tests {
 
     #[test]
     fn a_plan_that_keeps_nothing_may_add_a_leap_for_each_earlier_recovery() {
-        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LONGEST_LEAP);
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LEAP);
     }
 
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn it_may_add_no_more() {
-        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LONGEST_LEAP + SLACK);
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO, 3 * LEAP + SLACK);
     }
 
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn a_plan_that_keeps_other_keys_may_add_none() {
-        leap_after_two_recoveries(KeyRange::new("a", "m"), Timestamp::ZERO, LONGEST_LEAP + SLACK);
+        leap_after_two_recoveries(KeyRange::new("a", "m"), Timestamp::ZERO, LEAP + SLACK);
     }
 
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn a_plan_that_keeps_older_writes_may_add_none() {
-        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO + NOW, LONGEST_LEAP + SLACK);
+        leap_after_two_recoveries(KeyRange::ALL, Timestamp::ZERO + NOW, LEAP + SLACK);
     }
 }

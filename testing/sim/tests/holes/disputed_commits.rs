@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
-use torc_protocol::api::{LEAP, LEAP_SPREAD};
+use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::keys::Key;
 use torc_protocol::time::Timestamp;
@@ -435,7 +435,7 @@ fn a_member_that_alone_has_heard_of_a_commit_between_two_lines_agrees_with_its_s
         let Dispute { ring, lost, survivors, healthy, coordinator } = &mut dispute;
         let (told, is_apart) = (healthy[3], crosses(survivors));
         // The old side's time leaps too, so that the commit does not seem older than the recovery.
-        ring.force_clock(*coordinator, LEAP + LEAP_SPREAD + PROMISE);
+        ring.force_clock(*coordinator, LEAP + PROMISE);
         if survivors_leap {
             ring.run_for(PROMISE);
         }

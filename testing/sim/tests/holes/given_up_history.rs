@@ -1,7 +1,7 @@
 //! What was read from a group that an operator has given up must not be continued from the group that is left.
 
 use torc_checker::{Outcome, Read, Request, Revision, Span, Step};
-use torc_protocol::api::{LEAP, LEAP_SPREAD};
+use torc_protocol::api::LEAP;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
 use torc_protocol::era::RecoveryOutcome;
@@ -165,7 +165,7 @@ fn the_rings_time_leaps_only_once_for_many_segments() {
     give_up(&mut ring, 2, start_again);
     let gained = lead(&mut ring) - before - LEAP.as_micros() as Revision;
     assert!(
-        (-5_000_000..LEAP_SPREAD.as_micros() as Revision + 5_000_000).contains(&gained),
+        gained.unsigned_abs() < 5_000_000,
         "the ring's time is {gained} µs more than a leap ahead of the wall clocks"
     );
 }
@@ -194,27 +194,12 @@ fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
     serve_beyond_recovery(|_| {});
 }
 
-#[test]
-fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {
-    for leap in [LEAP, LEAP + LEAP_SPREAD] {
-        serve_beyond_recovery(|ring| {
-            ring.force_clock(MAJORITY, leap);
-            ring.run_for(SECOND);
-        });
-    }
-}
-
 /// A limit: the two groups give out the same revisions, and a watcher sends nothing else.
 #[test]
 #[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
-fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_just_as_far() {
+fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {
     serve_beyond_recovery(|ring| {
-        let [ahead, behind] =
-            [SURVIVOR, MAJORITY].map(|it| match ring.call(it, Request::of([range("a", "z")]), PROMISE) {
-                Outcome::Answered(answer) => answer.revision.cast_unsigned(),
-                other => panic!("{other:?}"),
-            });
-        ring.force_clock(MAJORITY, std::time::Duration::from_micros(ahead - behind));
+        ring.force_clock(MAJORITY, LEAP);
         ring.run_for(SECOND);
     });
 }

@@ -31,3 +31,5 @@ A restarted arbiter may not release its seal. But it may do what the operator wo
 for 45 s, it runs the procedure itself, and declines any plan beyond that consent. It stops if a node shows that the seal was released. That replaces the expected failure above.
 
 The tests are `the_nodes_finish_a_recovery_that_a_power_cut_has_ended` and `they_put_out_no_node_that_the_operator_has_not_given_up`. The cost is one row on one node. If the arbiter or another signer stays dark, that is a further loss, and still needs the command.
+
+A model testing that fix found that it does not finish a recovery with `--folders-were-moved`, in two runs of two. The stored consent does not carry that flag. That is open.

@@ -6,10 +6,8 @@ use std::time::Duration;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::RequestId;
-use crate::types::changes::{
-    Follow, FollowError, FollowFrom, SweepRequest, Topic, is_beyond_own_leap, is_leap_ahead,
-};
-use crate::types::{Era, Instant, Timestamp};
+use crate::types::changes::{Follow, FollowError, FollowFrom, SweepRequest, Topic, is_leap_ahead};
+use crate::types::{Instant, Timestamp};
 use crate::watch::{Feed, Follower, LoneSweep, Present};
 use crate::wire::{Reply, TaskId};
 
@@ -43,20 +41,13 @@ impl Node {
             FollowFrom::After(after) | FollowFrom::PromptlyAfter(after)
                 if after < BEYOND_EVERY_LEAP
                     && !self.cx.io.clock.may_be_behind(now)
-                    && self.may_be_of_given_up_side(after) =>
+                    && is_leap_ahead(after, self.cx.io.timestamp()) =>
             {
                 self.shared_by_feeds.answer(request, Err(FollowError::LeapAhead))
             }
             FollowFrom::After(after) => self.add_follower(follow.topic, client(false), after),
             FollowFrom::PromptlyAfter(after) => self.add_follower(follow.topic, client(true), after),
         }
-    }
-
-    fn may_be_of_given_up_side(&mut self, after: Timestamp) -> bool {
-        let io = &mut self.cx.io;
-        let now = io.timestamp();
-        let has_leapt = self.eras.present() != Era::FIRST && is_leap_ahead(now, io.wall_clock.read(io.now));
-        if has_leapt { is_beyond_own_leap(after, now) } else { is_leap_ahead(after, now) }
     }
 
     /// Ends like [`follow`](Self::follow). The batch may end early, or even where it begins. The driver bounds how many run at once.

@@ -21,3 +21,14 @@ The method was the same.
 | a368ad24 | 24.0, 26.3, 23.0 | 73.3, 74.5, 75.5 | 370, 400, 435 |
 
 All operations were on time, and no answer was wrong. The load takes 17% more processor time. The old build's runs waited longer for the host's processors, so the other figures show no gain.
+
+## At 0cfec576
+
+The command was `SETTLE=20 scripts/cost 9 15000`.
+
+| build | server CPU for an operation, µs | the whole run's CPU, s | median edit, ms |
+|---|--:|--:|--:|
+| 363cd6d6 | 388, 328, 344 | 354, 302, 325 | 32.1, 30.1, 29.9 |
+| 0cfec576 | 340, 380, 332 | 331, 362, 328 | 30.1, 32.2, 30.0 |
+
+All operations were on time, and every audit was clean. The differences lie within the spread of the runs.

@@ -184,6 +184,13 @@ fn a_full_ring_takes_the_receipt_of_a_large_answer() {
     assert!(!takes_a_large_receipt(Space::Enough, true));
 }
 
+/// An open bug: a delete frees no room before the history ends, so its receipt could use up the reserve.
+#[test]
+#[should_panic(expected = "a named delete is refused")]
+fn full_disks_take_a_named_delete_with_a_large_answer() {
+    assert!(takes_a_large_receipt(Space::Scarce, false), "a named delete is refused");
+}
+
 #[test]
 fn no_large_receipt_takes_from_the_reserve_of_a_disk() {
     assert!(!takes_a_large_receipt(Space::Low, false));

@@ -397,6 +397,15 @@ fn the_nodes_finish_a_recovery_that_a_power_cut_has_ended() {
     }
 }
 
+/// An open bug: the dark node may have the plan, and nobody has agreed to put it out.
+#[test]
+#[should_panic(expected = "the ring stays paused")]
+fn a_ring_goes_on_although_a_power_cut_has_ended_its_recovery_and_one_node() {
+    let mut ring = ring_of_five();
+    cut_power_while_sealed(&mut ring, FORCED, &[LAST]);
+    assert!(ring.step_until(18 * PROMISE, |ring| !is_sealed(ring, ENTRANCE)), "the ring stays paused");
+}
+
 #[test]
 fn they_put_out_no_node_that_the_operator_has_not_given_up() {
     let mut ring = ring_of_five();

@@ -33,3 +33,6 @@ A second recovery seemed to hide a loss. But the members had meanwhile installed
 **A later search.** `TORC_SIM_SALT=N` now gives every story other dice.
 `a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing` failed with half of all salts. A reader had set aside the objection of a member that had just let go of a lock, met a second objection, and then waited for the third member, which was silent.
 It now begins its next round at the second objection.
+
+`readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` failed when the record was still open at the coordinator's return. That yielded for seconds to a recovery which had long finished.
+A coordinator whose first ballot is answered after more than three seconds now bids again at once.

@@ -153,7 +153,8 @@ impl Commit {
                     return Poll::Ready(recovered.decision());
                 }
             }
-            self.stage = Stage::Recovering(Box::new(TxnRecovery::new(self.id, self.anchor.clone())));
+            self.stage =
+                Stage::Recovering(Box::new(TxnRecovery::by_coordinator(self.id, self.anchor.clone())));
         }
     }
 }

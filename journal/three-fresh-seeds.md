@@ -25,3 +25,9 @@ It is open, and breaks promise 5. `a_needed_member_with_a_cold_cache_and_slow_sy
 | Let a catch-up that its group needs read without loading first. | The node's only thread would wait for a thousand cold rows. |
 | Call the handoff off. | No member had missed enough probes yet. |
 | Have a handoff wait for every member's answer. | That only narrows the window. |
+
+## Two of CI's seeds, in which the checks were wrong
+
+At 359df812, seed 1513 said that a replica lacked a lease's row. A commit that the plan of a recovery named had deleted it, and the invariant had booked that deletion only for the old line.
+
+The simulated operator now lets a group wait for its [lost history](lost-timelines.md) to expire, unless a hold keeps that. In seed 142 of the everyday faults, the group then got half a second to come back. It now gets the usual eight.

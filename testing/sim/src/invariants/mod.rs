@@ -74,6 +74,12 @@ impl RingRecord {
         fact: Fact,
         [era, line]: [Era; 2],
     ) -> Result<(), String> {
+        // A node applies a plan's commits while it is still in the old era, and the new line inherits them.
+        if let Fact::Committed { key, at, is_deletion: true } = &fact
+            && node.era().is_some_and(|(_, is_sealed)| is_sealed)
+        {
+            self.resolved.range_mut(line..).for_each(|(_, later)| later.note_deletion(key.clone(), *at));
+        }
         let (era, resolved) = (self.eras.entry(era).or_default(), self.resolved.entry(line).or_default());
         let revisions = self.revisions.entry(line).or_default();
         match fact {

@@ -44,10 +44,14 @@ impl ResolvedTimestamps {
         }
         self.check_unresolved(&KeyRange::single(&key), at)?;
         if is_deletion {
-            let last = self.last_deletions.entry(key).or_default();
-            *last = at.max(*last);
+            self.note_deletion(key, at);
         }
         Ok(())
+    }
+
+    pub fn note_deletion(&mut self, key: Key, at: Timestamp) {
+        let last = self.last_deletions.entry(key).or_default();
+        *last = at.max(*last);
     }
 
     /// Each node may apply a drop in other pieces, and only the first that is heard of is checked.

@@ -36,3 +36,11 @@ It now begins its next round at the second objection.
 
 `readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` failed when the record was still open at the coordinator's return. That yielded for seconds to a recovery which had long finished.
 A coordinator whose first ballot is answered after more than three seconds now bids again at once.
+
+**Three stories that passed at 6ae10142 fail at 795c7252.** They keep their seeds and bounds, and are expected to fail. None has been traced.
+
+| story | failures with three other salts | without the spreading of small seats and the senior's longer wait |
+|---|--:|---|
+| `many_copies_are_deleted_at_once_although_the_cache_is_tiny` | 1 | passes |
+| `a_large_lease_ends_while_a_client_overwrites_its_keys` | 0 | fails |
+| `a_newcomer_takes_the_seats_of_a_dead_node_so_that_its_data_moves_once` | 2 | fails |

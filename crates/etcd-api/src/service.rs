@@ -7,7 +7,7 @@ use axum::http::HeaderMap;
 use prost::Message;
 use tokio::time::{self, Instant, sleep};
 use tonic::Status;
-use torc_leases::{Fingerprint, Name};
+use torc_leases::Name;
 use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::CLIENT_KEYS;
@@ -64,7 +64,7 @@ impl<B: Backend> Service<'_, B> {
         let Answer { timestamp, outcome } = match name_in(headers)? {
             // The box keeps the future of an ordinary call small.
             Some(name) if !only_reads => {
-                Box::pin(self.run_once(name, fingerprint(C::METHOD, &call), transaction, headers)).await?
+                Box::pin(self.run_once(name, &call, transaction, headers, deadline)).await?
             }
             _ => {
                 let Executed { result, trace } = match queue {
@@ -74,10 +74,15 @@ impl<B: Backend> Service<'_, B> {
                 if let Some(trace) = &trace {
                     ServerTiming::of(trace).write(remarks);
                 }
-                result.map_err(|refusal| match refusal {
-                    Refusal::Unavailable if requires_leader(headers) => no_leader(),
-                    refusal => refused_for(refusal, trace.map(|trace| trace.cause())),
-                })?
+                match result {
+                    Ok(answer) => answer,
+                    Err(refusal) => {
+                        return Err(match self.settle_refusal(refusal, &call, deadline).await {
+                            Refusal::Unavailable if requires_leader(headers) => no_leader(),
+                            refusal => refused_for(refusal, trace.map(|trace| trace.cause())),
+                        });
+                    }
+                }
             }
         };
         let response =
@@ -90,9 +95,31 @@ impl<B: Backend> Service<'_, B> {
 
     /// The same, as a step of another call.
     pub async fn run<C: Call + Message>(&self, call: &C, timeout: Duration) -> Reply<C::Response> {
-        let executed = self.0.execute(self.admit(call)?, timeout).await;
-        let Answer { timestamp, outcome } = executed.result.map_err(refused)?;
-        Ok(call.answer(self.header(timestamp), outcome))
+        let deadline = Instant::now() + timeout;
+        match self.0.execute(self.admit(call)?, timeout).await.result {
+            Ok(Answer { timestamp, outcome }) => Ok(call.answer(self.header(timestamp), outcome)),
+            Err(refusal) => Err(refused(self.settle_refusal(refusal, call, deadline).await)),
+        }
+    }
+
+    /// No client is told that a lease is gone before its keys are.
+    pub(crate) async fn settle_refusal(
+        &self,
+        refusal: Refusal,
+        call: &impl Call,
+        deadline: Instant,
+    ) -> Refusal {
+        if refusal != Refusal::LeaseNotFound {
+            return refusal;
+        }
+        Box::pin(async {
+            let Ok(transaction) = call.transaction() else { return refusal };
+            let host = OnRuntime(self.0);
+            torc_leases::Call::new(&host, deadline - Instant::now())
+                .refusal_for_missing_lease(&transaction)
+                .await
+        })
+        .await
     }
 
     /// Checks the call against the limits and the client's rights.
@@ -104,22 +131,27 @@ impl<B: Backend> Service<'_, B> {
         if self.0.rights().allow(&transaction) { Ok(transaction) } else { Err(permission_denied()) }
     }
 
-    async fn run_once(
+    async fn run_once<C: Call + Message>(
         &self,
         name: Name,
-        fingerprint: Fingerprint,
+        call: &C,
         transaction: Transaction,
         headers: &HeaderMap,
+        deadline: Instant,
     ) -> Reply<Answer> {
-        let host = OnRuntime(self.0);
-        let call = torc_leases::Call::new(&host, deadline::timeout(headers));
-        call.run_once(&name, fingerprint, transaction, |lease| self.owns(lease)).await.map_err(|error| {
-            match error {
-                torc_leases::Error::NotFound { .. } => name_expired(),
-                torc_leases::Error::Refused(Refusal::Unavailable) if requires_leader(headers) => no_leader(),
-                error => lease_failure(error),
+        let (host, fingerprint) = (OnRuntime(self.0), fingerprint(C::METHOD, call));
+        let leases = torc_leases::Call::new(&host, deadline - Instant::now());
+        match leases.run_once(&name, fingerprint, transaction, |lease| self.owns(lease)).await {
+            Ok(answer) => Ok(answer),
+            Err(torc_leases::Error::NotFound { .. }) => Err(name_expired()),
+            Err(torc_leases::Error::Refused(refusal)) => {
+                match self.settle_refusal(refusal, call, deadline).await {
+                    Refusal::Unavailable if requires_leader(headers) => Err(no_leader()),
+                    refusal => Err(refused(refusal)),
+                }
             }
-        })
+            Err(error) => Err(lease_failure(error)),
+        }
     }
 
     /// Reads an arbitrary key, only to learn a revision or whether one can be read.

@@ -19,6 +19,7 @@ const SHORTEST_TTL: Duration = Duration::from_secs(1);
 pub const LONGEST_TTL: Duration = Duration::from_secs(9_000_000_000);
 const LOOKS_PER_SCAN: u32 = 4;
 const KEYS_PER_CHECK: usize = 2048;
+const LISTS_PER_READ: usize = 256;
 
 /// How a lease stood at `revision`.
 #[derive(Clone, Debug)]
@@ -180,7 +181,26 @@ impl<H: Host> Call<'_, H> {
         self.await_revivals(prefix_range(LEASES)).await?;
         let (page, revision) = self.read(Read::of(prefix_range(LEASES))).await?;
         let mut leases = Vec::from_iter(page.entries.iter().map(Lease::from_entry));
+        let open = BTreeSet::from_iter(leases.iter().map(|lease| lease.id));
+        let mut closed = self.closed_leases().await?;
+        closed.retain(|id| !open.contains(id));
+        for some in closed.chunks(LISTS_PER_READ) {
+            leases.extend(self.with_keys_left(some).await?);
+        }
         leases.sort_by_key(|lease| lease.granted + lease.ttl);
         Ok((leases, revision))
+    }
+
+    /// A closed lease is listed until its keys are gone. Its owner is forgotten, so whoever may read its first key sees it.
+    async fn with_keys_left(&self, closed: &[LeaseId]) -> Result<Vec<Lease>, Refusal> {
+        let first =
+            |id: &LeaseId| Read { limit: Some(1), detail: Detail::Keys, ..Read::of(id.attachments()) };
+        let then = closed.iter().map(first).map(Operation::Read).collect();
+        let lists = pages(self.execute(Transaction { then, ..Transaction::default() }).await?);
+        let left = closed.iter().zip(lists).filter_map(|(&id, page)| {
+            let owner = vec![KeyRange::single(&attached_key(id, page.entries.first()?))];
+            Some(Lease { id, ttl: Duration::ZERO, owner, granted: Timestamp::ZERO, is_revived: false })
+        });
+        Ok(left.collect())
     }
 }

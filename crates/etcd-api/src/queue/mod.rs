@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tonic::{Code, Status};
 use torc_leases::{Host, random_id};
 use torc_protocol::api::{LeaseId, Refusal};
@@ -81,6 +82,17 @@ async fn wait_on_behalf(
         Err(status) => return drop(sender.send(Err(status))),
     };
     let Some(joined) = join_in_turn(&waiter, value, &mut sender).await else { return };
+    let joined = match joined {
+        Err(refusal) => {
+            let put = pb::PutRequest {
+                key: unescape(waiter.key.clone()),
+                lease: waiter.lease.0,
+                ..Default::default()
+            };
+            Err(Service(&backend).settle_refusal(refusal, &put, Instant::now() + TIMEOUT).await)
+        }
+        joined => joined,
+    };
     let must_withdraw = match joined {
         Ok(created) => {
             let result = tokio::select! {

@@ -5,15 +5,18 @@ use std::time::{Duration, Instant};
 
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, Error, EventType, GetOptions, LeaseGrantOptions,
-    LeaseTimeToLiveOptions, PutOptions, Txn, WatchOptions,
+    LeaseTimeToLiveOptions, LockOptions, PutOptions, Txn, WatchOptions,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nix::sys::signal::Signal;
-use torc_etcd_api::pb::LeaseKeepAliveRequest;
+use tonic::Request;
+use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::lease_client::LeaseClient;
+use torc_etcd_api::pb::{LeaseKeepAliveRequest, PutRequest};
 
 use crate::leases::connect;
 use crate::support::Ring;
+use crate::support::client::Client;
 use crate::support::fleet::{Fleet, eventually};
 
 fn with_lease(lease: i64) -> Option<PutOptions> {
@@ -158,4 +161,58 @@ async fn restarts_beside_expiring_leases_are_not_counted_as_a_lack_of_space() {
     for node in fleet.running() {
         assert_eq!(node.refusals("no_space").await, 0);
     }
+}
+
+/// Asks in each way while a revoke is under way, which takes long enough with this many keys.
+#[tokio::test]
+async fn no_call_says_that_a_lease_is_gone_before_its_keys_are() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    let mut others = Vec::new();
+    for _ in 0..10 {
+        others.push(client.lease_grant(600, None).await?.id());
+    }
+    let puts = |keys: Vec<(String, i64)>| {
+        let put = |(key, lease)| etcd_client::TxnOp::put(key, "", with_lease(lease));
+        Txn::new().and_then(Vec::from_iter(keys.into_iter().map(put)))
+    };
+    let is_missing =
+        |error: Option<Error>| error.is_some_and(|it| it.to_string().contains("lease not found"));
+    let mut early = BTreeSet::new();
+    for way in ["put", "many leases", "named put", "lock", "list"].repeat(3) {
+        let lease = client.lease_grant(600, None).await?.id();
+        let key = |number| format!("{lease}/{number}");
+        client.txn(puts((0..1000).map(|number| (key(number), lease)).collect())).await?;
+        let mut revoker = connect(ring.endpoints[1]).await;
+        let revoke = tokio::spawn(async move { revoker.lease_revoke(lease).await.map(drop) });
+        let mut named = KvClient::new(Client::new(ring.endpoints[0]).channel);
+        for attempt in 0.. {
+            let is_gone = match way {
+                "put" => is_missing(client.put("probe", "", with_lease(lease)).await.err()),
+                "many leases" => {
+                    let keys = others.iter().chain([&lease]).map(|&id| (format!("probe/{id}"), id));
+                    is_missing(client.txn(puts(keys.collect())).await.err())
+                }
+                "named put" => {
+                    let mut put =
+                        Request::new(PutRequest { key: "probe".into(), lease, ..Default::default() });
+                    let name = format!("{}/{lease}/{attempt}", others[0]);
+                    put.metadata_mut().insert("torc-request-id", name.parse().unwrap());
+                    is_missing(named.put(put).await.err().map(Error::from))
+                }
+                "lock" => {
+                    let options = Some(LockOptions::new().with_lease(lease));
+                    is_missing(client.lock(format!("lock{lease}"), options).await.err())
+                }
+                _ => client.leases().await?.leases().iter().all(|it| it.id() != lease),
+            };
+            if is_gone {
+                break;
+            }
+        }
+        early.extend((client.get(key(0), None).await?.count() > 0).then_some(way));
+        revoke.await.unwrap()?;
+    }
+    assert_eq!(early, BTreeSet::new());
+    Ok(())
 }

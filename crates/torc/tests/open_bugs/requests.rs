@@ -1,9 +1,13 @@
 //! Single requests to a healthy ring that are wrongly refused, admitted or reported.
 
+use std::ops::Range;
+
+use tonic::Code;
 use torc_etcd_api::pb;
 
-use super::write;
-use crate::support::client::{Client, put, txn};
+use super::{settle, write};
+use crate::leases::connect;
+use crate::support::client::{Client, Request, put, txn};
 use crate::support::fleet::Fleet;
 use crate::watch::watcher::{Watcher, under};
 
@@ -23,4 +27,24 @@ async fn the_events_of_a_transaction_come_in_the_order_of_its_operations() {
     let watch = pb::WatchCreateRequest { start_revision, ..under("a") };
     let events = Watcher::open(fleet.endpoint(), watch).await.events(2).await;
     assert_ne!(events[..2], ["a/1=", "a/2="], "the events come in the order of their keys");
+}
+
+/// An open bug: with the rows of both leases' lists, it exceeds what one commit may carry.
+#[tokio::test]
+#[should_panic(expected = "a request of under 8 MiB is too large")]
+async fn the_largest_request_can_give_its_keys_another_lease() {
+    let (fleet, client) = serving_ring().await;
+    let mut leases = connect(fleet.endpoint()).await;
+    let puts = |lease, numbers: Range<u32>| {
+        let key = |number| format!("{number:04000}").into();
+        txn(numbers
+            .map(|it| Request::RequestPut(pb::PutRequest { key: key(it), lease, ..Default::default() })))
+    };
+    let first = leases.lease_grant(600, None).await.unwrap().id();
+    for start in (0..2000).step_by(500) {
+        write(&client, puts(first, start..start + 500)).await;
+    }
+    let second = leases.lease_grant(600, None).await.unwrap().id();
+    let reply = settle(&client, &puts(second, 0..2000), Code::InvalidArgument).await;
+    assert!(reply.is_ok(), "a request of under 8 MiB is too large");
 }

@@ -1,0 +1,14 @@
+# A put said that a lease was gone before its keys were
+
+**Found by** a model checking a record against the promises at 6098d45e.
+
+**How it showed.** During a revoke, a put with that lease got "requested lease not found", and a read that began afterwards still found the lease's keys. That happened in 10 of 12 revokes, with no fault. The manual admitted it, but promise 47 does not.
+
+**The cause.** A lease ends in two transactions. Renewals and `LeaseTimeToLive` finish the second before they report the first. A put, `Lock`, `Campaign`, `Proclaim` and `LeaseLeases` looked only at the lease's own row.
+
+**The fix.** A call that is refused for a missing lease first finishes the endings of the leases that it names. `LeaseLeases` lists a closed lease until its keys are gone. It could have waited as well, but one range without a majority would then have stopped every listing.
+A closed lease has no owner any more, so it is shown to whoever may read its first key.
+
+**The test** is `no_call_says_that_a_lease_is_gone_before_its_keys_are`. The finder's script then saw no key in 36 revokes.
+
+**The cost.** Such a refusal takes one more read, or waits for the deletion, and is `Unavailable` while that cannot be done. `LeaseLeases` takes one or two more reads. Calls that succeed do nothing new.

@@ -9,6 +9,8 @@
 **The fix.** A call that is refused for a missing lease first finishes the endings of the leases that it names. `LeaseLeases` lists a closed lease until its keys are gone. It could have waited as well, but one range without a majority would then have stopped every listing.
 A closed lease has no owner any more, so it is shown to whoever may read its first key.
 
-**The test** is `no_call_says_that_a_lease_is_gone_before_its_keys_are`. The finder's script then saw no key in 36 revokes.
+Another model found that an add or a put with `ignore_lease` got the same error, although it names no lease, and a named one kept that as its outcome. It is now `Unavailable` until the key is gone. Letting it through would be safe, but a busy key could then keep its lease from ending.
+
+**The tests** are `no_call_says_that_a_lease_is_gone_before_its_keys_are` and `a_put_that_names_no_lease_is_not_told_that_one_is_missing`. The finder's script then saw no key in 36 revokes.
 
 **The cost.** Such a refusal takes one more read, or waits for the deletion, and is `Unavailable` while that cannot be done. `LeaseLeases` takes one or two more reads. Calls that succeed do nothing new.

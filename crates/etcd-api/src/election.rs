@@ -50,7 +50,6 @@ impl<B: Backend> Service<'_, B> {
                 ..Default::default()
             })
         };
-        // A put that keeps its lease does not need the leases' range.
         let mut keeping = only_if(still_leads(&leader), put(0));
         keeping.compare.push(compare(&leader.key, CompareTarget::Lease, TargetUnion::Lease(leader.lease)));
         let began = Instant::now();

@@ -29,7 +29,7 @@ impl Evaluator<'_> {
                 value = apply(atomic, Some(last.to_string().as_bytes()))?;
             }
         }
-        self.put(key, Some(&value), Some(before.map_or(LeaseId::NONE, |row| row.version.lease)));
+        self.put(key, Some(&value), before.is_none().then_some(LeaseId::NONE));
         match atomic {
             Atomic::PutNext(entry) => {
                 let number = parse_number(&value).filter(|&number| number > 0).ok_or(Refusal::Overflow)?;

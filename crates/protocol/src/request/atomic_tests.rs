@@ -79,7 +79,7 @@ fn each_operation_sees_the_one_before_and_tells_its_own_result() {
 #[test]
 fn a_key_keeps_its_lease_unless_that_has_ended() {
     let lease = LeaseId(7);
-    for (row, expected) in [(Some(""), Ok(lease)), (None, Err(Refusal::LeaseNotFound))] {
+    for (row, expected) in [(Some(""), Ok(lease)), (None, Err(Refusal::Unavailable))] {
         let mut facts = facts([(b"n", Some("1")), (&lease.key(), row)]);
         facts.values_mut().next_back().unwrap().rows[0].version.lease = lease;
         let Evaluation { result, writes, .. } = evaluate(&on_n([Atomic::Add(1)]), &facts);

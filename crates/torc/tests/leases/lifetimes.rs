@@ -9,7 +9,7 @@ use etcd_client::{
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nix::sys::signal::Signal;
-use tonic::Request;
+use tonic::{Code, Request};
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::lease_client::LeaseClient;
 use torc_etcd_api::pb::{LeaseKeepAliveRequest, PutRequest};
@@ -214,5 +214,27 @@ async fn no_call_says_that_a_lease_is_gone_before_its_keys_are() -> Result<(), E
         revoke.await.unwrap()?;
     }
     assert_eq!(early, BTreeSet::new());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_put_that_names_no_lease_is_not_told_that_one_is_missing() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let mut client = connect(ring.endpoints[0]).await;
+    for _ in 0..3 {
+        let lease = client.lease_grant(600, None).await?.id();
+        let put = |number| etcd_client::TxnOp::put(format!("{number}"), "", with_lease(lease));
+        client.txn(Txn::new().and_then(Vec::from_iter((0..1000).map(put)))).await?;
+        let mut revoker = connect(ring.endpoints[1]).await;
+        let revoke = tokio::spawn(async move { revoker.lease_revoke(lease).await.map(drop) });
+        let error = loop {
+            match client.put("0", "", Some(PutOptions::new().with_ignore_lease())).await {
+                Err(Error::GRpcStatus(status)) if status.code() != Code::Unavailable => break status,
+                _ => {}
+            }
+        };
+        assert_eq!(error.message(), "etcdserver: key not found");
+        revoke.await.unwrap()?;
+    }
     Ok(())
 }

@@ -37,3 +37,8 @@ Once the tombstone is collected, a deleted counter whose keys all precede the re
 
 The first version of this fix also ignored young keys beside a live counter. A model testing it restored the lost entries with `--missing-only`, and every `next` then failed. The age of the last key now counts only if the counter is absent
 (`a_counter_that_was_set_back_goes_on_after_keys_that_have_been_restored`).
+
+## Other keys hid the last number
+
+A model testing `next` at 6098d45e gave the newest entry 16 keys of its own, such as comments. After a lossy recovery every `next` was refused, since only the last 16 keys were read, and none of them had a number.
+Sixteen times as many are now read until one has. The test is `a_counter_that_was_set_back_finds_its_last_key_among_others`. It costs a round trip for each such step, once after a recovery.

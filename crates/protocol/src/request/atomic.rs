@@ -6,7 +6,7 @@ use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_ke
 use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Timestamp, Value};
 use crate::wire::Row;
 
-/// Other keys may lie among the numbered ones, so more than the last is read.
+/// Other keys may lie among the numbered ones, so more than the last is read, and that many times more until it has a number.
 const LAST_KEYS_READ: usize = 16;
 
 impl Evaluator<'_> {
@@ -49,12 +49,20 @@ impl Evaluator<'_> {
     /// The highest among the counter's numbered keys, or zero, and when it was created. It gives nothing until those have been read.
     fn last_number(&mut self, counter: &Key) -> Option<(i64, Timestamp)> {
         let all = Need::all(numbered_keys(counter), Detail::Keys);
-        let (_, seen) = self.fact(Need { direction: Direction::Descending, limit: LAST_KEYS_READ, ..all })?;
+        let mut last_keys = Need { direction: Direction::Descending, limit: LAST_KEYS_READ, ..all };
         let number_of = |Row { key, version, .. }: &Row| {
             let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
             (number > 0 && numbered_key(counter, number) == *key).then_some((number, version.created))
         };
-        Some(seen.rows.iter().filter(|row| row.version.is_live()).find_map(number_of).unwrap_or_default())
+        loop {
+            let (_, seen) = self.fact(last_keys.clone())?;
+            let live = || seen.rows.iter().filter(|row| row.version.is_live());
+            let last = live().filter_map(number_of).max();
+            if last.is_some() || live().count() < last_keys.limit {
+                return Some(last.unwrap_or_default());
+            }
+            last_keys.limit *= LAST_KEYS_READ;
+        }
     }
 
     fn create(&mut self, key: Key, value: &Value) -> Result<Page, Refusal> {

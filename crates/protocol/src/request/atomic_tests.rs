@@ -7,7 +7,7 @@ use crate::types::{
     Answer, Detail, Effect, Key, KeyRange, LeaseId, MAX_ANSWER_BYTES, Operation, Page, Read, Refusal,
     Timestamp, Transaction, Value,
 };
-use crate::wire::{Version, View};
+use crate::wire::{Row, Version, View};
 
 const STORED: Version = Version {
     at: Timestamp(5),
@@ -131,9 +131,20 @@ fn two_nexts() -> Transaction {
 
 fn counter_after_running(
     transaction: Transaction,
+    facts: Facts,
+    last_key: i64,
+    given_up_at: u64,
+) -> Result<String, Refusal> {
+    counter_beside_subkeys(transaction, facts, last_key, given_up_at, 0)
+}
+
+/// So many `subkeys` begin with the last key.
+fn counter_beside_subkeys(
+    transaction: Transaction,
     mut facts: Facts,
     last_key: i64,
     given_up_at: u64,
+    subkeys: usize,
 ) -> Result<String, Refusal> {
     let (mut views, mut view) = (ViewCache::default(), View::placeholder(KeyRange::ALL));
     view.ancestry.given_up_at = Timestamp(given_up_at);
@@ -145,7 +156,12 @@ fn counter_after_running(
         };
         let last = numbered_key(b"n", last_key);
         let key = need.range.only_key().unwrap_or(&last);
-        let (_, seen) = fact_about(key, (*key <= last).then_some(STORED));
+        let (_, mut seen) = fact_about(key, (*key <= last).then_some(STORED));
+        if need.range.only_key().is_none() {
+            let subkey = |it| Key::joined(&last, format!("/{it:04}").as_bytes());
+            let rows = (0..subkeys).rev().map(|it| Row { key: subkey(it), ..seen.rows[0].clone() });
+            seen.rows = rows.chain(seen.rows.clone()).take(need.limit).collect();
+        }
         facts.insert(need, seen);
     }
 }
@@ -163,6 +179,14 @@ fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
     assert_eq!(counter_after(None, 11, 6).unwrap(), "n=13");
     assert_eq!(counter_after(Some("8"), 3, 6).unwrap(), "n=10");
     assert_eq!(counter_after(Some("8"), 11, 4), Err(Refusal::NumberTaken));
+}
+
+#[test]
+fn a_counter_that_was_set_back_finds_its_last_key_among_others() {
+    for subkeys in [15, 16, 1000] {
+        let counter = counter_beside_subkeys(two_nexts(), facts([(b"n", Some("8"))]), 11, 6, subkeys);
+        assert_eq!(counter.unwrap(), "n=13");
+    }
 }
 
 #[test]

@@ -67,7 +67,7 @@ enum Action {
         // Revokes a name's old certificates without locking out its holder. It is off because a name that is
         // revoked for cause must lose them all. Turn it on after a renewal. The gain was not measured. No
         // journal entry is about this flag; journal/certificates.md is about revocations.
-        /// Spare each name's newest certificate, as after a renewal
+        /// Spare each name's newest invitation and client certificate, as after a renewal
         #[arg(long)]
         keep_newest: bool,
         /// The client addresses of some nodes; the first that answers tells all the others
@@ -152,7 +152,12 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
     for name in names {
         let its: Vec<_> = issued.iter().filter(|certificate| certificate.name == *name).cloned().collect();
         ensure!(!its.is_empty(), "there is no certificate for {name}, so nothing was revoked");
-        revoked.extend_from_slice(&its[..its.len() - usize::from(keep_newest)]);
+        // A machine and a client may have one name, and neither's certificate renews the other's.
+        let (invitations, of_clients): (Vec<_>, Vec<_>) =
+            its.into_iter().partition(|it| it.role == Role::Node);
+        for its in [invitations, of_clients] {
+            revoked.extend_from_slice(&its[..its.len().saturating_sub(keep_newest.into())]);
+        }
     }
     let revocations = authority.revoke(&revoked)?;
     revoked.iter().for_each(|certificate| println!("{}", describe(certificate, &revocations)));

@@ -110,6 +110,9 @@ impl Caller {
     pub async fn report_at(&self, endpoint: &str) -> Result<Report> {
         self.report(endpoint, "/node").await.map_err(|error| match explain_refusal(&error) {
             None if error.is::<Forbidden>() => error.context(format!("{endpoint} refuses")),
+            None if error.downcast_ref().is_some_and(serde_json::Error::is_data) => {
+                anyhow!("{endpoint} seems to run another release, so use its own binary: {error}")
+            }
             Some(why) => anyhow!("cannot talk with {endpoint}: {why}"),
             None => anyhow!("no torc node answers at {endpoint}: {}", error.root_cause()),
         })

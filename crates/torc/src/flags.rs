@@ -38,12 +38,16 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("it must be a number from 0 to 1")
 }
 
+/// Other people's terminals show it.
 pub fn name(text: &str) -> Result<String, &'static str> {
+    if text.contains(char::is_control) {
+        return Err("it must be one line, with no control characters");
+    }
     (1..=255).contains(&text.len()).then(|| text.to_owned()).ok_or("it must be 1 to 255 bytes long")
 }
 
 pub fn site_in_invitation(text: &str) -> Result<String, &'static str> {
-    if text.contains(char::is_control) || text.trim() != text {
+    if text.trim() != text {
         return Err("it must be one line, with no space at either end");
     }
     name(text)

@@ -33,6 +33,8 @@ fn wrong_flags() {
         (NODE, "--found to start a new ring"),
         (&format!("{NODE} --found --join 127.0.0.1:1"), "cannot be used with"),
         (&format!("{NODE} --found --replicas 4"), "3, 5 or 7"),
+        (&format!("{NODE} --site a\x1b[2J"), "control characters"),
+        (&format!("{NODE} --host a\x1b[2J"), "control characters"),
         (&format!("{NODE} --found --suspect-rate 1.5"), "from 0 to 1"),
         (&format!("{NODE} --join 192.0.2.1:2380"), "--insecure"),
         (&format!("{NODE} --join [::1]:2380"), "IPv6"),
@@ -54,6 +56,14 @@ fn wrong_flags() {
     ] {
         assert_refused(dir.path(), line, complaint);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_report_of_another_shape_is_taken_for_another_release() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let line = format!("status --endpoint {}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || "{}")).into_future());
+    assert_refused(tempfile::tempdir().unwrap().path(), &line, "another release");
 }
 
 #[test]

@@ -65,8 +65,11 @@ impl Layout {
                 fs::set_permissions(&self.folder, Permissions::from_mode(0o755))?;
             }
             self.replace_file(&self.invitation, invitation, 0o600, owner)?;
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.data)?;
-            give(&self.data, owner)?;
+            // A node that has run may have put a link in its folder's place, to be given what that leads to.
+            if !self.settings.exists() || !self.data.exists() {
+                DirBuilder::new().recursive(true).mode(0o700).create(&self.data)?;
+                give(&self.data, owner)?;
+            }
             // These come last, since they are what marks the machine as set up.
             self.replace_file(&self.settings, settings, 0o644, None)?;
             fs::File::open(&self.folder)?.sync_all()
@@ -91,5 +94,30 @@ fn give(path: &Path, owner: Option<&User>) -> io::Result<()> {
     match owner {
         Some(owner) => chown(path, Some(owner.uid.as_raw()), Some(owner.gid.as_raw())),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{MetadataExt, symlink};
+
+    use nix::unistd::Uid;
+
+    use super::*;
+
+    /// A change of the owner, even to the same one, shows in the folder's times.
+    #[test]
+    fn a_later_join_gives_nothing_away_that_a_link_leads_to() {
+        let (dir, owner) = (tempfile::tempdir().unwrap(), User::from_uid(Uid::current()).unwrap().unwrap());
+        let (layout, foreign) = (Layout::within(dir.path(), false).unwrap(), dir.path().join("foreign"));
+        layout.write("", "", Some(&owner)).unwrap();
+        fs::create_dir(&foreign).unwrap();
+        fs::remove_dir(&layout.data).unwrap();
+        symlink(&foreign, &layout.data).unwrap();
+        let changed = || fs::metadata(&foreign).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+        let before = changed();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        layout.write("", "", Some(&owner)).unwrap();
+        assert_eq!(changed(), before);
     }
 }

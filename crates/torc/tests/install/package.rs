@@ -93,8 +93,10 @@ async fn a_node_from_the_package_takes_over_data() {
     assert_eq!(listed["host"], "alice");
 
     drop(donor);
+    let of_gateway = root.join("var/lib/torc-gateway");
+    std::fs::create_dir_all(&of_gateway).unwrap();
     succeed(dpkg_under(root).args(["--purge", "torc"]));
-    assert!(!installed.exists());
+    assert!(!installed.exists() && !of_gateway.exists());
     assert!(home.join("data/FORMAT").exists(), "purging must keep the data");
 }
 

@@ -139,6 +139,20 @@ async fn a_running_command_takes_up_its_renewed_certificate() {
     connector.get(node, "/version").await.expect("it shows the new certificate");
 }
 
+#[tokio::test]
+async fn a_clients_certificate_does_not_renew_an_invitation_of_its_name() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify node0 --role read-only");
+    let older = Caller::client(&fleet, "node0");
+    ["node0.crt", "node0.key"]
+        .into_iter()
+        .for_each(|name| fs::remove_file(fleet.folder().join(name)).unwrap());
+    fleet.authority("certify node0 --role read-write");
+    fleet.authority(&format!("revoke node0 --keep-newest --endpoint {}", fleet[1].client));
+    await_reception(&older, &fleet[1], Reception::ShutOut).await;
+    await_reception(&Caller::node(&fleet, &fleet[0].invitation), &fleet[1], Reception::Served).await;
+}
+
 /// Root can read any file, so a spoilt one of the same size and time stands in for one that is unreadable at first.
 #[tokio::test]
 async fn an_invitation_that_could_not_be_read_is_tried_again() {

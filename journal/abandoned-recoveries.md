@@ -32,4 +32,15 @@ for 45 s, it runs the procedure itself, and declines any plan beyond that consen
 
 The tests are `the_nodes_finish_a_recovery_that_a_power_cut_has_ended` and `they_put_out_no_node_that_the_operator_has_not_given_up`. The cost is one row on one node. If the arbiter or another signer stays dark, that is a further loss, and still needs the command.
 
-A model testing that fix found that it does not finish a recovery with `--folders-were-moved`, in two runs of two. The stored consent does not carry that flag. That is open.
+A model testing that fix found that it does not finish a recovery with `--folders-were-moved`, in two runs of two. That is [fixed](moved-folders-after-a-power-cut.md).
+
+## When a further node stays dark
+
+`a_ring_goes_on_although_a_power_cut_has_ended_its_recovery_and_one_node` still fails. There are two ways out, and neither is safe.
+
+- **Go on without the dark node.** That puts out a node which the operator has not given up.
+- **Call the seal off if no node that answers has the plan.** This was built, and made the test pass. But the arbiter may be on a disk from before it handed out the plan. When the dark node then returned with it, released signers were put out
+  (`they_do_not_call_off_a_seal_whose_plan_a_dark_node_has`). It was undone.
+
+The second would not even spare the operator the command. After a power cut, a group with a dark member waits for it in any case (`that_ring_would_wait_without_a_recovery_too`), and the range for which the recovery was begun would still be down.
+Only the other ranges would gain. To make it safe, a plan would have to be on more disks than may be old before anybody installs it, which is another round and another row. That was not built. The model `era/resumption` refutes both ways.

@@ -24,4 +24,4 @@ now has its versions in the note, and the plan stores those in a lossy range. To
 
 **The cost.** Disk format 14. A retried commit of several segments hashes its writes, and sends about 25 bytes for each to at least two parts, or the whole write if it was held up. A healthy range that still has the aborted intent gets a gap in its history, as for any orphan.
 
-**What is left.** Beyond 1,024 writes, several share a fingerprint, so a piece of such a part is not found. Nor is a bulk file, or a write in a batch of over 16, whose notes would take much of a busy combiner's link. Their keys are logged as `orphan_dropped`.
+**What was left** for [a later fix](torn-without-a-word.md). Beyond 1,024 writes, several share a fingerprint, so a piece of such a part is not found. Nor is a bulk file, or a write in a batch of over 16, whose notes would take much of a busy combiner's link. Their keys are logged as `orphan_dropped`.

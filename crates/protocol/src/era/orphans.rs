@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::past::{Past, kept_to};
 use super::pieces::{PlannedRange, overlapping};
 use super::signer::{Signer, Signers};
-use crate::types::{Key, KeyRange, LossKind, Timestamp};
+use crate::types::{Key, KeyRange, Timestamp};
 use crate::wire::{Assignment, CommitNote, IntentName, TxnId, View};
 
 /// Those of one segment.
@@ -27,17 +27,15 @@ impl Orphans {
         let starts = Vec::from_iter(pieces.iter().map(|it| it.range.start.clone()));
         let index_of = |key: &Key| overlapping(&starts, &KeyRange::single(key)).start;
         let known = known_commits(signers, |anchor| &pieces[index_of(anchor)].past);
-        let notes = signers.values().flat_map(|it| &it.inventory.outcomes.committed);
-        let retried = BTreeMap::from_iter(notes.filter_map(|it| Some((it.id, (it, it.writes()?)))));
-        let mut all = vec![Self::default(); pieces.len()];
-        for (note, writes) in retried.values() {
-            for index in writes.rows.iter().map(|row| index_of(&row.key)) {
-                let past = &pieces[index].past;
-                // What an earlier recovery has given up stays so.
-                let earlier = past.view.map(|view| view.ancestry.given_up_at).unwrap_or_default();
-                if past.loss == Some(LossKind::RecentWrites) && note.at > kept_to(&past.sources).max(earlier)
-                {
-                    all[index].commits.insert(note.id, Arc::clone(note));
+        let lacking =
+            |piece: &PlannedRange| Self { exist: piece.past.may_lack_after.is_some(), ..Self::default() };
+        let mut all = Vec::from_iter(pieces.iter().map(lacking));
+        // Only the sources can tell whether they have these writes in an aborted attempt.
+        for note in known.values() {
+            let ranges = note.writes().into_iter().flat_map(|writes| writes.ranges());
+            for index in ranges.flat_map(|range| overlapping(&starts, range)) {
+                if pieces[index].past.may_lack_after.is_some_and(|after| note.at > after) {
+                    all[index].commits.insert(note.id, note.clone());
                 }
             }
         }
@@ -62,13 +60,6 @@ impl Orphans {
                         continue;
                     }
                     let scope = intent.scope.intersect(range);
-                    // It may be an aborted attempt of one of these. Only the source can tell, which has its contents.
-                    let after = kept_to(&past.sources);
-                    for (_, &(note, writes)) in retried.range(id..).filter(|_| has_lost_writes) {
-                        if note.at > after && writes.overlaps(&scope) {
-                            all[index].commits.insert(note.id, note.clone());
-                        }
-                    }
                     // Otherwise some members would hear of a closed commit, and others only that it is forgotten.
                     all[anchor].unconfirmed.insert(IntentName { scope, ..intent.clone() });
                     if may_lack_record {

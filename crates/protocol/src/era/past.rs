@@ -25,6 +25,8 @@ pub(super) struct Past<'a> {
     pub distrust: Option<Distrust>,
     /// Set only with a loss. Earlier revisions read as they always did.
     pub in_doubt_from: Timestamp,
+    /// The copies may lack commits after this, which no finished recovery has given up.
+    pub may_lack_after: Option<Timestamp>,
     /// Set only with a loss. No majority of the managers has signed with its records, so they must decide nothing more.
     pub forgets_records: bool,
     /// Whether the signers' pedigrees or cached views could change the verdict.
@@ -83,6 +85,8 @@ impl<'a> Past<'a> {
         // The group is known to have written up to here. The bases of an era's first view only say which copy was the best.
         let base = unserved.map_or(view.highest_base(), |old| old.base);
         let lacks_older_data = kept_to(&sources) < base || line.with(Descent::GivenUp).any(is_source);
+        // Some sources may have yet to install the last plan, and with it the commits that it has found.
+        let is_unmerged = view.old_quorum().is_some() && found.is_empty();
 
         let quorum = match unserved {
             Some(old) => {
@@ -102,8 +106,11 @@ impl<'a> Past<'a> {
         };
         if let Some(quorum) = quorum.filter(|_| !lacks_older_data) {
             let needs_details = line.with(Descent::Unknown).next().is_some();
+            let was_lossy =
+                top.signer.inventory.given_up.losses.iter().any(|it| it.range.overlaps(&view.range));
             return Ok(Self {
                 view: Some(view),
+                may_lack_after: (is_unmerged && was_lossy).then(|| kept_to(&sources)),
                 sources,
                 quorum,
                 loss: None,
@@ -129,6 +136,9 @@ impl<'a> Past<'a> {
             LossKind::RecentWrites
         };
         let mut past = Self { distrust, ..Self::lossy(Some(view), sources, kind, base) };
+        if !is_unmerged {
+            past.may_lack_after = past.may_lack_after.map(|it| it.max(view.ancestry.given_up_at));
+        }
         // Another line may have shown clients any revision differently, and an old disk hints at one.
         let is_one_line = is_last && distrust.is_none() && line.with(Descent::Shown).count() == held.len();
         if is_one_line
@@ -160,6 +170,7 @@ impl<'a> Past<'a> {
         let quorum = OldQuorum { needed: speakers.len() as u8, speakers, voteless: Vec::new(), base };
         Self {
             view,
+            may_lack_after: (!sources.is_empty()).then(|| kept_to(&sources)),
             sources,
             quorum,
             loss: Some(kind),

@@ -10,12 +10,13 @@ use super::plan::EraPlan;
 use super::recovery::losses_of_unfinished_plan;
 use super::signer::signers;
 use crate::types::{
-    Coverage, Distrust, Era, Incarnation, KeyRange, LEAP, Location, LossKind, NodeId, Peer, ReplicaId,
-    Timestamp,
+    Coverage, Distrust, Era, Incarnation, KeyRange, LEAP, LeaseId, Location, LossKind, NodeId, Peer,
+    ReplicaId, Timestamp,
 };
 use crate::wire::{
-    Ancestor, Ballot, CommitNote, DiskRuns, Epoch, Hearings, Holding, IntentName, Inventory, Line, Member,
-    Milestone, Origin, Pedigree, PlanSummary, Response, TxnId, View, Vote, Votes,
+    Ancestor, Ballot, CommitNote, Decision, DiskRuns, Epoch, Hearings, Holding, IntentName, Inventory, Line,
+    Member, Milestone, NotedWrites, Origin, Pedigree, PlanSummary, Response, TxnId, TxnPart, View, Vote,
+    Votes, Write,
 };
 
 const RUN: Incarnation = Incarnation(1);
@@ -152,7 +153,7 @@ impl Disks {
 
     fn try_plan(&self) -> Result<EraPlan, Obstacle> {
         let era = Era { number: self.1.era.number + 1, nonce: 1 };
-        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values()), &self.1, false), 5)
+        EraPlan::new(era, &self.1, &signers(&Vec::from_iter(self.0.values()), &self.1, |_| false), 5)
     }
 
     fn plan(&self) -> EraPlan {
@@ -607,6 +608,26 @@ fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
     let (_, id) = with_orphan(&[]);
     assert!(is_committed(&[], CommitNote::of(id, &votes.decision())));
     assert!(is_committed(&[0], Some(CommitNote::bare(id, at))));
+}
+
+/// Node 0 still has an intent that may be an attempt of a commit from before a finished recovery.
+#[test]
+fn a_retried_commit_that_an_earlier_recovery_has_given_up_stays_so() {
+    let is_stored = |members: &[u64], given_up_at| {
+        let mut view = first_view();
+        view.ancestry.note_loss(Timestamp::ZERO..Timestamp(given_up_at));
+        let mut disks = Disks::of(&view, members);
+        let [aborted, id] = [60, 70].map(|at| TxnId { at: Timestamp(at), nonce: 0 });
+        let decision = Decision::Commit { at: Timestamp(80), key_metas: Vec::new() };
+        let parts = ["a", "z"]
+            .map(|key| TxnPart::whole(Vec::new(), vec![Write::new(key.into(), LeaseId::NONE, None)]));
+        let note = CommitNote::with(NotedWrites::of(parts.iter(), &decision, false), id, &decision);
+        disks.inventory(0).intents.push(IntentName { id: aborted, anchor: "a".into(), scope: KeyRange::ALL });
+        disks.inventory(SPARES[0]).outcomes.committed.extend(note);
+        !disks.plan().assignments[0].commits.is_empty()
+    };
+    assert!(is_stored(&[0, 1], 55));
+    assert_eq!([is_stored(&[0, 1], 90), is_stored(&[0, 1, 2], 90)], [false; 2]);
 }
 
 #[test]

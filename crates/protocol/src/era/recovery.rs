@@ -184,8 +184,8 @@ impl Recovery {
         }
     }
 
-    pub(crate) fn with_consent(self, consent: Arc<Consent>) -> Self {
-        Self { consent: Some(consent), ..self }
+    pub(crate) fn with_consent(self, consent: Consent) -> Self {
+        Self { consent: Some(consent.into()), ..self }
     }
 
     /// Begins anew after a refusal. What has been confirmed stays so, and what has been lost is remembered.
@@ -288,6 +288,7 @@ impl Recovery {
         let given = Arc::make_mut(self.consent.get_or_insert_default());
         given.losses.append(&mut consent.losses);
         given.nodes.append(&mut consent.nodes);
+        given.moved_runs.append(&mut consent.moved_runs);
         if now - self.entered_at > self.short_wait() {
             // Nodes may have returned while the operator was thinking.
             self.survey(now);
@@ -504,7 +505,13 @@ impl Recovery {
         if !is_forced && stuck.is_empty() && responses.iter().all(|it| it.seals.is_empty()) {
             return self.finish(now, self.success());
         }
-        let signers = signers(&responses, &self.last, self.options.folders_were_moved);
+        let was_moved = |run| {
+            self.options.folders_were_moved
+                || self.consent.as_ref().is_some_and(|it| it.moved_runs.contains(&run))
+        };
+        let signers = signers(&responses, &self.last, was_moved);
+        let copied_runs = signers.values().flat_map(|it| it.inventory.runs.copied_runs());
+        let moved_runs = copied_runs.filter(|&run| was_moved(run)).collect();
         let plan =
             match EraPlan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas()) {
                 Ok(plan) => plan,
@@ -538,7 +545,7 @@ impl Recovery {
             exceeds_consent: self.consent.is_some(),
         }));
         let nodes = plan.silent.iter().map(|(peer, _)| peer.id).collect();
-        let consent = Consent { losses: plan.losses.clone(), nodes };
+        let consent = Consent { losses: plan.losses.clone(), nodes, moved_runs };
         self.state = State::Confirming { consent, plan, is_sealed };
         self.entered_at = now;
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::era::Recovery;
 use crate::io::{Disk, Output, SyncTicket};
 use crate::types::{Change, Era, Incarnation, Instant, Key, NodeId, Peer, Sender, Table};
-use crate::wire::{Assignment, GivenUp, Message, PlanSummary, Response};
+use crate::wire::{Assignment, Consent, GivenUp, Message, PlanSummary, Response};
 
 const KEY: &[u8] = b"era";
 pub(super) const GIVEN_UP_KEY: &[u8] = b"era losses";
@@ -18,6 +18,8 @@ const OLD_GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
 /// The arbiter of the last seal has this row.
 pub(super) const CONSENT_KEY: &[u8] = b"era consent";
+/// The rest of that consent. It is read only together with the other row, and replaced with it.
+const MOVED_RUNS_KEY: &[u8] = b"era moved runs";
 /// Marks the orders of a recovery that this node has resumed.
 pub(super) const RESUMED: u64 = u64::MAX - 1;
 /// This node's share of the plan, for the signers that have missed theirs.
@@ -32,6 +34,18 @@ pub(super) fn load_assignments(disk: &Disk) -> Vec<Assignment> {
             .map(|(view, unconfirmed)| Assignment { view, unconfirmed, commits: Vec::new() })
             .collect()
     })
+}
+
+pub(super) fn save_consent(disk: &mut Disk, Consent { losses, nodes, moved_runs }: &Consent) {
+    disk.write(vec![
+        Change::put(Table::Meta, MOVED_RUNS_KEY, moved_runs),
+        Change::put(Table::Meta, CONSENT_KEY, &(losses, nodes)),
+    ]);
+}
+
+pub(super) fn load_consent(disk: &Disk) -> Option<Consent> {
+    let (losses, nodes) = disk.load(Table::Meta, CONSENT_KEY)?;
+    Some(Consent { losses, nodes, moved_runs: disk.load(Table::Meta, MOVED_RUNS_KEY).unwrap_or_default() })
 }
 
 fn load_given_up(disk: &Disk) -> GivenUp {

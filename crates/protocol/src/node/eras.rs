@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::era_state::{
     ASSIGNMENTS_KEY, CONSENT_KEY, EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY, RESUMED, load_assignments,
+    save_consent,
 };
 use super::identity::Founding;
 use super::pending_milestones::PENDING_MILESTONES_KEY;
@@ -174,10 +175,7 @@ impl Node {
                     && (era == row.summary.era || row.seals.contains(&era)) =>
             {
                 self.sign(seal);
-                self.cx
-                    .io
-                    .disk
-                    .write(Vec::from_iter(consent.map(|it| Change::put(Table::Meta, CONSENT_KEY, &it))));
+                consent.inspect(|it| save_consent(&mut self.cx.io.disk, it));
                 self.eras.arbiters.insert(seal, arbiter);
                 self.eras.deputies.extend(deputy.map(|deputy| (seal, deputy)));
             }
@@ -263,6 +261,8 @@ impl Node {
         row.sealed_in.get_or_insert(io.me.incarnation);
         row.promised = row.promised.max(seal);
         io.disk.write(vec![forget(CONSENT_KEY)]);
+        // Or a restart would take this run too for one whose files were copied, and for which the operator has not vouched.
+        self.cx.witness_state.lineage.save(&mut io.disk);
         row.save(&mut io.disk);
         self.eras.collected.clear();
         io.log(Transition::Sealed { era: seal });
@@ -396,6 +396,7 @@ impl Node {
         let io = &mut self.cx.io;
         io.hear_clock(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
+        self.server.log_commits_at_risk(io, &given_up.losses);
         self.server.apply_commits_of_plan(io, &own);
         io.disk.begin_batch();
         self.server.begin_era(io, &own, &given_up.losses);

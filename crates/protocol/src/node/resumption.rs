@@ -3,14 +3,12 @@
 //! It runs the operator's procedure anew, which is safe whatever an earlier round has done. It gives up only what the operator has
 //! agreed to, and otherwise leaves the ring sealed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use super::era_state::{CONSENT_KEY, Pending, RESUMED};
+use super::era_state::{Pending, RESUMED, load_consent};
 use super::state_machine::Node;
 use crate::era::{Options, Recovery, Step};
-use crate::types::Table;
-use crate::wire::{Consent, Message};
+use crate::wire::Message;
 
 /// A deputy that still runs has released the seal by then.
 const RESUME_AFTER: Duration = Duration::from_secs(45);
@@ -31,12 +29,13 @@ impl Node {
             && now - eras.last_order_at.max(self.restarts.started_at) > RESUME_AFTER
             && !eras.row.is_out
             && let Some(&seal) = eras.row.seals.first()
-            && let Some(consent) = io.disk.load::<Arc<Consent>>(Table::Meta, CONSENT_KEY)
+            && let Some(consent) = load_consent(&io.disk)
         {
             let options = Options {
                 seed: io.rng.u64(..),
                 patience: PATIENCE,
                 grace: Duration::ZERO,
+                // The consent names the copies for which the operator has vouched. Any later one may be a backup.
                 folders_were_moved: false,
                 even_if_healthy: false,
             };

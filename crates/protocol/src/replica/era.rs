@@ -15,7 +15,8 @@ use crate::types::reserved::list_of;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Loss, Timestamp};
 use crate::wire::{
-    Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, TxnId, View, Write,
+    Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, RangeWrite, TxnId, View,
+    Write,
 };
 
 impl Replica {
@@ -57,15 +58,22 @@ impl Participant {
         for row in writes.rows.iter().filter(|row| range.contains(&row.key)) {
             self.apply_row(io, replicas, row, None);
         }
-        let earlier = self.intents.iter().take_while(|it| it.id < note.id).map(|it| &it.part);
-        let is_near = |key: &Key| writes.overlaps(&KeyRange::single(key));
-        let parts =
-            earlier.filter(|it| it.changed_key_in(range).is_some_and(is_near)).map(|it| it.within(range));
+        let earlier = self.intents.iter().take_while(|it| it.id < note.id);
+        let is_near = |it: &&Intent| writes.ranges().any(|written| written.overlaps(&it.part.scope));
+        let (mut rows, mut ranges) = (Vec::new(), Vec::new());
+        for attempt in Vec::from_iter(earlier.filter(is_near)).chunk_by(|one, next| one.id == next.id) {
+            let parts = Vec::from_iter(attempt.iter().map(|it| &it.part));
+            rows.extend(writes.rows_of(&parts, range, note.at));
+            let loads = parts.iter().flat_map(|it| it.ranges_over(range));
+            ranges
+                .extend(loads.filter(|it| it.file.as_ref().is_some_and(|it| writes.has_loaded(it))).cloned());
+        }
+        let drop_of = |range: &KeyRange| RangeWrite { range: range.clone(), since: note.at, file: None };
+        ranges.extend(writes.drops().iter().map(drop_of));
+        rows.iter().for_each(|row| self.apply_row(io, replicas, row, None));
         let decision = Decision::Commit { at: note.at, key_metas: Vec::new() };
-        for part in Vec::from_iter(parts) {
-            let Some(rows) = writes.rows_of(&part, note.at) else { continue };
-            rows.iter().for_each(|row| self.apply_row(io, replicas, row, None));
-            part.ranges.iter().for_each(|write| self.apply_range(io, replicas, write, None, &decision));
+        for write in ranges.iter().filter_map(|it| it.within(range)) {
+            self.apply_range(io, replicas, &write, None, &decision);
         }
     }
 

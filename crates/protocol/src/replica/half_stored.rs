@@ -84,7 +84,7 @@ impl HalfStored {
             }
         }
         if !revisions.is_empty() {
-            io.log(Transition::KeptInPart { revisions: revisions.into_iter().collect() });
+            io.log(Transition::KeptInPart { revisions: revisions.into_iter().collect(), ranges: Vec::new() });
         }
     }
 

@@ -21,8 +21,8 @@ const WHOLE_NOTES_BYTES: usize = 64 << 10;
 /// Likewise for the notes that describe its writes. Two are just enough to outlast the loss of one part.
 const NOTES_OF_WRITES: usize = 2;
 const NOTES_OF_WRITES_BYTES: usize = 4 << 10;
-/// A batch always counts as a later attempt. To describe the writes of large ones would take much of a busy combiner's link.
-const MAX_DESCRIBED_BATCH: u32 = 16;
+/// A batch always counts as a later attempt. To repeat the values of large ones would take much of a busy combiner's link.
+const MAX_BATCH_WITH_ROWS: u32 = 16;
 /// Attempts that have taken so long hint at a segment that is about to lose its majority.
 const HELD_UP: Duration = Duration::from_millis(400);
 
@@ -131,8 +131,9 @@ impl Announcement {
             return;
         }
         let prepares = parts.iter().flat_map(|it| &it.prepare).map(|(prepare, _)| prepare);
-        let retried = prepares.filter(|it| it.first_tried < id.at && id.revisions() <= MAX_DESCRIBED_BATCH);
-        let was_held_up = retried.clone().any(|it| it.first_tried + HELD_UP < id.at);
+        let retried = prepares.filter(|it| it.first_tried < id.at);
+        let was_held_up = id.revisions() <= MAX_BATCH_WITH_ROWS
+            && retried.clone().any(|it| it.first_tried + HELD_UP < id.at);
         let writes = NotedWrites::of(retried.map(|it| &it.part), decision, was_held_up);
         let with_writes = writes.and_then(|writes| CommitNote::with(Some(writes), *id, decision));
         for (note, least, bytes) in [
@@ -258,7 +259,22 @@ mod tests {
     use crate::types::config::Tuning;
     use crate::types::memory_store::Memory;
     use crate::types::{Incarnation, Instant, LeaseId, NodeId, ReplicaId, Sender};
-    use crate::wire::{Epoch, Line, Member, Merging, Message, Origin, TaskId, TxnPart};
+    use crate::wire::{Epoch, Line, Member, Merging, Message, Origin, Residue, TaskId, TxnPart};
+
+    fn prepare_of(id: TxnId, write: Write) -> Arc<Prepare> {
+        Arc::new(Prepare {
+            id,
+            first_tried: Timestamp::ZERO,
+            anchor: write.key.clone(),
+            part: TxnPart::whole(Vec::new(), vec![write]),
+            roots: Vec::new(),
+            is_blind: true,
+            is_revocable: false,
+            stamper: None,
+            makes_room: false,
+            voting: None,
+        })
+    }
 
     /// Whether the coordinator, which is itself a bystander of line 1, sends itself the writes when its cache has that `line`.
     fn sends_writes_to(line: u64) -> bool {
@@ -292,23 +308,26 @@ mod tests {
             Arc::new(view)
         };
         let write = Write::new("k".into(), LeaseId::NONE, None);
-        let prepare = Arc::new(Prepare {
-            id: TxnId::default(),
-            first_tried: Timestamp::ZERO,
-            anchor: write.key.clone(),
-            part: TxnPart::whole(Vec::new(), vec![write]),
-            roots: Vec::new(),
-            is_blind: true,
-            is_revocable: false,
-            stamper: None,
-            makes_room: false,
-            voting: None,
-        });
+        let prepare = prepare_of(TxnId::default(), write);
         let part = Unconfirmed::prepared_in(&prepare, &view_of(1), Bystanders::from_iter([peer.id]));
         let decision = Decision::Commit { at: Timestamp(1), key_metas: Vec::new() };
         part.announce(&mut cx, &Tile { range: KeyRange::ALL, view: view_of(line) }, prepare.id, &decision);
         std::iter::from_fn(|| cx.io.outbox.next_loopback())
             .any(|message| matches!(message, Message::Request { request: Request::ApplyVersions(..), .. }))
+    }
+
+    #[test]
+    fn the_note_of_a_large_batch_describes_its_writes_but_has_no_values() {
+        let id = TxnId::new(Timestamp(1 << 30), 0, Residue::stamped(0)).with_revisions(100);
+        let part = |key: &'static str| {
+            let write = Write::new(key.into(), LeaseId::NONE, None);
+            let view = Arc::new(View::placeholder(KeyRange::ALL));
+            Unconfirmed::prepared_in(&prepare_of(id, write), &view, Bystanders::new())
+        };
+        let decision = Decision::Commit { at: id.at.next(), key_metas: Vec::new() };
+        for part in Announcement::new(id, decision, ["a", "z"].map(part).into()).parts {
+            assert!(part.note.unwrap().writes().is_some_and(|it| it.rows.is_empty()));
+        }
     }
 
     /// A cache that has overflowed may be filled again with the rival.

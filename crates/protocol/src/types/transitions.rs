@@ -125,9 +125,11 @@ pub enum Transition {
         txn: TxnName,
         keys: Vec<Key>,
     },
-    /// A recovery keeps these keys of each revision. This node was still fetching them, so the transactions may have written others.
+    /// The transactions of these revisions have written these keys, and maybe others. A recovery may keep only some of those writes.
     KeptInPart {
         revisions: Vec<(Timestamp, Vec<Key>)>,
+        /// All their writes lie in these, if there are any.
+        ranges: Vec<KeyRange>,
     },
     /// An old disk rejoins a group that has collected the history in which that disk's last write would show.
     WriteUntraced {
@@ -361,12 +363,13 @@ impl fmt::Display for Transition {
                 write!(f, "dropped {txn}, whose outcome was lost in a recovery; it would have written")?;
                 keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
             }
-            Self::KeptInPart { revisions } => {
-                f.write_str("a recovery has kept these writes, whose transactions may have written more")?;
+            Self::KeptInPart { revisions, ranges } => {
+                f.write_str("a recovery may have kept only some writes of these transactions")?;
                 revisions.iter().try_for_each(|(at, keys)| {
                     write!(f, "; at revision {}:", at.0)?;
                     keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
-                })
+                })?;
+                ranges.iter().try_for_each(|range| write!(f, "; keys in {range:?}"))
             }
             Self::WriteUntraced { key, at } => write!(
                 f,

@@ -62,13 +62,15 @@ impl CommitNote {
     }
 
     pub fn decision(&self) -> Option<Decision> {
+        self.is_whole().then(|| Decision::Commit { at: self.at, key_metas: self.key_metas().to_vec() })
+    }
+
+    pub fn key_metas(&self) -> &[KeyMeta] {
         match &self.key_metas {
-            NotedKeyMetas::Omitted => None,
+            NotedKeyMetas::Omitted => &[],
             NotedKeyMetas::Whole(key_metas)
             | NotedKeyMetas::WithFirstAttempt(key_metas, _)
-            | NotedKeyMetas::WithWrites(key_metas, _) => {
-                Some(Decision::Commit { at: self.at, key_metas: key_metas.clone() })
-            }
+            | NotedKeyMetas::WithWrites(key_metas, _) => key_metas,
         }
     }
 

@@ -101,6 +101,8 @@ pub(crate) struct GivenUp {
 pub(crate) struct Consent {
     pub losses: Vec<Loss>,
     pub nodes: BTreeSet<NodeId>,
+    /// Runs whose files were moved, so that the originals have not gone on.
+    pub moved_runs: BTreeSet<Incarnation>,
 }
 
 /// Which leases' lists of keys or of receipts may lack a row because an orphan was dropped.
@@ -258,6 +260,12 @@ pub(crate) struct DiskRuns {
     pub floor: u64,
     /// So many of the oldest runs wrote to other files, of which these are copies.
     pub copied: usize,
+}
+
+impl DiskRuns {
+    pub fn copied_runs(&self) -> impl DoubleEndedIterator<Item = Incarnation> {
+        self.runs.iter().take(self.copied).map(|it| it.run)
+    }
 }
 
 /// A replica that has a seat or a whole copy.

@@ -5,6 +5,7 @@ use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
 use super::revived::{Past, in_every_seed, keys, outgrown, write_key};
+use super::seals::{cut_power_while_sealed, is_sealed};
 
 fn cut_power(ring: &mut Scenario) {
     ring.running().into_iter().for_each(|node| ring.crash(node));
@@ -96,14 +97,44 @@ fn folders_that_are_moved_a_minority_at_a_time_need_no_operator() {
     }
 }
 
-#[test]
-fn a_moved_folder_counts_on_the_operators_word() {
+const MOVED: Operator = Operator { folders_were_moved: true, ..LOSING_NOTHING };
+
+/// Three members are left, of which the first runs on a copied folder.
+fn with_a_moved_folder() -> (Scenario, Vec<MachineId>) {
     let Past { mut ring, members, .. } = Past::of(1, Layout::even(7, 5), Tuning::default());
     ring.copy_files(members[0]);
     members[3..].iter().for_each(|&member| ring.destroy(member));
     cut_power(&mut ring);
     ring.run_for(PROMISE);
+    (ring, members)
+}
+
+#[test]
+fn a_moved_folder_counts_on_the_operators_word() {
+    let (mut ring, members) = with_a_moved_folder();
     ring.assert_declined(LOSING_RECENT_WRITES);
-    ring.recover(Operator { folders_were_moved: true, ..LOSING_NOTHING });
+    ring.recover(MOVED);
     expect(&mut ring, members[0], Some(&["first"])).unwrap();
+}
+
+#[test]
+fn that_word_outlasts_a_power_cut() {
+    let (mut ring, members) = with_a_moved_folder();
+    cut_power_while_sealed(&mut ring, MOVED, &[]);
+    assert!(ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, members[0])), "the ring stays paused");
+    ring.run_for(PROMISE);
+    expect(&mut ring, members[0], Some(&["first"])).unwrap();
+    assert!(!ring.has_lossy_era());
+}
+
+#[test]
+fn it_does_not_cover_a_copy_that_is_made_afterwards() {
+    for arc in [0, 1] {
+        let (mut ring, members) = with_a_moved_folder();
+        cut_power_while_sealed(&mut ring, MOVED, &[members[arc]]);
+        ring.copy_files(members[arc]);
+        ring.start(members[arc]);
+        ring.run_for(SECOND);
+        assert!(!ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, members[2])));
+    }
 }

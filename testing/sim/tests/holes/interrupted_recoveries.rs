@@ -113,6 +113,24 @@ fn a_signer_may_be_rebooted_at_any_step() {
     });
 }
 
+/// A command that dies before it has sealed anybody leaves the ring as it was.
+#[test]
+fn the_nodes_finish_it_after_a_power_cut_at_any_step() {
+    at_every_step(|mut blackout, command| {
+        let ring = &mut blackout.ring;
+        ring.kill_command(command);
+        let nodes = ring.running();
+        nodes.iter().for_each(|&node| ring.crash(node));
+        nodes.iter().for_each(|&node| ring.start(node));
+        ring.run_for(9 * PROMISE);
+        assert!(nodes.iter().all(|&node| !crate::seals::is_sealed(ring, node)), "the ring stays paused");
+        if ring.latest_era() == Some(era::Era::FIRST) {
+            ring.recover_via(blackout.members[0], LOSING_NOTHING);
+        }
+        blackout.assert_nothing_is_lost();
+    });
+}
+
 #[test]
 fn a_signer_may_be_rolled_back_to_before_its_seal() {
     at_every_step(|mut blackout, command| {

@@ -26,7 +26,7 @@ fn seeded_ring_of_five(seed: u64) -> Scenario {
     ring
 }
 
-fn is_sealed(ring: &Scenario, node: MachineId) -> bool {
+pub(super) fn is_sealed(ring: &Scenario, node: MachineId) -> bool {
     ring.report(node).is_some_and(|report| report.era.seal.is_some())
 }
 
@@ -369,8 +369,9 @@ fn a_recovery_goes_on_if_its_deputy_fails() {
 }
 
 /// The command and all nodes lose power once those are sealed, and all but the `dark` ones boot again.
-fn cut_power_while_sealed(ring: &mut Scenario, operator: Operator, dark: &[MachineId]) {
-    let (command, nodes) = (ring.begin_recovery(ENTRANCE, operator), ring.running());
+pub(super) fn cut_power_while_sealed(ring: &mut Scenario, operator: Operator, dark: &[MachineId]) {
+    let nodes = ring.running();
+    let command = ring.begin_recovery(nodes[0], operator);
     assert!(ring.step_until(PROMISE, |ring| nodes.iter().all(|&it| is_sealed(ring, it))));
     ring.kill_command(command);
     ring.run_for(SECOND);
@@ -404,6 +405,40 @@ fn a_ring_goes_on_although_a_power_cut_has_ended_its_recovery_and_one_node() {
     let mut ring = ring_of_five();
     cut_power_while_sealed(&mut ring, FORCED, &[LAST]);
     assert!(ring.step_until(18 * PROMISE, |ring| !is_sealed(ring, ENTRANCE)), "the ring stays paused");
+}
+
+/// So to call the seal off would not spare the operator the command.
+#[test]
+fn that_ring_would_wait_without_a_recovery_too() {
+    let mut ring = ring_of_five();
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    (0..LAST.0).for_each(|node| ring.start(MachineId(node)));
+    ring.run_for(18 * PROMISE);
+    assert_eq!(ring.call(ENTRANCE, Request::of([get("a")]), PROMISE), Outcome::Refused);
+}
+
+/// The arbiter and one more have installed the plan. The arbiter comes back from before that, and the other stays dark at first.
+#[test]
+fn they_do_not_call_off_a_seal_whose_plan_a_dark_node_has() {
+    let mut ring = ring_of_five();
+    let command = ring.begin_recovery(ENTRANCE, FORCED);
+    assert!(ring.step_until(PROMISE, |ring| ring.machines().into_iter().all(|it| is_sealed(ring, it))));
+    ring.run_for(SECOND / 50);
+    let before = ring.copy_disk(ENTRANCE).expect("it has a disk");
+    run_to(&mut ring, command, Stage::Installing);
+    lose(&mut ring, |it| ![ENTRANCE, LAST].contains(&it.to));
+    assert!(ring.step_until(PROMISE, |ring| ring.era_of(LAST) > Some(Era::FIRST)));
+    ring.kill_command(command);
+    ring.running().into_iter().for_each(|node| ring.crash(node));
+    ring.roll_back(ENTRANCE, before);
+    ring.run_for(SECOND);
+    heal(&mut ring);
+    (0..LAST.0).for_each(|node| ring.start(MachineId(node)));
+    ring.run_for(12 * PROMISE);
+    ring.start(LAST);
+    ring.run_for(12 * PROMISE);
+    assert!(ring.machines().into_iter().all(|it| !ring.is_out(it)), "signers are put out");
+    assert_whole(ring);
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! The survivors have every part of a commit between them, and one of them may know its outcome.
 
+use std::time::Duration;
+
+use torc_protocol::era::Stage;
 use torc_protocol::events::Event;
+use torc_protocol::transitions::Transition;
 
 use super::*;
 
@@ -21,6 +25,11 @@ fn before_the_commit(
 impl Dispute {
     /// The rest are restarted, and the operator comes long after the last record has been collected.
     fn lose_and_recover(&mut self) {
+        self.lose_majority();
+        self.recover();
+    }
+
+    fn lose_majority(&mut self) {
         let ring = &mut self.ring;
         self.lost.iter().chain([&self.coordinator]).for_each(|&node| ring.destroy(node));
         ring.run_for(6 * PROMISE);
@@ -29,7 +38,6 @@ impl Dispute {
             ring.start(node);
         }
         lose(ring, is_always_lost);
-        self.recover();
     }
 
     /// How often each key has been written.
@@ -127,11 +135,19 @@ fn a_put_that_was_tried_again_is_kept_whole_by_its_first_intents() {
 }
 
 /// The majority gets no prepare until the survivors have locked for so many attempts. They hear at most the abort of the last.
-fn assert_kept_whole_after(attempts: usize, hear_abort: bool, request: Request, tune: fn(&mut Tuning)) {
-    let retried = torc_sim::scenes::scenes(|seed| {
+fn retried(
+    attempts: usize,
+    hear_abort: bool,
+    request: Request,
+    tune: fn(&mut Tuning),
+) -> impl Iterator<Item = Dispute> {
+    torc_sim::scenes::scenes(move |seed| {
         let mut dispute = Dispute::cast(seed, None)?;
         let Dispute { ring, lost, survivors, coordinator, .. } = &mut dispute;
         write_both(ring, *coordinator);
+        if request.as_load().is_some() {
+            write(ring, *coordinator, |_| Request::of([Step::Delete(Span::new("a", "zz"))]));
+        }
         ring.run_for(PROMISE);
         ring.retune(|tuning| tuning.max_segment_bytes = 1 << 20);
         ring.retune(tune);
@@ -162,8 +178,11 @@ fn assert_kept_whole_after(attempts: usize, hear_abort: bool, request: Request, 
         lose(ring, rule(false, true));
         ring.run_for(2 * PROMISE);
         matches!(ring.outcome(call), Some(Outcome::Answered(_))).then_some(dispute)
-    });
-    for mut dispute in retried.take(4) {
+    })
+}
+
+fn assert_kept_whole_after(attempts: usize, hear_abort: bool, request: Request, tune: fn(&mut Tuning)) {
+    for mut dispute in retried(attempts, hear_abort, request, tune).take(4) {
         dispute.lose_and_recover();
         assert_eq!(dispute.versions(), [2, 2]);
     }
@@ -189,6 +208,115 @@ fn too_large_for_a_note() -> Step {
 fn so_is_a_transaction_that_reads_before_it_locks() {
     let request = Request::of([range("y", "yy"), put("a", "new a"), too_large_for_a_note()]);
     assert_kept_whole_after(1, false, request, |tuning| tuning.max_direct_writes = 0);
+}
+
+fn relay_votes(tuning: &mut Tuning) {
+    tuning.max_direct_writes = 0;
+}
+
+#[test]
+fn so_is_a_bulk_file() {
+    let load = Request::load(["a", "z"].map(|key| (key.into(), format!("loaded {key}"))).into()).unwrap();
+    for mut dispute in retried(1, false, load, relay_votes).take(2) {
+        dispute.lose_and_recover();
+        assert_eq!(dispute.versions(), [1, 1]);
+    }
+}
+
+#[test]
+fn so_is_a_drop_of_which_they_have_heard_the_abort() {
+    for mut dispute in retried(1, true, drop_of(Span::new("a", "zz")), relay_votes).take(2) {
+        dispute.lose_and_recover();
+        assert!(!dispute.has("a") && !dispute.has("z"));
+    }
+}
+
+/// Only the other signers install the first plan, so the second finds a view that has lost nothing more.
+#[test]
+fn a_repeat_stores_what_the_survivors_have_missed_of_the_first_plan() {
+    for hear_abort in [false, true] {
+        let other = if hear_abort { put("z", "new z") } else { too_large_for_a_note() };
+        for mut dispute in
+            retried(1, hear_abort, Request::of([put("a", "new a"), other]), relay_votes).take(2)
+        {
+            dispute.lose_majority();
+            let Dispute { ring, survivors, healthy, .. } = &mut dispute;
+            ring.run_for(PROMISE);
+            let command = ring.begin_recovery(healthy[0], LOSING_RECENT_WRITES);
+            assert!(
+                ring.step_until(PROMISE, |it| it.transcript(command).stages.contains(&Stage::Installing))
+            );
+            let is_cut = crosses(survivors);
+            lose(ring, move |it| is_always_lost(it) || is_cut(it));
+            assert!(ring.step_until(PROMISE, |it| {
+                healthy.iter().all(|&node| it.era_of(node) > it.era_of(survivors[0]))
+            }));
+            ring.kill_command(command);
+            ring.run_for(SECOND);
+            lose(ring, |it| is_always_lost(it) || it.carries(MessageKind::EraShare));
+            ring.recover_via(healthy[0], LOSING_RECENT_WRITES);
+            assert_eq!(dispute.versions(), [2, 2]);
+        }
+    }
+}
+
+impl Dispute {
+    /// Whether a node has logged that the newest write of `z` may be all that is left of its transaction.
+    fn has_named_z(&self) -> bool {
+        let at = version_of_z(&self.ring, self.healthy[0]).expect("it is written");
+        self.ring.warnings().iter().any(|warning| match warning {
+            Transition::KeptInPart { revisions, .. } => {
+                revisions.iter().any(|(revision, keys)| *revision == at && keys.contains(&Key::from("z")))
+            }
+            _ => false,
+        })
+    }
+}
+
+#[test]
+fn a_large_one_of_which_they_have_heard_the_abort_is_named() {
+    let request = Request::of([put("a", "new a"), too_large_for_a_note()]);
+    for mut dispute in retried(1, true, request, relay_votes).take(2) {
+        dispute.lose_and_recover();
+        assert_eq!(dispute.versions(), [1, 2]);
+        assert!(dispute.has_named_z());
+        assert!(dispute.ring.warnings().iter().any(|it| it.to_string().contains("keys in [a..")));
+    }
+}
+
+/// The survivors are cut off, and so long afterwards both keys are created in one attempt.
+fn missed_by_the_survivors(seed: u64, silence: Duration) -> Option<Dispute> {
+    let mut dispute = Dispute::cast(seed, None)?;
+    let Dispute { ring, survivors, coordinator, .. } = &mut dispute;
+    write(ring, *coordinator, |_| Request::of([put("b", "b"), put("y", "y")]));
+    ring.run_for(SECOND);
+    let is_cut = crosses(survivors);
+    lose(ring, move |it| is_always_lost(it) || is_cut(it));
+    ring.retune(relay_votes);
+    ring.run_for(silence);
+    let earlier = ring.events().get(Event::Aborted);
+    write_both(ring, *coordinator);
+    (ring.events().get(Event::Aborted) == earlier).then_some(())?;
+    ring.run_for(PROMISE);
+    Some(dispute)
+}
+
+#[test]
+fn so_is_a_first_attempt_whose_prepare_they_have_missed() {
+    let has_note = |it: &Dispute| it.ring.node(it.healthy[0]).expect("it runs").count_commit_notes() > 0;
+    for mut dispute in scenes(2, |seed| missed_by_the_survivors(seed, Duration::ZERO).filter(has_note)) {
+        dispute.lose_and_recover();
+        assert!(!dispute.has("a") && dispute.has("z") && dispute.has_named_z());
+    }
+}
+
+/// A limit: the survivors' disks are just as if `z` had been written alone.
+#[test]
+#[should_panic(expected = "it is torn without a word")]
+fn a_transaction_that_no_survivor_was_asked_to_lock_is_named() {
+    let mut dispute = torc_sim::scenes::first_scene(|seed| missed_by_the_survivors(seed, PROMISE));
+    dispute.lose_and_recover();
+    assert!(dispute.has("a") || dispute.has_named_z(), "it is torn without a word");
 }
 
 #[test]

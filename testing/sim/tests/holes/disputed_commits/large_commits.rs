@@ -40,7 +40,7 @@ fn half_fetched(seed: u64) -> Option<(Scenario, Vec<String>)> {
 
 fn named_as_kept_in_part(ring: &Scenario) -> BTreeSet<Key> {
     let revisions = ring.warnings().iter().flat_map(|warning| match warning {
-        Transition::KeptInPart { revisions } => &revisions[..],
+        Transition::KeptInPart { revisions, .. } => &revisions[..],
         _ => &[],
     });
     revisions.flat_map(|(_, keys)| keys.clone()).collect()

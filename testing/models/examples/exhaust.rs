@@ -18,6 +18,8 @@ use torc_models::era::leftovers::Leftovers;
 use torc_models::era::orphan::Orphan;
 use torc_models::era::plan::Plan;
 use torc_models::era::repeat::Repeat;
+use torc_models::era::resumption::Resumption;
+use torc_models::era::retried::Retried;
 use torc_models::era::seals::Seals;
 use torc_models::expiry::Expiry;
 use torc_models::handover::Handover;
@@ -47,6 +49,8 @@ enum Command {
     RollCall(RollCall),
     EraSeals(Seals),
     EraArbiter(Arbiter),
+    EraResumption(Resumption),
+    EraRetried(Retried),
     EraLeftovers(Leftovers),
     EraRepeat(Repeat),
     Expiry(Expiry),
@@ -99,6 +103,8 @@ fn main() -> ExitCode {
         Command::EraRepeat(model) => exhaust(model),
         Command::Expiry(model) => exhaust(model),
         Command::EraArbiter(model) => exhaust(model),
+        Command::EraResumption(model) => exhaust(model),
+        Command::EraRetried(model) => exhaust(model),
         Command::EraLeftovers(model) => exhaust(model),
         Command::EraSeals(model) => exhaust(model),
         Command::EraPlan(model) => exhaust(model),

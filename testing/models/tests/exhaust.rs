@@ -16,6 +16,8 @@ use torc_models::era::leftovers::{self, Leftovers};
 use torc_models::era::orphan::{self, Orphan};
 use torc_models::era::plan::{self, Plan};
 use torc_models::era::repeat::{self, Repeat};
+use torc_models::era::resumption::{self, Resumption};
+use torc_models::era::retried::{self, Retried};
 use torc_models::era::seals::{self, Seals};
 use torc_models::expiry::{self, Expiry};
 use torc_models::handover::{self, Handover};
@@ -569,6 +571,37 @@ fn a_recovery_keeps_every_part_of_a_commit_that_its_signers_know_of() {
     let flaws =
         [NoNotes, NotesGoWithTheRecord, NotesGoWithTheEra, OneAcceptanceSuffices, SignedManagersForget];
     check(&flaws, |flaw| exhaust(KnownCommits { flaw }));
+}
+
+#[test]
+fn a_recovery_finds_a_retried_commit_in_its_aborted_attempts() {
+    use retried::Flaw::*;
+    let flaws = [
+        NoFingerprints,
+        ValuesAreNotCompared,
+        WholeIntentsOnly,
+        VersionsNeedAnIntent,
+        LosslessRepeatStoresNothing,
+        UnmergedPlanIsFinished,
+        FinishedPlanIsIgnored,
+        NotesAreNotLogged,
+    ];
+    check(&flaws, |flaw| exhaust(Retried { flaw }));
+}
+
+#[test]
+fn a_resumed_recovery_stays_within_its_consent() {
+    use resumption::Flaw::*;
+    let flaws = [
+        PutsOutDarkNodes,
+        CallsOffWithoutDarkNodes,
+        LossIsNotCompared,
+        ConsentOutlastsTheSeal,
+        MovedFoldersAreForgotten,
+        LaterCopiesCountAsMoved,
+        CopyIsFoundAnew,
+    ];
+    check(&flaws, |flaw| exhaust(Resumption { flaw }));
 }
 
 #[test]

@@ -8,6 +8,8 @@
 //! - [`leftovers`]: a lossy plan keeps what it says it keeps, and its members end with equal copies;
 //! - [`history`]: a revision outside its gap reads as it always did;
 //! - [`arbiter`]: a seal that its nodes call off has no plan;
+//! - [`resumption`]: a recovery that they finish by themselves stays within the operator's consent;
+//! - [`retried`]: a retried commit is found in its aborted attempts, or else logged;
 //! - [`orphan`]: a transaction that was under way has one outcome in a segment, in every later era.
 
 pub mod arbiter;
@@ -17,4 +19,6 @@ pub mod leftovers;
 pub mod orphan;
 pub mod plan;
 pub mod repeat;
+pub mod resumption;
+pub mod retried;
 pub mod seals;

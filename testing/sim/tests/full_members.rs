@@ -93,6 +93,29 @@ fn a_restart_does_not_take_a_full_member_beyond_its_room() {
     ring.judge().unwrap();
 }
 
+/// No transaction record is collected while two members are away. On a full disk, whatever a start writes uses up the reserve.
+#[test]
+fn a_restart_does_not_write_the_transaction_records_again() {
+    const WRITES: usize = 500;
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    ring.kill(MachineId(1));
+    ring.kill(MachineId(2));
+    for number in 0..WRITES {
+        write(&mut ring, VIA, |attempt| Request::of([put("k", format!("{number} {attempt}"))]));
+    }
+    ring.run_for(PROMISE);
+    let before = ring.bytes_written(FULL);
+    ring.kill(FULL);
+    ring.start(FULL);
+    ring.run_for(PROMISE);
+    read(&mut ring, VIA, Span::key("k"));
+    // A record takes about 75 bytes.
+    let written = ring.bytes_written(FULL) - before;
+    assert!(written < 40 * WRITES as u64, "the restart has written {written} bytes");
+    ring.judge().unwrap();
+}
+
 #[test]
 fn a_full_member_keeps_its_vote_across_a_restart() {
     let mut ring = after_puts();

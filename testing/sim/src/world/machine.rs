@@ -317,6 +317,10 @@ impl World {
         self.machines.iter().filter_map(|machine| machine.disk.as_ref()).map(Disk::value_bytes_read).sum()
     }
 
+    pub fn bytes_written(&self, id: MachineId) -> u64 {
+        self.machines[id.0].disk.as_ref().map_or(0, |disk| disk.bytes_written())
+    }
+
     pub fn copy_disk(&self, id: MachineId) -> Option<Image> {
         self.machines[id.0].disk.as_ref().map(Disk::image)
     }

@@ -348,7 +348,8 @@ fn with_segments_of(bytes: u64, usual: &Tuning) -> Tuning {
     Tuning {
         min_segment_bytes: bytes,
         max_segment_bytes: bytes,
-        sample_bytes: bytes / samples,
+        // `torc delete-range` divides a segment by its sample.
+        sample_bytes: usual.sample_bytes.min(bytes / samples),
         ..usual.clone()
     }
 }

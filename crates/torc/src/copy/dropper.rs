@@ -4,8 +4,11 @@
 //! arrives late deletes nothing. One that clients keep writing is halved, until the keys in use are few enough to go one by one.
 
 use std::cell::{Cell, RefCell};
+use std::mem;
+use std::pin::pin;
 
 use anyhow::{Result, anyhow, bail};
+use futures_util::TryStreamExt;
 use tonic::Code;
 use torc_etcd_api::pb::range_request::SortOrder;
 use torc_etcd_api::pb::{self, request_op::Request};
@@ -13,12 +16,14 @@ use torc_protocol::keys::{Key, KeyRange};
 
 use super::changes::is_unchanged;
 use super::names::{Guard, Names};
-use super::pager::{is_too_large, request_for};
+use super::pager::{is_too_large, present_pages, request_for};
 use super::selection::quote;
 use super::store::Store;
 use super::{Page, effects};
 
 const FEW_KEYS: usize = 256;
+/// What a row takes at least, besides its key.
+const ROW_BYTES: usize = 32;
 
 pub struct Dropper<'a> {
     ring: &'a Store,
@@ -38,6 +43,23 @@ impl<'a> Dropper<'a> {
     /// Gives the number of keys if that is known, and the small ranges that are left because they are in use.
     pub fn finish(self) -> (Option<u64>, Vec<KeyRange>) {
         (self.keys.get(), self.busy.into_inner())
+    }
+
+    /// For a range of any size. It reads the keys, and drops them whenever they have come to so many bytes.
+    pub async fn delete_in_steps(&self, range: &KeyRange, step_bytes: usize) -> Result<()> {
+        let mut pages = pin!(present_pages(self.ring, range.clone(), 0, true));
+        let (mut rest, mut bytes) = (range.clone(), 0);
+        while let Some(Page { pairs, .. }) = pages.try_next().await? {
+            for entry in pairs {
+                if bytes >= step_bytes {
+                    let start = mem::replace(&mut rest.start, entry.key.clone().into());
+                    self.delete(&KeyRange::new(start, rest.start.clone())).await?;
+                    bytes = 0;
+                }
+                bytes += ROW_BYTES + entry.key.len();
+            }
+        }
+        self.delete(&rest).await
     }
 
     pub async fn delete(&self, range: &KeyRange) -> Result<()> {

@@ -61,12 +61,12 @@ async fn deletes_what_one_request_cannot_while_a_node_dies_and_nothing_beside_it
     assert!(contents(endpoint, 0).await == others);
 }
 
-/// `delete` is given a revision at which one segment has 72 MB of keys under `log/`.
-async fn watch_a_large_deletion(delete: impl AsyncFnOnce(&Fleet, i64)) {
+/// `delete` is given a revision at which one segment has 72 MB of keys under `log/`, whose numbers begin at `lowest`.
+async fn watch_a_large_deletion(segment_mib: usize, lowest: usize, delete: impl AsyncFnOnce(&Fleet, i64)) {
     const KEYS: usize = 18_000;
-    let fleet = Fleet::found_with(5, &["--segment-kib=262144"]).await;
+    let fleet = Fleet::found_with(5, &[&format!("--segment-kib={}", segment_mib << 10)]).await;
     let client = Client::new(fleet.endpoint());
-    for first in (0..KEYS).step_by(200) {
+    for first in (lowest..lowest + KEYS).step_by(200) {
         let puts = txn((first..first + 200).map(|number| put(format!("log/{number:<4000}"), "")));
         eventually(async || client.call(Transport::Grpc, &puts).await.map_err(|it| it.message)).await;
     }
@@ -84,19 +84,26 @@ async fn watch_a_large_deletion(delete: impl AsyncFnOnce(&Fleet, i64)) {
     }
 }
 
+async fn delete_by_command(fleet: &Fleet, _: i64) {
+    run(fleet.endpoint(), &["delete-range", "--prefix=log/", "--yes"]).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_watch_gets_all_the_keys_that_the_command_deletes() {
-    watch_a_large_deletion(async |fleet, _| {
-        run(fleet.endpoint(), &["delete-range", "--prefix=log/", "--yes"]).await.unwrap();
-    })
-    .await;
+    watch_a_large_deletion(256, 0, delete_by_command).await;
+}
+
+/// A sample of 64 keys for each GiB would have none of these.
+#[tokio::test]
+async fn a_watch_gets_them_all_in_the_largest_segment_too() {
+    watch_a_large_deletion(1024, 1_800_000, delete_by_command).await;
 }
 
 /// An open bug: a node holds all the events of one revision at once.
 #[tokio::test]
 #[should_panic(expected = "a prompt watch is cancelled")]
 async fn a_watch_gets_all_the_keys_of_one_large_drop() {
-    watch_a_large_deletion(async |fleet, unchanged_since| {
+    watch_a_large_deletion(256, 0, async |fleet, unchanged_since| {
         let drop = DeleteRangeRequest {
             key: "log/".into(),
             range_end: "log0".into(),

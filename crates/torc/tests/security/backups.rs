@@ -3,10 +3,16 @@
 use std::fs;
 use std::time::UNIX_EPOCH;
 
+use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::time::timeout;
+use tonic::transport::Endpoint;
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::watch_client::WatchClient;
+use torc_etcd_api::pb::watch_request::RequestUnion;
+use torc_tls::Flags;
 
 use super::caller::{Caller, Reception};
 use crate::copy::lines;
@@ -119,5 +125,40 @@ async fn a_few_keys_are_imported_into_many_segments_that_have_just_been_emptied(
         succeed(torc_as(&fleet, "admin", "delete-range --prefix=k/ --yes")).await;
         let said = succeed(torc_as(&fleet, name, "import few")).await;
         assert!(said.contains("Added 600 keys"), "{said}");
+    }
+}
+
+/// Such a client may not see the segments, so no replica divides them for it.
+#[tokio::test]
+async fn a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk() {
+    const KEYS: usize = 18_000;
+    let fleet = ring_with_clients(&[]).await;
+    let file = String::from_iter(
+        (0..KEYS).map(|n| format!("{}\n", json!({"key": format!("k/{n:<4000}"), "value": ""}))),
+    );
+    fs::write(fleet.folder().join("keys"), file).unwrap();
+    succeed(torc_as(&fleet, "admin", "import keys")).await;
+
+    let [cacert, cert, key] = ["ca.crt", "bot.crt", "bot.key"].map(|name| Some(fleet.folder().join(name)));
+    let endpoint = Endpoint::from_shared(format!("http://{}", fleet.endpoint())).unwrap();
+    let channel = Flags { cacert, cert, key }.connector().unwrap().channel(&endpoint);
+    let create = pb::WatchCreateRequest {
+        key: "k/".into(),
+        range_end: "k0".into(),
+        fragment: true,
+        ..Default::default()
+    };
+    let requests =
+        stream::iter([pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) }]);
+    let mut watch =
+        WatchClient::new(channel).watch(requests.chain(stream::pending())).await.unwrap().into_inner();
+    assert!(watch.message().await.unwrap().unwrap().created);
+
+    succeed(torc_as(&fleet, "bot", "delete-range --prefix=k/ --yes")).await;
+    let mut deletions = 0;
+    while deletions < KEYS {
+        let response = timeout(TIMEOUT, watch.message()).await.unwrap().unwrap().unwrap();
+        assert!(!response.canceled, "a prompt watch is cancelled");
+        deletions += response.events.len();
     }
 }

@@ -105,6 +105,10 @@ impl Backlog {
         self.state.lock().is_stalled
     }
 
+    pub fn is_closing(&self) -> bool {
+        self.state.lock().is_closing
+    }
+
     /// Returns once all files are checkpointed, or one lacks room.
     pub fn wait(&self) {
         self.changed.wait_while(&mut self.state.lock(), |state| state.is_running && !state.is_stalled);

@@ -6,6 +6,7 @@
 //! FORMAT-N     empty; its name repeats that version, which tells a flipped bit from a later release
 //! store/       the engine's files, and the WAL's
 //! store/DAMAGE left by a run that met corruption, for the next one to act on
+//! store/DROPPED empty; a hint to the next run that deleted ranges are worth a compaction
 //! store/LOST   the rows that damage has destroyed, until the protocol has taken note
 //! store/RESERVE* room that no other program can take
 //! store/ROLLED-BACK says that the WAL has lost its end, until the protocol has taken note
@@ -34,6 +35,7 @@ const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
 const FORMAT_PREFIX: &str = "torc data format ";
 const DAMAGE_NOTE: &str = "DAMAGE";
+pub(crate) const DROPPED_NOTE: &str = "DROPPED";
 const OWNER_ONLY: u32 = 0o700;
 
 #[derive(Debug, thiserror::Error)]
@@ -285,6 +287,7 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         "changes.spare",
         "SYNCED",
         DAMAGE_NOTE,
+        DROPPED_NOTE,
     ];
     const AROUND_A_NUMBER: [(&str, &str); 10] = [
         (wal_reserve::PREFIX, ""),

@@ -16,7 +16,7 @@ use crate::backlog::{Backlog, FullFile};
 use crate::bad_sectors;
 use crate::checkpoint::Checkpoint;
 use crate::engine::Engine;
-use crate::folder::{Folder, OpenError};
+use crate::folder::{DROPPED_NOTE, Folder, OpenError};
 use crate::options::Sizes;
 use crate::parity::{self, Finding};
 use crate::reserve::{ENGINE_OVERHEAD, Holdings, Measurement, Reserve};
@@ -81,6 +81,7 @@ impl Tables {
         folder: Folder,
     ) -> Result<Self, OpenError> {
         let checkpointed = engine.checkpointed()?;
+        let dropped_bytes = if folder.store().join(DROPPED_NOTE).exists() { engine.table_bytes() } else { 0 };
         let tables = Self {
             engine: Arc::new(engine).into(),
             is_opening: is_opening.into(),
@@ -93,7 +94,7 @@ impl Tables {
             protecting: Mutex::default(),
             mended: 0.into(),
             has_garbage: true.into(),
-            dropped_bytes: 0.into(),
+            dropped_bytes: dropped_bytes.into(),
             is_purging: false.into(),
             has_much_to_free: false.into(),
             has_wasteful_files: true.into(),
@@ -222,6 +223,9 @@ impl Tables {
                 self.has_garbage.store(true, Ordering::Relaxed);
             }
         }
+        if !self.has_dropped_much() && !self.backlog.is_closing() {
+            let _ = fs::remove_file(self.folder.store().join(DROPPED_NOTE));
+        }
         // No checkpoint may follow for a long time.
         self.protect_files();
         self.take_stock()
@@ -261,6 +265,9 @@ impl Tables {
         }
         self.dropped_bytes.fetch_add(dropped_bytes, Ordering::Relaxed);
         self.end_checkpoint(file)?;
+        if self.has_dropped_much() {
+            let _ = File::create(self.folder.store().join(DROPPED_NOTE));
+        }
         // The ballast takes back what was not needed.
         self.reserve.measure(*self.holdings.lock())?;
         Ok(true)

@@ -211,6 +211,16 @@ fn an_ingestion_outlasts_a_power_cut_in_any_manifest() {
 /// RocksDB compacts only as further writes come in.
 #[test]
 fn an_idle_store_gives_back_the_room_of_a_deleted_range() {
+    delete_a_range_and_idle(0);
+}
+
+/// The first start checkpoints the deletion, and the second finds it only in the tables.
+#[test]
+fn the_room_of_a_deleted_range_comes_back_after_restarts_too() {
+    delete_a_range_and_idle(2);
+}
+
+fn delete_a_range_and_idle(restarts: usize) {
     let folder = tempfile::tempdir().unwrap();
     let mut store = open(folder.path(), 1 << 20, 1 << 20);
     let table_bytes = || -> u64 {
@@ -218,8 +228,7 @@ fn an_idle_store_gives_back_the_room_of_a_deleted_range() {
         let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
         tables.filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum()
     };
-    let mut idle_until = |changes, wanted: Range<u64>| {
-        store.write(changes);
+    let idle_until = |store: &mut DiskStore, wanted: Range<u64>| {
         let began = Instant::now();
         while !wanted.contains(&table_bytes()) {
             assert!(began.elapsed().as_secs() < 120, "the tables have {} bytes", table_bytes());
@@ -230,8 +239,14 @@ fn an_idle_store_gives_back_the_room_of_a_deleted_range() {
     };
     let table = Table::Current;
     let put = |number| Change::Put { table, key: key(number), value: noise(number.into(), 500) };
-    idle_until((0..16_000).map(put).collect(), 8_000_000..u64::MAX);
-    idle_until(vec![Change::DeleteRange { table, start: key(1), end: None }], 0..1 << 20);
+    store.write((0..16_000).map(put).collect());
+    idle_until(&mut store, 8_000_000..u64::MAX);
+    store.write(vec![Change::DeleteRange { table, start: key(1), end: None }]);
+    for _ in 0..restarts {
+        drop(store);
+        store = open(folder.path(), 1 << 20, 1 << 20);
+    }
+    idle_until(&mut store, 0..1 << 20);
     assert_eq!(everything(&store)[0].len(), 1);
 }
 

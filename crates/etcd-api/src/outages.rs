@@ -235,6 +235,18 @@ async fn a_watch_is_cancelled_behind_one_that_cannot_be_created() {
     assert_eq!(call.answers_within(30).await, answers);
 }
 
+/// Some clients ask for progress several times a second.
+#[tokio::test(start_paused = true)]
+async fn a_watch_is_cancelled_behind_many_requests_that_only_wait_for_their_turn() {
+    let mut call = WatchCall::open(&Ring::new(Rights::everything()));
+    call.create_as("healthy", 1);
+    assert_eq!(call.answers_within(1).await, [(1, true, false)]);
+    call.create_as(LOST_KEY, 2);
+    (0..1000).for_each(|_| call.ask_for_progress());
+    call.cancel(1);
+    assert_eq!(call.answers_within(3).await, [(1, false, true)], "the cancellation waits for the outage");
+}
+
 /// The answers must keep their order, and the first needs a revision that only the lost range can give.
 #[tokio::test(start_paused = true)]
 async fn a_watch_is_created_behind_one_that_cannot_be() {

@@ -9,6 +9,7 @@ use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abor
 use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use torc_protocol::api::{Detail, MAX_ANSWER_BYTES, Operation, Read, Refusal};
@@ -36,7 +37,10 @@ const SMALL_BATCH_BYTES: usize = 16 << 10;
 const CHANGES_AT_ONCE: usize = 50_000;
 /// A mere yield would end as soon as anything else woke the connection's task.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+/// For so many requests something is being found out at once.
 const MAX_REQUESTS_AT_ONCE: usize = 64;
+/// Those that only wait for their turn count too. A cancellation behind them is not read.
+const MAX_REQUESTS_WAITING: usize = 4096;
 /// A watch that asked for it hears this often how far it has got, if it hears nothing else.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A request for progress is dropped if some watch has not caught up by then, as etcd drops it.
@@ -58,6 +62,7 @@ pub fn watch<B: Backend>(
         call,
         has_requests: true,
         preparing: FuturesOrdered::new(),
+        turns: Semaphore::new(MAX_REQUESTS_AT_ONCE).into(),
         requests_taken: 0,
         last_ready: Arc::default(),
         preparing_charges: VecDeque::new(),
@@ -156,6 +161,7 @@ struct Session<B> {
     call: Streaming<B, pb::WatchRequest>,
     has_requests: bool,
     preparing: FuturesOrdered<BoxFuture<'static, Reply<Prepared>>>,
+    turns: Arc<Semaphore>,
     requests_taken: u64,
     /// The number of the latest request for a watch whose range has answered.
     last_ready: Arc<AtomicU64>,
@@ -185,13 +191,17 @@ impl<B: Backend> Session<B> {
                 sleep(SHORTEST_PAUSE).await;
             }
             let takes_requests = self.has_requests
-                && self.preparing.len() < MAX_REQUESTS_AT_ONCE
+                && self.preparing.len() < MAX_REQUESTS_WAITING
                 && self.preparing_charges.back().is_none_or(Option::is_some);
             let gives_up = self.barrier.as_ref().map(|barrier| barrier.gives_up);
             let overdue_at = self.cancels.overdue_at;
+            let next_request = async {
+                let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
+                (turn, self.call.requests.next().await)
+            };
             tokio::select! {
-                request = self.call.requests.next(), if takes_requests => match request {
-                    Some(request) => self.prepare(request?),
+                (turn, request) = next_request, if takes_requests => match request {
+                    Some(request) => self.prepare(request?, turn),
                     None => self.has_requests = false,
                 },
                 Some(prepared) = self.preparing.next(), if gives_up.is_none() => self.carry_out(prepared?),
@@ -214,7 +224,7 @@ impl<B: Backend> Session<B> {
         Ok(response)
     }
 
-    fn prepare(&mut self, mut request: pb::WatchRequest) {
+    fn prepare(&mut self, mut request: pb::WatchRequest, turn: OwnedSemaphorePermit) {
         match &mut request.request_union {
             Some(RequestUnion::CancelRequest(cancel)) => self.cancels.enqueue(cancel.watch_id),
             Some(RequestUnion::CreateRequest(create)) => {
@@ -264,6 +274,7 @@ impl<B: Backend> Session<B> {
             if matches!(prepared, Prepared::Create { compaction: Ok(_), .. }) {
                 last_ready.fetch_max(number, Relaxed);
             }
+            drop(turn);
             Ok(prepared)
         });
         let mut charge = self.call.account.charge_nothing();

@@ -29,7 +29,8 @@ use torc_wal::Lsn;
 
 use crate::lost::{LOST_DRAFT, LOST_FILE, ROLLBACK_NOTE};
 use crate::reserve::BALLAST_FILE;
-use crate::{manifest, parity, wal_reserve};
+use crate::wal_reserve::{self, WalReserve};
+use crate::{manifest, parity};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
@@ -171,7 +172,16 @@ impl Folder {
             self.sync()?;
         }
         let draft = self.path.join(FORMAT_DRAFT);
-        write_durably(&draft, text_of(FORMAT))?;
+        match write_durably(&draft, text_of(FORMAT)).map_err(OpenError::from) {
+            Err(error) if error.is_lack_of_room() && WalReserve::open(&self.store()).give_away(&draft)? => {
+                // Emptying it first would give its blocks to whoever fills the disk.
+                let mut file = File::options().write(true).open(&draft)?;
+                file.write_all(text_of(FORMAT).as_bytes())?;
+                file.set_len(text_of(FORMAT).len() as u64)?;
+                file.sync_all()?;
+            }
+            written => written?,
+        }
         fs::rename(draft, self.path.join(FORMAT_FILE))?;
         self.sync()?;
         if let Some(parent) = self.path.parent() {

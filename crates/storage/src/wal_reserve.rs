@@ -76,6 +76,17 @@ impl WalReserve {
         Ok(true)
     }
 
+    /// Renames one to `path`, if there is one, so that it can be written without a free block or inode.
+    pub fn give_away(self, path: &Path) -> io::Result<bool> {
+        let Some(number) = self.lengths.iter().position(|&length| length > 0) else { return Ok(false) };
+        // It may have been the WAL's until an exchange, which a power cut must not undo.
+        let store = File::open(&self.store)?;
+        store.sync_all()?;
+        fs::rename(self.path(number), path)?;
+        // Nor may it come back here once it is the other file.
+        store.sync_all().map(|()| true)
+    }
+
     fn note_length(&mut self, number: usize) {
         self.lengths[number] = fs::metadata(self.path(number)).map_or(0, |file| file.len());
     }

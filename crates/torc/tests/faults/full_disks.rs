@@ -14,6 +14,7 @@ mod as_root {
     use nix::sys::signal::Signal;
     use rand::RngExt;
     use torc_etcd_api::pb;
+    use torc_protocol::formats::DISK;
 
     use crate::support::client::{Client, Request, Transport, entries_of, put, txn};
     use crate::support::fleet::{Fleet, eventually};
@@ -261,6 +262,30 @@ mod as_root {
             || ()
         })
         .await;
+    }
+
+    /// An upgrade has to write the folder's new format before it opens the store.
+    #[tokio::test]
+    async fn the_first_start_of_a_new_release_needs_no_free_block_either() {
+        let mut ring = SmallDisks::found(5).await;
+        ring.write_batches(2).await;
+        ring.fleet.kill(0..5).await;
+        let formats = Vec::from_iter(ring.disks.iter().map(|disk| disk.join("data/FORMAT")));
+        for format in &formats {
+            fs::remove_file(format.with_file_name(format!("FORMAT-{DISK}"))).unwrap();
+            fs::write(format, format!("torc data format {}\n", DISK - 1)).unwrap();
+        }
+        let _stop = ring.keep_taking_every_byte();
+        (0..5).for_each(|number| ring.fleet.start(number));
+        ring.delete(key(0, 0), Bytes::new()).await;
+        assert_eq!((ring.rows_in(0).await, ring.rows_in(1).await), (15, 16));
+        for format in formats {
+            eventually(async || {
+                let text = fs::read_to_string(&format).unwrap();
+                (text == format!("torc data format {DISK}\n")).then_some(()).ok_or(text)
+            })
+            .await;
+        }
     }
 
     #[tokio::test]

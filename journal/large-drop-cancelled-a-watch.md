@@ -12,7 +12,17 @@
 
 **Cost.** A segment of 512 MiB takes 85 writes and as many range tombstones, in place of one.
 
+## The command's pieces could still be too large
+
+A model testing that fix had a watch cancelled with `--segment-kib 524288` and four million tiny keys. That flag also made the sample coarser, to one key in 8 MiB, and the gaps between sampled keys vary widely.
+It now never makes the sample coarser than the default of 16 KiB. The same case then gave all four million events.
+
+The command also took a whole segment if no replica answered its question, and the whole range if its certificate had prefixes. It now reads the keys of such a piece, and drops them at every 6 MiB.
+That costs one pass over the keys, by a single reader for a certificate with prefixes. It also reads a range that is less than half of a large segment, since it knows only the whole segment's size.
+
+The tests are `a_watch_gets_them_all_in_the_largest_segment_too` and `a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk`.
+
 ## What stays open
 
-A client's own drop can still be larger, as can the command's if its certificate may not see the segments (`a_watch_gets_all_the_keys_of_one_large_drop`). To refuse such a drop would break programs that the manual allows.
+A client's own drop can still be larger (`a_watch_gets_all_the_keys_of_one_large_drop`). To refuse such a drop would break programs that the manual allows.
 To hand a revision out in pieces needs a position within it, in feeds, sessions and the cache of recent changes. That was not built, and would not help a watcher without `fragment`, which promise 39 owes the whole revision in one response.

@@ -136,4 +136,23 @@ mod tests {
             [&contents, &stored].map(|it| Vec::from_iter(it.entries().map(|entry| entry.operand)));
         assert_eq!((&is[..3], is.last_chunk::<2>()), (&was[..3], was.last_chunk()));
     }
+
+    /// A limit: each start adopts a new view, whose pedigree is a row of a new name. No packing gives that room back.
+    #[test]
+    #[should_panic(expected = "the starts have used the file up")]
+    fn the_smallest_kept_file_takes_a_day_of_restarts() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut entries, mut contents) =
+            (folder.path(), EntryBuffer::default(), Contents::default());
+        for second in (0..24 * 3600_u32).step_by(3) {
+            let view = xxh3_128(&second.to_le_bytes()).to_le_bytes();
+            let key = &[&b"pedigree/"[..], &view].concat();
+            entries.add(Entry { action: Action::Create, table: Table::Meta, key, operand: &[] });
+        }
+        contents.take_from(&mut entries);
+        create(folder, 0).unwrap();
+        fs::write(folder.join("kept"), [0; 128 << 10]).unwrap();
+        let packed = pack(folder, &contents, &folder.join("kept"), 0).unwrap();
+        assert!(packed.is_some(), "the starts have used the file up");
+    }
 }

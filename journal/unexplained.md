@@ -49,5 +49,3 @@ These have been seen, but not explained or not confirmed.
 - Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
 - Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
 - On a shared link of 60 Mbit/s, 60 clients completed about 25 puts of 900 KB in 50 s, where 12 clients completed 65. Most failed by their deadlines, and were not refused (`6ae10142`).
-- Beside a program that kept the disks full, and with two of five nodes down, about 35 restarts under deletes used up the log's reserve, and reads stopped (`817c0207`, one run). A transaction's record had been rewritten some 25 times.
-- With segments of 512 MiB and four million tiny keys, `torc delete-range` still cancels a watch, probably because the samples lie 8 MiB apart (`817c0207`).

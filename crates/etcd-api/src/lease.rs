@@ -93,8 +93,10 @@ impl<B: Backend> Service<'_, B> {
         _: pb::LeaseLeasesRequest,
         timeout: Duration,
     ) -> Reply<pb::LeaseLeasesResponse> {
-        let (leases, revision) =
-            Call::new(&OnRuntime(self.0), timeout).list().await.map_err(lease_failure)?;
+        let (leases, revision) = Call::new(&OnRuntime(self.0), timeout)
+            .list(self.0.rights().readable())
+            .await
+            .map_err(lease_failure)?;
         let visible = leases.iter().filter(|lease| self.may_see(lease));
         let leases = visible.map(|lease| pb::LeaseStatus { id: lease.id.0 }).collect();
         Ok(pb::LeaseLeasesResponse { header: Some(self.header(revision)), leases })

@@ -34,6 +34,10 @@ impl Rights {
         self.writable.iter().any(|allowed| allowed.covers(range))
     }
 
+    pub fn readable(&self) -> &[KeyRange] {
+        &self.readable
+    }
+
     pub fn writable(&self) -> &[KeyRange] {
         &self.writable
     }

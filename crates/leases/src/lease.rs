@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use torc_protocol::api::{Detail, Entry, LeaseId, Operation, Read, Refusal, Transaction};
 use torc_protocol::changes::is_leap_ahead;
-use torc_protocol::keys::{Key, KeyRange, prefix_range};
+use torc_protocol::keys::{End, Key, KeyRange, prefix_range};
 use torc_protocol::reserved::LEASES;
 use torc_protocol::time::Timestamp;
 
@@ -177,30 +177,35 @@ impl<H: Host> Call<'_, H> {
     }
 
     /// In the order in which they would have expired without renewals, much as etcd lists them.
-    pub async fn list(&self) -> Result<(Vec<Lease>, Timestamp), Error> {
+    pub async fn list(&self, readable: &[KeyRange]) -> Result<(Vec<Lease>, Timestamp), Error> {
         self.await_revivals(prefix_range(LEASES)).await?;
         let (page, revision) = self.read(Read::of(prefix_range(LEASES))).await?;
         let mut leases = Vec::from_iter(page.entries.iter().map(Lease::from_entry));
-        let open = BTreeSet::from_iter(leases.iter().map(|lease| lease.id));
         let mut closed = self.closed_leases().await?;
-        closed.retain(|id| !open.contains(id));
-        for some in closed.chunks(LISTS_PER_READ) {
-            leases.extend(self.with_keys_left(some).await?);
+        for keys in readable {
+            let listed = BTreeSet::from_iter(leases.iter().map(|lease| lease.id));
+            closed.retain(|id| !listed.contains(id));
+            for some in closed.chunks(LISTS_PER_READ) {
+                leases.extend(self.with_keys_left(some, keys).await?);
+            }
         }
         leases.sort_by_key(|lease| lease.granted + lease.ttl);
         Ok((leases, revision))
     }
 
-    /// A closed lease is listed until its keys are gone. Its owner is forgotten, so whoever may read its first key sees it.
-    async fn with_keys_left(&self, closed: &[LeaseId]) -> Result<Vec<Lease>, Refusal> {
-        let first =
-            |id: &LeaseId| Read { limit: Some(1), detail: Detail::Keys, ..Read::of(id.attachments()) };
-        let then = closed.iter().map(first).map(Operation::Read).collect();
+    /// A closed lease is listed until its keys are gone. Its owner is forgotten, so whoever may read one of those sees it.
+    async fn with_keys_left(&self, closed: &[LeaseId], keys: &KeyRange) -> Result<Vec<Lease>, Refusal> {
+        let first = |id: &LeaseId| {
+            let end = keys.end.key().map_or(id.attachments().end, |end| End::Before(id.attachment(end)));
+            let range = KeyRange { start: id.attachment(&keys.start), end };
+            Operation::Read(Read { limit: Some(1), detail: Detail::Keys, ..Read::of(range) })
+        };
+        let then = closed.iter().map(first).collect();
         let lists = pages(self.execute(Transaction { then, ..Transaction::default() }).await?);
-        let left = closed.iter().zip(lists).filter_map(|(&id, page)| {
-            let owner = vec![KeyRange::single(&attached_key(id, page.entries.first()?))];
-            Some(Lease { id, ttl: Duration::ZERO, owner, granted: Timestamp::ZERO, is_revived: false })
-        });
-        Ok(left.collect())
+        let left = closed.iter().zip(lists).filter(|(_, page)| !page.entries.is_empty());
+        let (ttl, granted) = (Duration::ZERO, Timestamp::ZERO);
+        Ok(left
+            .map(|(&id, _)| Lease { id, ttl, owner: vec![keys.clone()], granted, is_revived: false })
+            .collect())
     }
 }

@@ -1,6 +1,7 @@
 //! How a lease with many long keys is ended, on a ring that gets through only so many bytes a second.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use torc_leases::{Call, Error, Host};
 use torc_protocol::api::{
     Answer, Detail, Effect, Entry, LeaseId, Operation, Outcome, Page, Read, Refusal, Transaction, Upkeep,
 };
-use torc_protocol::keys::{Key, Value};
+use torc_protocol::keys::{Key, KeyRange, Value};
 use torc_protocol::reserved::{CLIENT_KEYS, RENEWALS};
 use torc_protocol::time::{Instant, Timestamp};
 
@@ -24,6 +25,7 @@ struct State {
     rows: BTreeSet<Key>,
     now: Instant,
     commits: usize,
+    claims: usize,
 }
 
 impl SlowRing {
@@ -31,7 +33,7 @@ impl SlowRing {
         let closed = [RENEWALS, &[0; 8], &LEASE.0.to_be_bytes()].concat().into();
         let attachments = (0..count).map(|number| LEASE.attachment(format!("{number:0length$}").as_bytes()));
         let rows = attachments.chain([closed]).collect();
-        Self(Mutex::new(State { rows, now: Instant::default(), commits: 0 }))
+        Self(Mutex::new(State { rows, now: Instant::default(), commits: 0, claims: 0 }))
     }
 
     /// Any call that finds the lease closed deletes its keys. Returns the number of commits that have deleted any.
@@ -82,6 +84,7 @@ impl Host for SlowRing {
                     bytes += 4 * weigh(&page);
                     doomed.extend(page.entries);
                 }
+                Operation::Put { .. } => state.claims += 1,
                 _ => {}
             }
         }
@@ -110,7 +113,10 @@ impl Host for SlowRing {
         self.0.lock().unwrap().now
     }
 
-    async fn sleep(&self, _: Duration) {}
+    async fn sleep(&self, span: Duration) {
+        let mut state = self.0.lock().unwrap();
+        state.now = state.now + span;
+    }
 
     fn random(&self) -> u64 {
         0
@@ -120,6 +126,25 @@ impl Host for SlowRing {
 #[test]
 fn a_lease_with_thousands_of_long_keys_ends() {
     assert!(SlowRing::with_keys(5000, 4000).end_lease() > 1);
+}
+
+#[test]
+fn a_hasty_call_leaves_a_large_lease_to_others() {
+    let ring = SlowRing::with_keys(8000, 100);
+    let found = Call::new(&ring, Duration::from_millis(300)).find(LEASE).now_or_never().unwrap();
+    assert_eq!(found.unwrap_err(), Refusal::Unavailable.into());
+    assert_eq!(ring.0.into_inner().unwrap().claims, 0);
+}
+
+/// A client sees only the keys of its prefixes, which need not be the first.
+#[test]
+fn a_closed_lease_is_listed_for_those_who_may_read_one_of_its_keys() {
+    let ring = SlowRing::with_keys(10, 1);
+    for (keys, listed) in [(KeyRange::new("5", "6"), 1), (KeyRange::new("a", "b"), 0), (KeyRange::ALL, 1)] {
+        let call = Call::new(&ring, Duration::from_secs(10));
+        let (leases, _) = call.list(&[keys.clone(), keys.clone()]).now_or_never().unwrap().unwrap();
+        assert_eq!(leases.iter().filter(|lease| lease.is_owned_by(slice::from_ref(&keys))).count(), listed);
+    }
 }
 
 /// An open bug: they exceed what one commit may carry.

@@ -83,14 +83,7 @@ async fn wait_on_behalf(
     };
     let Some(joined) = join_in_turn(&waiter, value, &mut sender).await else { return };
     let joined = match joined {
-        Err(refusal) => {
-            let put = pb::PutRequest {
-                key: unescape(waiter.key.clone()),
-                lease: waiter.lease.0,
-                ..Default::default()
-            };
-            Err(Service(&backend).settle_refusal(refusal, &put, Instant::now() + TIMEOUT).await)
-        }
+        Err(Refusal::LeaseNotFound) => Err(await_end_of_lease(&waiter).await),
         joined => joined,
     };
     let must_withdraw = match joined {
@@ -181,9 +174,21 @@ async fn admit<'a, B: Backend>(
     })
 }
 
+/// Gives [`Refusal::LeaseNotFound`] unless the waiter's lease has ended and still has keys.
+async fn await_end_of_lease(waiter: &Waiter<'_, impl Backend>) -> Refusal {
+    let (key, lease) = (unescape(waiter.key.clone()), waiter.lease.0);
+    let put = pb::PutRequest { key, lease, ..Default::default() };
+    Service(waiter.backend).settle_refusal(Refusal::LeaseNotFound, &put, Instant::now() + TIMEOUT).await
+}
+
 async fn front(waiter: &Waiter<'_, impl Backend>, created: Timestamp) -> Reply<Front> {
     let revision = waiter.wait(created).await.map_err(refused)?;
-    let revision = revision.ok_or_else(|| Status::unknown("mutex: session is expired"))?;
+    let Some(revision) = revision else {
+        return Err(match await_end_of_lease(waiter).await {
+            Refusal::LeaseNotFound => Status::unknown("mutex: session is expired"),
+            refusal => refused(refusal),
+        });
+    };
     Ok(Front {
         header: Some(Service(waiter.backend).header(revision)),
         key: unescape(waiter.key.clone()),

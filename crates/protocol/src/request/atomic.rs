@@ -3,11 +3,14 @@
 use super::evaluate::{AT_COMMIT, Evaluator};
 use crate::read::Need;
 use crate::types::atomic::{Atomic, MAX_APPENDED_BYTES, numbered_key, numbered_keys, parse_number};
+use crate::types::keys::successor;
 use crate::types::{Detail, Direction, Key, KeyRange, LeaseId, Page, Read, Refusal, Timestamp, Value};
 use crate::wire::Row;
 
-/// Other keys may lie among the numbered ones, so more than the last is read, and that many times more until it has a number.
+/// Other keys may lie among the numbered ones, so more than the last is read.
 const LAST_KEYS_READ: usize = 16;
+/// How often a page of other keys is skipped, before the counter is believed.
+const MOST_SKIPS: usize = 16;
 
 impl Evaluator<'_> {
     /// Gives the entry that it has written.
@@ -54,15 +57,17 @@ impl Evaluator<'_> {
             let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
             (number > 0 && numbered_key(counter, number) == *key).then_some((number, version.created))
         };
-        loop {
+        for _ in 0..MOST_SKIPS {
             let (_, seen) = self.fact(last_keys.clone())?;
             let live = || seen.rows.iter().filter(|row| row.version.is_live());
-            let last = live().filter_map(number_of).max();
-            if last.is_some() || live().count() < last_keys.limit {
-                return Some(last.unwrap_or_default());
+            if let Some(last) = live().filter_map(number_of).max() {
+                return Some(last);
             }
-            last_keys.limit *= LAST_KEYS_READ;
+            let lowest = live().map(|row| &row.key).min().filter(|_| live().count() >= LAST_KEYS_READ);
+            let Some(next) = lowest.and_then(|key| numbered_key_below(counter, key)) else { break };
+            last_keys.range = KeyRange::new(last_keys.range.start, successor(&next));
         }
+        Some(Default::default())
     }
 
     fn create(&mut self, key: Key, value: &Value) -> Result<Page, Refusal> {
@@ -95,4 +100,12 @@ pub(super) fn apply(atomic: &Atomic, before: Option<&[u8]>) -> Result<Value, Ref
         }
     };
     Ok(number.to_string().into())
+}
+
+/// The last of all the counter's possible keys that sorts before `key`.
+fn numbered_key_below(counter: &Key, key: &Key) -> Option<Key> {
+    let with_bit =
+        |number: i64, bit: u32| Some(number | 1_i64 << bit).filter(|&it| numbered_key(counter, it) < *key);
+    let number = (0..i64::BITS - 1).rev().fold(0, |number, bit| with_bit(number, bit).unwrap_or(number));
+    (number > 0).then(|| numbered_key(counter, number))
 }

@@ -138,7 +138,7 @@ fn counter_after_running(
     counter_beside_subkeys(transaction, facts, last_key, given_up_at, 0)
 }
 
-/// So many `subkeys` begin with the last key.
+/// So many `subkeys` begin with the last key, and as many have a date in place of a number.
 fn counter_beside_subkeys(
     transaction: Transaction,
     mut facts: Facts,
@@ -160,7 +160,9 @@ fn counter_beside_subkeys(
         if need.range.only_key().is_none() {
             let subkey = |it| Key::joined(&last, format!("/{it:04}").as_bytes());
             let rows = (0..subkeys).rev().map(|it| Row { key: subkey(it), ..seen.rows[0].clone() });
-            seen.rows = rows.chain(seen.rows.clone()).take(need.limit).collect();
+            let dated = |it| Row { key: format!("n/2026-01-01/{it:0128}").into(), ..seen.rows[0].clone() };
+            let rows = (0..subkeys).rev().map(dated).chain(rows).chain(seen.rows.clone());
+            seen.rows = rows.filter(|row| need.range.contains(&row.key)).take(need.limit).collect();
         }
         facts.insert(need, seen);
     }
@@ -183,7 +185,7 @@ fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
 
 #[test]
 fn a_counter_that_was_set_back_finds_its_last_key_among_others() {
-    for subkeys in [15, 16, 1000] {
+    for subkeys in [7, 8, 15, 16, 200_000] {
         let counter = counter_beside_subkeys(two_nexts(), facts([(b"n", Some("8"))]), 11, 6, subkeys);
         assert_eq!(counter.unwrap(), "n=13");
     }

@@ -160,9 +160,7 @@ fn a_member_that_was_given_up_stops_without_a_long_turn() {
 }
 
 /// Wipes that push each other's loads out of the cache would cross the empty years six seconds at a time.
-/// An open bug (`journal/lucky-stories.md`).
 #[test]
-#[should_panic(expected = "the copies are still there")]
 fn many_copies_are_deleted_at_once_although_the_cache_is_tiny() {
     let mut ring = ring_with_keys(4000, small_and_forgetful());
     let former = MachineId(2);

@@ -13,7 +13,7 @@ use crate::quorum::Context;
 use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::Replica;
 use crate::types::transitions::{Absence, OfferCause};
-use crate::types::{Peer, Timestamp};
+use crate::types::{NodeId, Peer, Timestamp};
 use crate::wire::{Member, Reason};
 
 /// A thin member comes last, since it does not know the segment's size. Before it come those that have restarted,
@@ -25,12 +25,21 @@ pub(crate) fn is_steward(
     candidates: &Candidates,
 ) -> bool {
     let me = cx.io.me.peer.id;
-    let is_healthy = |member: &&Member| member.peer.id == me || reconciler.is_healthy(cx, member.peer.id);
-    let first = replica.view.members.iter().filter(is_healthy).min_by_key(|member| {
+    let is_fit = |member: &&Member| member.peer.id == me || may_be_steward(cx, reconciler, member.peer.id);
+    let first = replica.view.members.iter().filter(is_fit).min_by_key(|member| {
         let node = member.peer.id;
         (member.thin.is_some(), !candidates.is_steady(node), candidates.restarted.contains(&node))
     });
     replica.is_serving(cx.io.me) && first.is_some_and(|member| member.peer.id == me && member.thin.is_none())
+}
+
+/// A suspect that still answers keeps the job until it could be evicted. Another steward would not know of the copy that it has
+/// begun, and would begin a second.
+fn may_be_steward(cx: &Context, reconciler: &Reconciler, node: NodeId) -> bool {
+    let detector = &cx.peers.detector;
+    let is_passing =
+        |since| cx.io.now - since < cx.io.tuning.repair_after && !detector.has_missed_probes(node);
+    reconciler.is_voting(cx, node) && detector.suspected_since(node).is_none_or(is_passing)
 }
 
 impl<'a> Group<'a, '_> {

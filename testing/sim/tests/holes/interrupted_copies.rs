@@ -12,7 +12,7 @@ use torc_protocol::report::{CopyReport, Purpose};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
-use crate::crash_loops::ring_with_slow_copies_and;
+use crate::crash_loops::{ring_with_slow_copies_and, seeded_ring_with_slow_copies};
 
 /// Of the segment of `ring_with_slow_copies_and`.
 const BULK: u64 = 830_000;
@@ -44,6 +44,21 @@ fn wrong_suspicions_do_not_make_a_repair_start_again() {
         }
         let copies = (ring.events().get(Event::BytesCopied) - before) as f64 / BULK as f64;
         assert!(is_repaired(&ring) && copies < 1.3 * deaths as f64, "{copies} copies for {deaths} deaths");
+    }
+}
+
+/// Another would offer the seat to a second node.
+#[test]
+fn a_steward_that_is_wrongly_suspected_keeps_its_job() {
+    for seed in 0..24 {
+        let tuning = Tuning { suspect_rate: 0.1, reboot_grace: SECOND, ..Tuning::default() };
+        let (mut ring, members) = seeded_ring_with_slow_copies(seed, tuning);
+        let (before, site) = (ring.events().get(Event::BytesCopied), ring.site(members[0]));
+        ring.add_machine_at(site);
+        ring.destroy(members[0]);
+        ring.run_for(6 * PROMISE);
+        let copies = (ring.events().get(Event::BytesCopied) - before) as f64 / BULK as f64;
+        assert!(is_repaired(&ring) && copies < 1.1, "seed {seed}: {copies} copies");
     }
 }
 

@@ -162,9 +162,7 @@ fn a_lone_successor_takes_more_segments_than_it_can_copy_at_once_and_copies_each
     assert!(ring.events().get(Event::BytesCopied) - before < KEYS * VALUE_BYTES * 11 / 10);
 }
 
-/// An open bug (`journal/lucky-stories.md`).
 #[test]
-#[should_panic(expected = "bytes were copied for")]
 fn a_newcomer_takes_the_seats_of_a_dead_node_so_that_its_data_moves_once() {
     let mut ring = filled_ring(10);
     let lost = ring.report(VICTIM).unwrap().bytes;

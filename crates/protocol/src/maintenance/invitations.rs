@@ -15,6 +15,8 @@ use crate::wire::{Expected, Invitation, Load, Message, NodeDescriptor, Reason, R
 pub(super) const MAX_HANDOFFS: usize = 32;
 /// Copies share the bandwidth and so end together. A node therefore takes on only so many seconds' worth at once.
 const QUEUED_SECONDS: u64 = 16;
+/// In probe intervals: a repair that has had to wait for its turn is offered again by then.
+const NEXT_REPAIR_WITHIN: u32 = 10;
 
 impl Maintenance {
     /// A tool has told this member of a bulk load.
@@ -55,19 +57,21 @@ impl Maintenance {
         let ahead: Vec<Load> =
             others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).collect();
         let is_thin = invitation.base.is_some();
-        let has_bandwidth =
-            ahead.iter().map(|load| load.bytes).sum::<u64>() / QUEUED_SECONDS < io.tuning.copy_bandwidth;
-        let is_wanted = (is_thin || has_bandwidth)
+        let is_needless = invitation.reason == Reason::Balance && io.now < self.filling_until;
+        let is_wanted = (is_thin || !fill_the_queue(io, ahead.iter().copied()))
             && self.balancer.welcomes(io, &server.replicas, &key, &invitation)
             && !descriptor.leaving
             && !is_hopeless
+            && !is_needless
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
         let reconciler =
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
         reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
-            Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
+            Some(Job::Handoff(handoff))
+                if handoff.is_renewed_by(&invitation) && !(is_needless && handoff.is_copying()) =>
+            {
                 if handoff.has_advanced_since_renewal() {
                     // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
                     for peer in BTreeSet::from([from.peer, handoff.invitation.source.peer]) {
@@ -101,6 +105,26 @@ impl Maintenance {
         self.balancer.expect(io, key.clone(), &invitation);
         server.replicas.expect_traffic(&key, invitation.load.work);
     }
+
+    /// Runs at every tick. A light node that has a queue of repairs gets its share by those. A copy for balance would wait for them,
+    /// and then be one too many.
+    pub(super) fn note_repairs(&mut self, io: &Io, is_light: bool) {
+        let copies = self.handoffs().filter(|it| it.is_copying()).map(|it| &it.invitation);
+        let mut repairs = copies.filter(|it| matches!(it.reason, Reason::Repair { .. })).map(|it| it.load);
+        let is_filling = if io.now < self.filling_until {
+            repairs.next().is_some()
+        } else {
+            is_light && fill_the_queue(io, repairs.by_ref())
+        };
+        drop(repairs);
+        if is_filling {
+            self.filling_until = io.now + io.tuning.probe_interval * NEXT_REPAIR_WITHIN;
+        }
+    }
+}
+
+fn fill_the_queue(io: &Io, copies: impl Iterator<Item = Load>) -> bool {
+    copies.map(|load| load.bytes).sum::<u64>() / QUEUED_SECONDS >= io.tuning.copy_bandwidth
 }
 
 fn is_possible(io: &Io, replica: &Replica, invitation: &Invitation) -> bool {

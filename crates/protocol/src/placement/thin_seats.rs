@@ -153,18 +153,22 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     /// A node so empty that balance would bring it other seats in place of this one, so that as many bytes moved twice. A
-    /// group that lacks only this copy waits for its turn there.
+    /// group that lacks only this copy waits for its turn there. That may be the thin member itself.
     fn newcomer_for(&self, arc: usize) -> Option<Peer> {
         let Group { replica, candidates, .. } = self;
         if self.copies() + 1 < replica.view.members.len() || !self.can_spare(arc) {
             return None;
         }
+        let member = self.member(arc).peer;
+        let is_free = |peer: Peer| {
+            !replica.view.mentions(peer.id) || peer == member && self.reconciler.is_healthy(self.cx, peer.id)
+        };
         let newcomers = candidates.present.iter().filter(|it| {
             candidates.scale.is_light(it)
                 && candidates.scale.has_room_for(it, replica.load())
                 && !(it.leaving || it.is_full || it.is_sick || it.keeps_restarting || it.is_weak())
                 && replica.stats.bytes < it.terms.room
-                && !replica.view.mentions(it.peer.id)
+                && is_free(it.peer)
                 && self.drawbacks_of(arc, it) <= self.drawbacks_of_member(arc)
         });
         let best = newcomers.min_by_key(|it| (!candidates.is_willing(it.peer.id), self.lot(arc, it.peer.id)));
@@ -179,7 +183,7 @@ impl<'a, 'b> Group<'a, 'b> {
         }
         let is_light =
             self.candidates.descriptor_of(member).is_some_and(|it| self.candidates.scale.is_light(it));
-        if !is_light
+        if !(is_light && self.candidates.is_willing(member.id))
             && away_for < self.cx.io.tuning.site_grace / 2
             && let Some(newcomer) = self.newcomer_for(arc)
         {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use super::choice::{Choice, Giver, LARGE, Motive, OVERFULL};
+use super::choice::{Choice, Giver, Motive, OVERFULL};
 use super::expectations::Expectations;
 use super::scale::Scale;
 use super::spreading::{DISK_FILLED, Outlook, Spreading};
@@ -332,7 +332,7 @@ impl Balancer {
         let motives = [
             (Motive::Room, is_disk_crowded || is_complete && weight.bytes > OVERFULL),
             (Motive::Work, load.work as f64 > own_scale.most_work()),
-            (Motive::Bytes, is_complete && weight.bytes > if awaits_repair { LARGE } else { 1.0 }),
+            (Motive::Bytes, is_complete && weight.bytes > if awaits_repair { scale.large() } else { 1.0 }),
         ];
         // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
         // to get away from another tail, or from a weak node.

@@ -3,7 +3,7 @@
 //! There are three motives for a move, listed from the most urgent down. A move never gives its recipient a more
 //! urgent motive, and leaves it better off than the giver was. So under a steady load the moves come to an end.
 
-use super::scale::{SMALL, Scale, Weight};
+use super::scale::{LARGE, SMALL, Scale, Weight};
 use crate::membership::fits;
 use crate::replica::Replica;
 use crate::wire::{Load, NodeDescriptor, Position};
@@ -12,8 +12,6 @@ use crate::wire::{Load, NodeDescriptor, Position};
 const FULL: f64 = 1.6;
 /// In shares of bytes: above this a node gives seats away before it considers its work.
 pub(super) const OVERFULL: f64 = 1.75;
-/// In shares of bytes: a move is worth its copy if the giver is above `LARGE` or the recipient below `SMALL`.
-pub(super) const LARGE: f64 = 1.25;
 /// In shares of bytes: how far below the giver's present load the recipient must stay.
 const BYTES_MARGIN: f64 = 0.08;
 /// In shares: a seat with less is not worth a change of view, which costs as much as copying that much.
@@ -105,7 +103,7 @@ impl<'a> Giver<'a, '_> {
             Motive::Room if self.is_disk_crowded => Weight { bytes: f64::INFINITY, work: f64::INFINITY },
             Motive::Room => Weight { bytes: FULL, work: f64::INFINITY },
             Motive::Work => Weight { bytes: FULL, work: easy.work.max(mine.work - slack / 2.0) },
-            Motive::Bytes if mine.bytes > LARGE || before.bytes < SMALL && mine.bytes > 1.0 => {
+            Motive::Bytes if mine.bytes > self.scale.large() || before.bytes < SMALL && mine.bytes > 1.0 => {
                 Weight { bytes: FULL.min(mine.bytes - BYTES_MARGIN), work: easy.work }
             }
             Motive::Bytes => return None,

@@ -17,6 +17,8 @@ const WORK_SLACK: f64 = 0.1;
 const NOISE_SLACK: f64 = 2.0;
 /// In shares of bytes: a node with less is worth filling.
 pub(super) const SMALL: f64 = 0.7;
+/// In shares of bytes: a move is worth its copy if the giver is above `LARGE` or the recipient below `SMALL`.
+pub(super) const LARGE: f64 = 1.25;
 
 /// A load in shares, so that the mean node has 1 in both.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,9 @@ pub(crate) struct Scale {
     /// In shares: how far above its share a node's work may be.
     pub(super) work_slack: f64,
     mean_work: u64,
+    total_bytes: u64,
+    /// What nodes held that have lately failed.
+    missing_bytes: u64,
 }
 
 impl Scale {
@@ -67,7 +72,17 @@ impl Scale {
                 .max(tuning.min_segment_bytes),
             work: share.work / SEGMENTS_PER_SHARE,
         };
-        Self { share, segment, work_slack: WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt(), mean_work }
+        let work_slack = WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt();
+        Self { share, segment, work_slack, mean_work, total_bytes: total.bytes, missing_bytes: 0 }
+    }
+
+    pub fn with_failed<'a>(self, descriptors: impl Iterator<Item = &'a NodeDescriptor>) -> Self {
+        Self { missing_bytes: descriptors.map(|descriptor| descriptor.load).sum::<Load>().bytes, ..self }
+    }
+
+    /// In shares: a node with more bytes is large, and will still be once the missing ones have been made again.
+    pub(super) fn large(&self) -> f64 {
+        LARGE * (1.0 + self.missing_bytes as f64 / self.total_bytes.max(1) as f64)
     }
 
     /// A weak node's share is smaller.

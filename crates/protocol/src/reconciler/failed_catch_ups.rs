@@ -7,17 +7,29 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::types::{Instant, NodeId};
+use crate::types::{Instant, NodeId, Timestamp};
 use crate::wire::View;
 
 /// A learner's heartbeats say that it is stalled unless its copy has advanced within this time.
 const PROGRESS_LASTS: Duration = Duration::from_secs(15);
 /// For so long a member may be stalled, or a group short, before anything is done about that.
 const PATIENCE: Duration = Duration::from_secs(35);
+/// After so many attempts that have advanced and then failed, not every chunk is a sign of progress any more.
+const SETBACKS_EXCUSED: u32 = 3;
+
+/// This node's own attempts since its last success.
+#[derive(Debug, Default)]
+struct Setbacks {
+    count: u32,
+    has_advanced_since: bool,
+    /// Only versions up to here are sure to run out. Clients keep writing newer ones, and a full copy that fails begins anew.
+    backlog_ends: Timestamp,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct FailedCatchUps {
     own_progress: Option<Instant>,
+    setbacks: Setbacks,
     stalled_since: BTreeMap<NodeId, Instant>,
     /// When the group was last found short, and for how long it had been so by then.
     shortage: Option<(Instant, Duration)>,
@@ -38,6 +50,31 @@ impl FailedCatchUps {
 
     pub fn note_own_progress(&mut self, now: Instant) {
         self.own_progress = Some(now);
+    }
+
+    /// The catch-up in hand has advanced.
+    pub fn note_own_attempt(&mut self, now: Instant, oldest_brought: Timestamp) {
+        self.setbacks.has_advanced_since = true;
+        if self.setbacks.count < SETBACKS_EXCUSED || oldest_brought <= self.setbacks.backlog_ends {
+            self.note_own_progress(now);
+        }
+    }
+
+    pub fn note_own_failure(&mut self, now: Timestamp, has_whole_copy: bool) {
+        let Setbacks { count, has_advanced_since, backlog_ends } = &mut self.setbacks;
+        if !std::mem::take(has_advanced_since) {
+            return;
+        }
+        *count += 1;
+        if !has_whole_copy {
+            *backlog_ends = Timestamp::ZERO;
+        } else if *backlog_ends == Timestamp::ZERO {
+            *backlog_ends = now;
+        }
+    }
+
+    pub fn note_own_success(&mut self) {
+        self.setbacks = Setbacks::default();
     }
 
     pub fn has_advanced_lately(&self, now: Instant) -> bool {

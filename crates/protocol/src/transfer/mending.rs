@@ -99,7 +99,7 @@ impl Mending {
 
 impl Copying {
     fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, has_advanced, is_needed } = destination;
+        let Destination { server, key, has_advanced, is_needed, .. } = destination;
         let precedence = if *is_needed { Precedence::Awaited } else { Precedence::CatchUp };
         while let Some(&source) = self.sources.last() {
             let Some(download) = &mut self.download else {

@@ -151,7 +151,7 @@ impl Pull {
     }
 
     pub fn advance(&mut self, cx: &mut Context, destination: &mut Destination) -> Poll<Result<(), Failed>> {
-        let Destination { server, key, has_advanced, is_needed } = destination;
+        let Destination { server, key, has_advanced, oldest_brought, is_needed } = destination;
         loop {
             let replica = server.replicas.get(key).ok_or(Failed)?;
             // The task runs again when the wipe has ended, or the rows have been loaded.
@@ -225,6 +225,7 @@ impl Pull {
                     cx.io.events.add(Event::BytesCopied, bytes);
                     self.busy_until = cx.io.now;
                     *has_advanced |= !chunk.file.is_empty() || chunk.next.is_some();
+                    *oldest_brought = rows.iter().map(|row| row.version.at).fold(*oldest_brought, Ord::min);
                     let is_slow = cx.io.now - asked_at > SLOW_CHUNK;
                     self.most_scale =
                         if is_slow { self.most_scale / 2 } else { self.most_scale * 2 }.clamp(1, MAX_SCALE);

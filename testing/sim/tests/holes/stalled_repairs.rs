@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use torc_checker::Request;
+use torc_checker::{Request, Span, Step};
 use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
@@ -157,6 +158,66 @@ fn a_member_keeps_its_seat_while_its_failed_catch_ups_bring_rows() {
     assert!(Topology::of(&ring).group_of("k").machines().contains(&member), "the member has lost its seat");
     assert!(!is_whole(&ring), "the member should still be catching up");
     ring.settle();
+}
+
+/// Each attempt gets the latest writes from one source, and fails at the next.
+#[test]
+fn a_member_makes_way_although_its_failed_catch_ups_bring_the_latest_writes() {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let (member, via) = (members[4], members[0]);
+    let mut pulls_from = None;
+    ring.intercept(move |it| {
+        if it.to != member {
+            return Fate::Deliver;
+        }
+        if it.carries(ReplyKind::SourceStatus) {
+            pulls_from = None;
+        }
+        let is_second_source = it.carries(ReplyKind::Chunk) && *pulls_from.get_or_insert(it.from) != it.from;
+        if is_second_source { Fate::Drop } else { Fate::Deliver }
+    });
+    ring.kill(member);
+    ring.start(member);
+    let is_replaced = (0..180).any(|second| {
+        write(&mut ring, via, |attempt| {
+            Request::of([put(&format!("k{second}"), format!("{second} {attempt}"))])
+        });
+        ring.run_for(SECOND);
+        !Topology::of(&ring).group_of("k").machines().contains(&member)
+    });
+    assert!(is_replaced, "a member that cannot catch up keeps its seat");
+    assert!(becomes_whole(&mut ring, PROMISE));
+}
+
+/// Its disk is from before a deletion whose tombstone is gone, so it needs a full copy.
+#[test]
+fn a_member_whose_full_copies_keep_beginning_anew_makes_way_for_a_sound_spare() {
+    let tuning = Tuning { copy_bandwidth: 4000, chunk_rows: 4, history: 4 * SECOND, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    ring.settle();
+    let (via, member) = (MachineId(0), MachineId(4));
+    let old_disk = ring.copy_disk(member).unwrap();
+    write(&mut ring, via, |attempt| {
+        Request::of((0..100).map(|key| put(&format!("k{key}"), format!("{key} {attempt:1000}"))))
+    });
+    write(&mut ring, via, |_| Request::of([Step::Delete(Span::key("k0"))]));
+    run_until(&mut ring, Event::TombstonesCollected);
+    ring.run_for(PROMISE);
+    ring.crash(member);
+    ring.roll_back(member, old_disk);
+    ring.start(member);
+    ring.run_for(3 * SECOND);
+    let site = ring.site(member);
+    ring.add_machine_at(site);
+    for _ in 0..40 {
+        lose(&mut ring, move |it| it.to == member && it.carries(ReplyKind::Chunk));
+        ring.run_for(8 * SECOND);
+        heal(&mut ring);
+        ring.run_for(2 * SECOND);
+    }
+    assert!(is_whole(&ring), "a member whose copies never end keeps its seat");
+    ring.judge().unwrap();
 }
 
 #[test]

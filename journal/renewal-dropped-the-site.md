@@ -12,4 +12,8 @@
 
 **Cost.** Going back to the default site takes `--site default`.
 
-**The upgrade itself is the last restart at which this shows**, as a model testing upgrades at 6ae10142 found. A folder of 363cd6d6 has no record of its site, except in the views of its seats, and a spare has none. The changelog has the step.
+**The upgrade itself is the last restart at which this shows**, as a model testing upgrades at 6ae10142 found. A folder of 363cd6d6 has no record of its site, except in its views.
+A node now looks there, for its present seats and then for those that it has handed over (`a_member_keeps_its_site_through_an_upgrade`).
+
+**A spare that is in no view still comes up in the default site**, with a warning (`a_spare_keeps_its_site_through_an_upgrade` is expected to fail). Its folder has nothing to go by. The peers that have it as a witness know its site,
+but take the new one as soon as they hear it, and none need run when it starts. To refuse its start, or its seats, would harm a spare that rightly is in the default site, and a ring may need it as a witness.

@@ -68,7 +68,6 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     let mut signals = Signals::catch()?;
     let mut is_leaving = false;
     let surroundings = Surroundings::recall(settings.data());
-    surroundings.known.lock().site = Some(settings.location.site.to_string());
     let gateway = match &settings.role {
         Role::Gateway { data: Some(data) } => GatewayStore::open(data)?,
         _ => GatewayStore::default(),

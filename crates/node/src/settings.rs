@@ -37,6 +37,8 @@ pub struct Settings {
     pub role: Role,
     pub addresses: Addresses,
     pub location: Location,
+    /// Whether nobody has named that site. A member then stays at the one that its folder shows, if any.
+    pub is_site_assumed: bool,
     /// Starts a new ring with so many replicas, unless the data folder belongs to one.
     pub found_with_replicas: Option<u8>,
     /// The number of replicas that was asked for. The log says so if the ring has another.

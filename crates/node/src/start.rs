@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use torc_protocol::config::Config;
+use torc_protocol::location_in_views;
 use torc_storage::{DiskStore, Folder, Scrubber, Sizes, Syncer};
 
 use crate::driver::{Driver, Handle, Storage, cpu_time};
@@ -79,6 +80,9 @@ pub async fn start(
                 seeds.add(peers);
                 (config.seeds, former_ring) = (seeds.current(), ring);
             }
+            if settings.is_site_assumed {
+                recall_site(&mut config, surroundings, &store);
+            }
             cache = Some(store.cache_limit());
             tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
             let is_joining = store.is_blank() && config.found_with_replicas.is_none();
@@ -86,6 +90,7 @@ pub async fn start(
         }
         Role::Gateway { .. } => (None, false, Storage::of_gateway(gateway.clone())),
     };
+    surroundings.known.lock().site = Some(config.location.site.to_string());
     surroundings.save();
     let peers = ConnectionGate::new(peers, Port::Peers, trust.clone());
     let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
@@ -162,6 +167,18 @@ async fn keep_tidy(node: Handle, syncer: Option<Syncer>, release_memory: fn()) {
         if is_quiet {
             release_memory();
         }
+    }
+}
+
+/// A renewed invitation need not name the site again. A folder from before disk format 13 has it only in its views.
+fn recall_site(config: &mut Config, surroundings: &Surroundings, store: &DiskStore) {
+    match surroundings.last_site().map(Into::into).or_else(|| Some(location_in_views(store)?.site)) {
+        Some(site) => config.location.site = site,
+        None if config.found_with_replicas.is_some() => {}
+        None => tracing::warn!(
+            "no site was given; if other nodes name theirs, this one makes a new site, {:?}",
+            config.location.site
+        ),
     }
 }
 

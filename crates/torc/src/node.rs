@@ -273,30 +273,20 @@ impl Args {
 impl CommonArgs {
     /// A node that named no site among nodes that do would count as a site of its own. Its real site could then be
     /// given a majority of some replicas.
-    fn site(&self, invitation: Option<&Invitation>, role: &Role, founds: bool) -> Result<String> {
-        if let Some(site) = self.site.as_ref().or(invitation.and_then(|invitation| invitation.site.as_ref()))
-        {
-            return Ok(site.clone());
+    fn named_site(&self, invitation: Option<&Invitation>, role: &Role) -> Result<Option<String>> {
+        let site = self.site.as_ref().or(invitation.and_then(|invitation| invitation.site.as_ref()));
+        if let (None, Some(_), Role::Member { data }) = (site, invitation, role) {
+            // One that has run before is let in all the same, since the ring may need its vote.
+            let has_run = torc_node::has_data(data) || Surroundings::recall(Some(data)).last_site().is_some();
+            ensure!(has_run, flags::NO_SITE);
         }
-        let Role::Member { data } = role else { return Ok(DEFAULT_SITE.into()) };
-        // A renewed invitation need not name it again.
-        if let Some(site) = Surroundings::recall(Some(data)).last_site() {
-            return Ok(site);
-        }
-        // One that has data is let in all the same, since the ring may need its vote.
-        ensure!(invitation.is_none() || torc_node::has_data(data), flags::NO_SITE);
-        if !founds {
-            tracing::warn!(
-                "no site was given; if other nodes name theirs, this one makes a new site, {DEFAULT_SITE:?}"
-            );
-        }
-        Ok(DEFAULT_SITE.into())
+        Ok(site.cloned())
     }
 
     fn settings(&self, role: Role, founds: bool) -> Result<Settings> {
         let read = |file| Surroundings::recall(role.data()).with_invitation(file, Ok);
         let invitation = self.invitation.as_deref().map(read).transpose()?;
-        let site = self.site(invitation.as_ref(), &role, founds)?;
+        let site = self.named_site(invitation.as_ref(), &role)?;
         let host = match self.host.clone() {
             Some(host) => host,
             None => gethostname().context("cannot tell the hostname; give --host")?.to_string_lossy().into(),
@@ -320,7 +310,8 @@ impl CommonArgs {
         Ok(Settings {
             role,
             addresses,
-            location: Location { site: site.into(), host: host.into() },
+            location: Location { site: site.as_deref().unwrap_or(DEFAULT_SITE).into(), host: host.into() },
+            is_site_assumed: site.is_none(),
             found_with_replicas: None,
             expected_replicas: None,
             tuning: Tuning {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::io::{Disk, SyncTicket};
-use crate::types::{Change, Gathering, NodeId, RingConfig, Table};
+use crate::replica::Replicas;
+use crate::types::{Change, Gathering, Location, NodeId, RingConfig, Store, Table, decode};
 use crate::wire::View;
 
 const KEY: &[u8] = b"identity";
@@ -65,4 +66,13 @@ impl Identity {
     pub(super) fn save(&self, disk: &mut Disk) -> SyncTicket {
         disk.write(vec![Change::put(Table::Meta, KEY, self)])
     }
+}
+
+/// Where the views on a node's disk say that it is, or else that it was when it last had a seat.
+pub fn location_in_views(store: &dyn Store) -> Option<Location> {
+    let Identity { id, .. } = decode(&store.get(Table::Meta, KEY)?);
+    let replicas = Replicas::stored_in(store);
+    let seated = replicas.iter().find_map(|it| Some(it.view.member(id)?.location.clone()));
+    let mut former = replicas.iter().flat_map(|it| it.view.former_locations());
+    seated.or_else(|| former.find_map(|(node, location)| (node == id).then_some(location)))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
 use crate::io::Io;
-use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Table, decode};
+use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Store, Table, decode};
 use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
 use crate::witness::Lineage;
 
@@ -20,24 +20,25 @@ pub(crate) struct Replicas(RangeMap<Replica>);
 impl Replicas {
     pub fn load(io: &Io) -> Self {
         let mut replicas = Self::default();
-        io.disk.store().scan(
-            Table::Meta,
-            PREFIX,
-            Some(PREFIX_END),
-            Direction::Ascending,
-            &mut |_, record| {
-                // Before disk format 13 a record ends before `repair_round`, which is then zero.
-                let mut replica: Replica = decode(&[record, &[0]].concat());
-                if io.planted(Bug::TrustOldDisk)
-                    && let Some(arc) = replica.view.arc_of(io.me.peer.id)
-                {
-                    Arc::make_mut(&mut replica.view).members[arc].incarnation = io.me.incarnation;
-                    replica.vote.caught_up_this_run = true;
-                }
-                replicas.0.insert(replica);
-                ControlFlow::Continue(())
-            },
-        );
+        for mut replica in Self::stored_in(io.disk.store()) {
+            if io.planted(Bug::TrustOldDisk)
+                && let Some(arc) = replica.view.arc_of(io.me.peer.id)
+            {
+                Arc::make_mut(&mut replica.view).members[arc].incarnation = io.me.incarnation;
+                replica.vote.caught_up_this_run = true;
+            }
+            replicas.0.insert(replica);
+        }
+        replicas
+    }
+
+    pub fn stored_in(store: &dyn Store) -> Vec<Replica> {
+        let mut replicas = Vec::new();
+        store.scan(Table::Meta, PREFIX, Some(PREFIX_END), Direction::Ascending, &mut |_, record| {
+            // Before disk format 13 a record ends before `repair_round`, which is then zero.
+            replicas.push(decode(&[record, &[0]].concat()));
+            ControlFlow::Continue(())
+        });
         replicas
     }
 

@@ -65,6 +65,41 @@ async fn a_member_says_that_its_number_of_replicas_has_no_effect() {
     fleet[4].await_log("replicas = 7 has no effect: this ring was founded with 5").await;
 }
 
+/// Five members and a spare are at one site. Then `node` starts with an invitation that names none, on a folder that lacks the
+/// record of it, as those of disk format 11 do.
+async fn upgrade_without_naming_the_site(node: usize) {
+    let mut fleet = Fleet::without_nodes(&[]);
+    fleet.authority("create");
+    for number in 0..6 {
+        fleet.prepare();
+        fleet.authority(&format!("invite node{number} --site north --join {}", fleet[0].peer));
+        fleet.start(number);
+        if number >= 4 {
+            fleet.await_whole().await;
+        }
+    }
+    fleet.kill([node]).await;
+    fs::remove_file(fleet[node].data.join("SURROUNDINGS")).unwrap();
+    fleet.authority(&format!("invite node{node} --join {}", fleet[0].peer));
+    fleet.start(node);
+    fleet.await_whole().await;
+    let status = fleet.status();
+    let mut nodes = status["nodes"].as_array().unwrap().iter();
+    assert!(nodes.all(|node| node["site"] == "north"), "the site is forgotten: {status:#}");
+}
+
+#[tokio::test]
+async fn a_member_keeps_its_site_through_an_upgrade() {
+    upgrade_without_naming_the_site(4).await;
+}
+
+/// An open bug: it is in no view (`journal/renewal-dropped-the-site.md`).
+#[tokio::test]
+#[should_panic(expected = "the site is forgotten")]
+async fn a_spare_keeps_its_site_through_an_upgrade() {
+    upgrade_without_naming_the_site(5).await;
+}
+
 #[tokio::test]
 async fn a_node_stays_at_its_site_if_its_renewed_invitation_names_none() {
     let mut fleet = Fleet::found_with_tls(5).await;

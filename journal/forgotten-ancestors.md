@@ -23,3 +23,14 @@ excuses an alarm after a pedigree was lost. It has no hours and no cuts, and its
 **The cost.** A full pedigree is up to a quarter larger. Of two real lines, the higher goes on if the lower's view is as old as the gap; the lower
 stops, keeps its data and calls for a person. A disk that was copied in a forgotten view, from which nobody was missing, still needs a person
 (`a_disk_from_a_forgotten_view_rejoins` is expected to fail).
+
+## Two attempts for a disk from a forgotten view
+
+In both, a member whose pedigree does not reach back answered as if the view were an ancestor, so that the disk [compared its copy](forgotten-promises.md).
+
+| the disk gives way | result |
+|---|---|
+| Unless the group denies one of its versions | It rejoins. But so does the rebooted member of a real rival, whose acknowledged write is older than the history (`a_rival_keeps_its_write_against_a_line_that_has_forgotten_those_times`). |
+| Only if the group still has its newest version | The rival keeps its write. The old disk rejoins only if that key was never written again. Otherwise it now claims to be a second line, which it did not before. |
+
+Neither was kept. Once the key is overwritten, the old disk and the rival hold the same and get the same answers, so only a pedigree without a bound could tell them apart.

@@ -54,6 +54,9 @@ The same holds for a commit that the members have only accepted, if its timestam
 **A member that was not rebooted holds out in just those cases**, and so may call for a person without cause (`one_disk_that_has_run_twice_long_ago_needs_no_ruling`). Its memory and its disk are the same whether it was paused after a real write or has
 woken and made one. So is the group, unless it keeps a trace of every write for ever. The group goes on serving (`a_group_serves_while_one_run_of_a_disk_holds_out`), and that is better than to lose the write.
 
+To let such a member give way like a rebooted one was tried at 6098d45e. The disk that has run twice then rejoins, and every woken member gives up an acknowledged write
+(`a_woken_member_keeps_a_write_of_which_the_real_group_has_no_trace`).
+
 ## The write without a trace is now logged
 
 Such a disk still rejoins, but it first logs its last write as `write_untraced`, which `it_logs_that_write_before_it_gives_it_up` checks. An ordinary old disk logs that too, if its last write has been overwritten and collected.

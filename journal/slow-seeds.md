@@ -57,3 +57,8 @@ a node looked at each segment 2,789 times a second, and now 158 times. The two s
 
 Every seed now fails once its nodes have done too much work, counted in turns, outputs, rows and looks at segments. Of 4,500 seeds the median had 1.6 million, and the heaviest 80 million. The bound is 300 million, and three more for each node.
 So the searches for planted bugs can again wait for all their threads, and a panic that escapes from one fails the test.
+
+## A leave that was only slow
+
+At 6098d45e, seed 910000005 failed with "endless leave". Each group had two full members, each of which may send 1,072 bytes a second, and three copies of 61 KB were missing. The leaver's thin seats moved after the others' were filled.
+The ring copied 268 KB in all, about what two sources can send in that time. With a longer limit the same run handed over 21 s later, and passed. The simulator's limit does not grow with the bytes that are missing, and was left as it is.

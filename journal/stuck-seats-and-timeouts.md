@@ -9,7 +9,7 @@ day on donors' machines can meet it: 400 machines at three sites, of which 10% d
 within 15 s, a chunk has brought rows or led on to another, or a wipe has run. After 35 s of that its seat is offered, whatever the cause. The wait goes on in later views, since a busy segment splits more often than that.
 
 The cost is that a catch-up whose first chunk takes over 35 s loses its seat although it would have ended. That needs a line or a node so busy that another does better, and each such replacement doubles the wait.
-A member still keeps its seat if its attempts fail but go on bringing chunks.
+Attempts that fail but go on bringing chunks were [mended later](catch-ups-that-only-seem-to-advance.md).
 
 **A group that stays short.** Spares that [lose most packets](lossy-spares.md) went before a sound one that would crowd a site. An earlier trial ranked nodes down once they had vanished five times, and the steward then gave the seat
 back for the sake of the spread. Now the group's state decides. Once it has been short for 35 s, with a majority and no site away, having been out of reach is the gravest drawback, until the group is whole *and* well spread.

@@ -901,3 +901,32 @@ fn the_last_survivor_is_recovered_although_it_has_missed_views_that_it_promised(
         assert_eq!(read(&mut ring, spare, Span::new("a", "z")), ["before"]);
     }
 }
+
+/// Its state is that of the original in `one_disk_that_has_run_twice_long_ago_needs_no_ruling`.
+#[test]
+fn a_woken_member_keeps_a_write_of_which_the_real_group_has_no_trace() {
+    let Divided { mut ring, inside, outside } = woken_majority(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    ring.run_for(PROMISE);
+    overwrite_and_forget(&mut ring, outside[0], "outside");
+    let holdouts = holdouts_once_scattered(&mut ring, &inside);
+    assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+}
+
+/// Its state is that of the old disk in `a_disk_from_a_forgotten_view_rejoins`.
+#[test]
+fn a_rival_keeps_its_write_against_a_line_that_has_forgotten_those_times() {
+    let Divided { mut ring, inside, outside } = outgrown_ring_apart(0, 0);
+    write_key(&mut ring, inside[0], "inside");
+    ring.retune(|tuning| tuning.ancestors_kept = 8);
+    for &node in outside.iter().cycle().take(48) {
+        ring.kill(node);
+        ring.start(node);
+        ring.run_for(PROMISE / 2);
+    }
+    overwrite_and_forget(&mut ring, outside[0], "outside");
+    inside.iter().for_each(|&node| ring.crash(node));
+    inside.iter().for_each(|&node| ring.start(node));
+    let holdouts = holdouts_once_scattered(&mut ring, &inside);
+    assert!(!holdouts.is_empty(), "every member has given up an acknowledged write");
+}

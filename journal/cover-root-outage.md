@@ -27,6 +27,7 @@ of them, and would stop with the second. That would cost every covered read and 
 - **No covers.** In the test's ring the write then succeeds. But the newest page gets no answer while one segment of the listing's past has no majority. That is the same bug for the readers, and
   there any segment of the listing brings it about, where now only one does.
 
-To refuse the later pages was not built. S would have to refuse every revision from the whole outage for good, which breaks the promise that history stays readable.
+- **The segment gives the cover up, and refuses later pages at revisions that its clocks had not reached.** The model refutes that too, as `UnlistAndRefuseLaterPages`. The root's clocks may be behind, so a first page that follows
+  a write in S can get a revision from before the outage. S would have to refuse its whole history since the cover opened, and for good, which ends every hold and backup there.
 
 **The test.** `a_healthy_segment_is_written_while_the_root_of_its_cover_is_down` in `testing/sim/tests/covers.rs` is expected to fail.

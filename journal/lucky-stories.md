@@ -37,7 +37,7 @@ It now begins its next round at the second objection.
 `readers_get_the_outcome_although_the_coordinator_is_cut_off_while_it_hands_the_votes_over` failed when the record was still open at the coordinator's return. That yielded for seconds to a recovery which had long finished.
 A coordinator whose first ballot is answered after more than three seconds now bids again at once.
 
-**Three stories that passed at 6ae10142 fail at 795c7252.** They keep their seeds and bounds, and are expected to fail. None has been traced.
+**Three stories that passed at 6ae10142 fail at 795c7252.** They kept their seeds and bounds, and were expected to fail. The large lease [has since been traced and fixed](batch-through-a-shield.md).
 
 | story | failures with three other salts | without the spreading of small seats and the senior's longer wait |
 |---|--:|---|

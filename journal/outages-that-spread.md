@@ -31,6 +31,10 @@ To run the write again could apply it twice, and only "outcome unknown" is true.
 Asking first whether the combiner lives would cost each write a round, and only shorten the gap. A real fix keeps the ticket in the busy key's own segment. Segments are ranges of clients' keys, which leave no room for a hidden row,
 so that needs a new table that copies, splits and merges carry along. It was not built. `writers_that_collide_do_without_the_tickets_segment_and_their_combiner` is expected to fail.
 
+Asking first was later built as a trial: the coordinator sent a write only once it had heard from the combiner after the write's beginning. That passed the test, whose writes all begin after the deaths. But with 200 adds a second across the
+loss, 16 to 24 still ended as unknown, where 77 to 79 had. It would have hidden the bug from its test at the price of a wait in every combined write, and was not kept. To choose a combiner outside the tickets' group would
+part the two faults. But coordinators never talk to that group, so their views of it would differ for long, and so would their combiners. That was not built.
+
 ## Open: the root of a cover
 
 No safe fix keeps covers. Take a run in which the root's group is dead, and one in which it is cut off together with a reader. A writer elsewhere under the cover sees the same in both, for any length of time. If it commits in the first, it does in the second.

@@ -12,5 +12,4 @@
 
 **The cost** is a byte on disk and on the wire.
 
-**What stays.** The read locks of a retry, of a stamped transaction and of a part that also writes are not revocable. For the last, every edit would need a further round.
-`a_key_is_written_although_a_commit_in_doubt_has_read_it_and_writes_beside_it` is expected to fail.
+**What stays.** The read locks of a retry, of a stamped transaction and of a part that also writes are not revocable. The last [has since been fixed](read-locks-beside-writes.md).

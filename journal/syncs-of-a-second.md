@@ -26,3 +26,6 @@ The table's last row was luck. With other dice, 13 of 48 rings left over half of
 
 In a trace, a write that had been given back committed by itself. The next batch then locked on a wrong guess, read, and locked again, by when most of its members were too old. Those were given back in turn.
 Eight changes were tried, alone and in groups, on 24 or 36 rings each: longer limits on a write's stay, its age, its ticket, its locks, their recovery and a batch's other segments, and weeding out old members sooner or before each exchange of locks. None brought all rings below the bound, and none was kept.
+
+A ninth trial had the combiner read the busy key before each batch on such disks, so that no batch locks on a wrong guess. Of the test's 18 rings, 5 were over the bound where 6 had been, and the worst left 252 unserved and not 354. That is
+within the luck of the seeds, and it was not kept. A tenth sent a write that had been given back to the combiner again, and never let it try alone. Its runs did not end.

@@ -18,7 +18,13 @@ When a narrow disk became fast again, the loads that were queued kept their time
 Two of five members died, and a handoff that had been under way replaced a third one a second later. The group then needed the newcomer, whose catch-up took 7.2 s for two pulls.
 Its disk was busy with syncs of 250 ms and a third of its reads were cold. The gaps fit the dozen loads that a chunk may need, one after another, each of which waits for a sync. The transaction's recovery was still under way at the tenth second.
 
-It is open, and breaks promise 5. `a_needed_member_with_a_cold_cache_and_slow_syncs_is_back_in_time` shows that cause: with a warm cache the member is in time. Nothing was built:
+That broke promise 5. `a_needed_member_with_a_cold_cache_and_slow_syncs_is_back_in_time` shows that cause: with a warm cache the member was in time.
+
+**The fix.** A catch-up that its group needs begins no further load for one step once 100 ms have passed, and one load takes all the rows of a chunk. If its own change index is still cold then, it asks without listing what it has.
+So a chunk waits for two slow loads at most. **The cost** is that it may be sent versions that it has, and that the node's thread reads the rows which have been evicted since their load. Those are mostly still in the system's cache.
+The seed itself has been reshuffled since, and shows nothing either way. A source with a cold cache still loads as before.
+
+These were not built:
 
 | option | what stands in the way |
 |---|---|

@@ -83,14 +83,19 @@ impl<H: Host> Deleter<'_, H> {
     }
 
     /// A write that was under way when the shield went up may have taken a key since the listing. A count shows that far more cheaply
-    /// than a deletion that fails.
+    /// than a deletion that fails, or than a search for dropped keys afterwards. Gives nothing if a row has gone.
     async fn delete_if_current(&self, rows: &[Entry]) -> Result<Option<Answer>, Refusal> {
-        let span = span_of(rows).expect("there is something to delete");
-        let (left, _) = self.call.read(Read { detail: Detail::Count, ..Read::of(span) }).await?;
-        if left.count < rows.len() as u64 {
+        if self.has_lost_any(rows).await? {
             return Ok(None);
         }
-        self.call.execute(deletion(self.closed, rows)).await.map(Some)
+        let answer = self.call.execute(deletion(self.closed, rows)).await?;
+        Ok((answer.outcome.conditions_held || !self.has_lost_any(rows).await?).then_some(answer))
+    }
+
+    async fn has_lost_any(&self, rows: &[Entry]) -> Result<bool, Refusal> {
+        let span = span_of(rows).expect("there is something to delete");
+        let (left, _) = self.call.read(Read { detail: Detail::Count, ..Read::of(span) }).await?;
+        Ok(left.count < rows.len() as u64)
     }
 
     /// The rows of dropped keys must not keep the other keys from going together. Returns false once those are too many anyway.

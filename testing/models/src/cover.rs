@@ -31,6 +31,8 @@ pub enum Flaw {
     UnlistWithoutFloor,
     /// The other segment gives the cover up by itself, as it would have to while the root is silent.
     UnlistWithoutRoot,
+    /// It does the same, and from then on refuses the pages of all timestamps that its clocks have not reached.
+    UnlistAndRefuseLaterPages,
 }
 
 /// A segment's views, in their order. Only the root's has one in which the cover is open.
@@ -123,6 +125,7 @@ pub struct State {
     segments: [Segment; 2],
     writer: Option<Writer>,
     reader: Option<Reader>,
+    refuses_pages_above: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,6 +155,7 @@ impl State {
     /// The reader and the writer, once both have their timestamps for good.
     fn outcome(&self) -> Option<(Reader, Writer)> {
         let reader = self.reader.filter(|_| self.segments[Place::Root as usize].has_confirmed())?;
+        demand(self.refuses_pages_above.is_none_or(|highest| reader.timestamp <= highest))?;
         Some((reader, self.writer.filter(|writer| writer.has_committed)?))
     }
 }
@@ -183,9 +187,12 @@ impl Cover {
             Action::Unlist
                 if far.chosen == View::Listed
                     && root.chosen == View::Open
-                    && self.has(Flaw::UnlistWithoutRoot) =>
+                    && (self.has(Flaw::UnlistWithoutRoot) || self.has(Flaw::UnlistAndRefuseLaterPages)) =>
             {
-                far.chosen = View::After
+                far.chosen = View::After;
+                if self.has(Flaw::UnlistAndRefuseLaterPages) {
+                    state.refuses_pages_above = far.replicas.iter().map(|replica| replica.clock).min();
+                }
             }
             _ => return None,
         }

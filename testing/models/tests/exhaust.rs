@@ -465,6 +465,7 @@ fn a_root_stands_for_its_range_from_the_opening_of_its_cover_to_the_closing() {
         UnlistOnChosenView,
         UnlistWithoutFloor,
         UnlistWithoutRoot,
+        UnlistAndRefuseLaterPages,
     ];
     check(&flaws, |flaw| exhaust(Cover { flaw }));
 }

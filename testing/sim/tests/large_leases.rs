@@ -1,12 +1,14 @@
 //! The end of a lease with many keys, or with many rows that drops have left behind.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::Span;
 use torc_checker::leases::{Reply, Request};
-use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
+use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -52,6 +54,14 @@ fn await_end(ring: &mut Scenario, limit: Duration) {
     }
 }
 
+fn sent(ring: &Scenario) -> u64 {
+    ring.machines().iter().map(|&id| ring.bytes_on_line(id)).sum()
+}
+
+fn put_without_lease(key: &str) -> Request {
+    Request::Put { key: key.into(), value: String::new(), lease: 0 }
+}
+
 /// A tenth of the most keys that go together, on a tenth of a donor's link.
 #[test]
 fn a_large_lease_ends_on_slow_links_in_about_one_try() {
@@ -59,7 +69,6 @@ fn a_large_lease_ends_on_slow_links_in_about_one_try() {
         let mut ring = ring_with_lease(1000, 10_000);
         ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
         ring.run_for(TTL - SECOND);
-        let sent = |ring: &Scenario| ring.machines().iter().map(|&id| ring.bytes_on_line(id)).sum::<u64>();
         let before = sent(&ring);
         for via in 0..revokers {
             drop(ring.submit_lease_call(MachineId(via), Request::Revoke { lease: 1 }, PROMISE));
@@ -124,11 +133,47 @@ fn overwrite_as_it_ends(mut ring: Scenario, count: usize, gap: Duration) {
     }
 }
 
-/// An open bug (`journal/lucky-stories.md`).
 #[test]
-#[should_panic(expected = "the lease does not end")]
 fn a_large_lease_ends_while_a_client_overwrites_its_keys() {
     (1..=6).for_each(|seed| overwrite_as_it_ends(ring_of_seed(seed, 1000, 10_000), 200, SECOND / 10));
+}
+
+/// One of the five nodes is the combiner of these puts.
+#[test]
+fn no_batch_takes_a_key_from_a_lease_that_its_combiner_is_deleting() {
+    for ender in (0..5).map(MachineId) {
+        let mut ring = ring_with_lease(300, 10_000);
+        lose(&mut ring, |envelope| envelope.carries(MessageKind::Upload));
+        drop(ring.submit_lease_call(ender, Request::Revoke { lease: 1 }, 6 * PROMISE));
+        ring.run_for(SECOND);
+        ring.retune(|tuning| tuning.combines_most_writes = true);
+        for _ in 0..4 {
+            let reply = ring.lease_call(VIA, put_without_lease("a"), 2 * SECOND);
+            assert!(!matches!(reply, Reply::Done { .. }), "a put has passed the shield");
+        }
+    }
+}
+
+#[test]
+fn a_put_that_spoils_a_try_costs_only_another() {
+    let mut ring = ring_with_lease(1000, 10_000);
+    ring.machines().into_iter().for_each(|id| ring.limit_line(id, 10_000_000));
+    let before = sent(&ring);
+    let is_uploading = Rc::new(Cell::new(false));
+    let seen = is_uploading.clone();
+    lose(&mut ring, move |envelope| {
+        seen.set(seen.get() || envelope.carries(MessageKind::Upload));
+        envelope.carries(RequestKind::Shield)
+    });
+    let mut revoke = ring.submit_lease_call(MachineId(1), Request::Revoke { lease: 1 }, 6 * PROMISE);
+    assert!(ring.step_until(PROMISE, |_| is_uploading.get()));
+    lease_call(&mut ring, VIA, put_without_lease("a"));
+    ring.run_for(4 * PROMISE);
+    assert!(matches!(revoke.try_recv(), Ok(Some(Reply::Done { .. }))), "the lease does not end");
+    assert_eq!(short_keys(&mut ring), Some(1));
+    let megabytes = (sent(&ring) - before) >> 20;
+    // Two tries take about forty with the copies for slower members, and to read all the keys takes seventy more.
+    assert!(megabytes < 64, "the nodes have sent {megabytes} MiB");
 }
 
 #[test]

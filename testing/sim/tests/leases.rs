@@ -1,5 +1,6 @@
 //! Leases, named requests and compactions: stories of what random seeds cannot demand, and the bugs that they must find.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use torc_checker::leases::{Entry, NamedRequest, Reply, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
+use torc_protocol::events::Event;
 use torc_protocol::room::{Room, Space};
 use torc_sim::scenes::{first_scene, scenes};
 use torc_sim::script::*;
@@ -693,11 +695,19 @@ fn a_read_that_leaves_out_the_waiters_own_key_misses_no_lower_revision() {
         let members = topology.group_of("z").machines();
         let side = [members[0], members[1]];
         let far = ring.running().into_iter().find(|node| !members.contains(node))?;
+        // A confirmation would tell the lease's segment the revision, but a retry needs none.
+        let aborts = ring.events().get(Event::Aborted);
+        let has_asked = Cell::new(false);
         ring.intercept(move |it| {
+            if it.carries(RequestKind::ConfirmReads) {
+                has_asked.set(true);
+                return Fate::Drop;
+            }
             let locks_own_key = it.carries(RequestKind::Prepare) && members.contains(&it.to);
-            if locks_own_key { Fate::Hold } else { Fate::Deliver }
+            if has_asked.get() && locks_own_key { Fate::Hold } else { Fate::Deliver }
         });
         let mut own = ring.submit_lease_call(side[0], attach("z", 1), PROMISE);
+        ring.step_until(SECOND, |ring| ring.events().get(Event::Aborted) > aborts).then_some(())?;
         ring.run_for(SECOND / 10);
         lose(&mut ring, move |it| side.contains(&it.from) != side.contains(&it.to));
         ring.force_clock(side[1], 5 * SECOND);

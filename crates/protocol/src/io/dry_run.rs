@@ -5,7 +5,6 @@ use std::cell::RefCell;
 use crate::types::store::{Miss, Visitor};
 use crate::types::{Change, Direction, Head, Store, Table, Value};
 
-const MAX_MISSED_ROWS: usize = 1024;
 /// A reader that is told of no rows goes on to further scans, which the real read would seldom reach.
 const MAX_MISSED_SCANS: usize = 8;
 
@@ -17,11 +16,11 @@ pub(super) struct DryRun<'a> {
 }
 
 impl<'a> DryRun<'a> {
-    pub fn misses_of(store: &'a dyn Store, reads: impl FnOnce(&dyn Store)) -> Vec<Miss> {
+    pub fn misses_of(store: &'a dyn Store, most_rows: usize, reads: impl FnOnce(&dyn Store)) -> Vec<Miss> {
         let dry_run = Self { store, rows: RefCell::default(), scans: RefCell::default() };
         reads(&dry_run);
         let mut misses = dry_run.rows.into_inner();
-        misses.truncate(MAX_MISSED_ROWS);
+        misses.truncate(most_rows);
         misses.extend(dry_run.scans.into_inner().into_iter().take(MAX_MISSED_SCANS));
         misses
     }

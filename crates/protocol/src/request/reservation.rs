@@ -2,6 +2,7 @@
 //!
 //! Its reads would always be out of date by the time that it locks. So it first takes read locks on the keys and ranges at which it has lost,
 //! reads under them, and exchanges them for its real locks. They belong to an attempt that never commits, so no answer rests on them.
+//! Long prepares take a while to travel and to be validated, so they pass those locks, which stay until then.
 
 use std::collections::BTreeSet;
 use std::task::{Poll, ready};
@@ -10,6 +11,7 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::txn::{Attempt, Locked, Locking, Uploads};
 use crate::types::{Instant, KeyRange, Timestamp};
+use crate::wire::TxnId;
 
 /// A range that takes too long to read is not locked again and again.
 const MAX_LAPSES: u32 = 2;
@@ -53,6 +55,10 @@ impl Reservation {
         }
         self.locking = None;
         Poll::Ready(self.held.is_some())
+    }
+
+    pub fn held(&self) -> Option<TxnId> {
+        self.held.as_ref().map(|(locked, _)| locked.id())
     }
 
     pub fn release_if_overdue(&mut self, io: &mut Io) {

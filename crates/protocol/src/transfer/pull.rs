@@ -29,6 +29,20 @@ pub(super) fn may_outrun_a_copy(io: &Io, load: Load) -> bool {
     load.work > io.tuning.light_work.saturating_mul(OUTRUNNING_WORK)
 }
 
+/// Ready with whether the `reads` can be made without much waiting for the disk.
+fn load(
+    prefetch: &mut Prefetch,
+    io: &mut Io,
+    is_hasty: bool,
+    rows: usize,
+    reads: impl FnOnce(&dyn Store),
+) -> Poll<bool> {
+    if is_hasty {
+        return prefetch.poll_in_haste(&mut io.disk, io.now, rows, reads);
+    }
+    prefetch.poll(&mut io.disk, rows, reads).map_or(Poll::Ready(true), |_| Poll::Pending)
+}
+
 /// A stretch of the source's change index. The next one is what has been written while this was fetched.
 #[derive(Clone, Copy, Debug)]
 struct Lap {
@@ -164,9 +178,10 @@ impl Pull {
                 cx.io.wake_at(cx.io.now + AWAIT_PURGE);
                 return Poll::Pending;
             }
+            let is_hasty = *is_needed && self.ingest.walks_change_index();
             if let Some(chunk) = self.arrived.take() {
                 let touch = |store: &dyn Store| self.ingest.touch_keys(store, replica, &chunk.1);
-                if self.prefetch.poll(&mut cx.io.disk, 1, touch).is_some() {
+                if load(&mut self.prefetch, &mut cx.io, is_hasty, 1, touch).is_pending() {
                     self.arrived = Some(chunk);
                     return Poll::Pending;
                 }
@@ -198,13 +213,10 @@ impl Pull {
                 }
                 let scale = self.scale(&cx.io);
                 let rows = cx.io.tuning.chunk_rows * usize::from(scale) + 1;
-                if self
-                    .prefetch
-                    .poll(&mut cx.io.disk, rows, |store| self.ingest.touch_index(store, replica, rows))
-                    .is_some()
-                {
-                    return Poll::Pending;
-                }
+                // To be sent a chunk of versions that it has is quicker than to list them from a slow disk.
+                let touch = |store: &dyn Store| self.ingest.touch_index(store, replica, rows);
+                self.ingest.is_index_cold =
+                    !ready!(load(&mut self.prefetch, &mut cx.io, is_hasty, rows, touch));
                 // A vote or a lock may be waiting for the few writes that a replica has missed.
                 let is_background = (self.ingest.may_replace_disk || self.has_backlog)
                     && !self.is_urgent

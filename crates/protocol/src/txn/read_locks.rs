@@ -1,6 +1,6 @@
-//! Frees the segments that a transaction has only read, if its outcome is slow to come.
+//! Frees the keys that a transaction has only read, if its outcome is slow to come.
 //!
-//! Once it has every lock and its timestamp is fixed, such a segment needs only to know that timestamp. It does what it would
+//! Once it has every lock and its timestamp is fixed, their segment needs only to know that timestamp. It does what it would
 //! do for a commit, which is to order later writers above it, and that does no harm if the transaction aborts.
 //!
 //! A coordinator may die before it has said so. So it has a majority confirm revocable locks, and mark the timestamp, before it
@@ -25,11 +25,11 @@ pub(super) struct ReadLocks {
 }
 
 impl ReadLocks {
-    /// Returns nothing if there are no such segments, or if the timestamp is for a sequencer to choose.
+    /// Returns nothing if only the anchor has such keys, or if the timestamp is for a sequencer to choose.
     pub fn of(io: &Io, id: TxnId, locked: &Locked, votes: &Votes) -> Option<Self> {
         let parts = locked.parts.iter().map(|locked| &locked.prepare.part);
-        let only_read = parts.filter(|part| part.only_reads());
-        let scopes = Vec::from_iter(only_read.map(|part| part.scope.clone()));
+        let read = parts.filter(|part| part.has_read_locks() && !part.scope.contains(locked.anchor()));
+        let scopes = Vec::from_iter(read.map(|part| part.scope.clone()));
         // Its residue may have raised it above every replica's proposal.
         let at = votes.timestamp()?;
         let due = io.now + io.tuning.commit_timeout;

@@ -86,7 +86,7 @@ pub(crate) enum Request {
     /// Asks whether the revocable locks of the part that begins at the named key are still held. The transaction has had all its
     /// locks, and can commit only at `at`.
     ConfirmReads { id: TxnId, at: Timestamp },
-    /// Says that a transaction writes nothing in `scope`, has had all its locks, and can commit only at `at`.
+    /// Says that a transaction has had all its locks and can commit only at `at`, so that it needs no read lock in `scope` any more.
     ReleaseReads { id: TxnId, scope: KeyRange, at: Timestamp },
     /// Brings a manager one vote of a direct commit. It replies only to the last.
     DirectVote(Box<DirectVote>),

@@ -1,9 +1,11 @@
 //! Writers that slow a busy key's batches down starve nobody, however long they keep coming.
 
-use torc_protocol::api::{Condition, Effect, Operand, Operation, Read, Relation, Transaction};
+use torc_protocol::api::{Condition, Detail, Effect, Operand, Operation, Read, Relation, Transaction};
+use torc_protocol::config::Tuning;
 use torc_protocol::keys::{KeyRange, Value};
 use torc_sim::scenes::scenes;
 use torc_sim::script::{PROMISE, SECOND};
+use torc_sim::{Layout, Scenario};
 
 use super::adders::{Adders, Call, add, put};
 use super::warm_up;
@@ -74,5 +76,58 @@ fn a_busy_key_is_written_between_transactions_that_keep_reserving_its_range() {
         });
         let slowest = ["add", "plain", "ranged"].map(|kind| adders.slowest(kind));
         assert!(slowest.iter().all(|&it| it < PROMISE / 2), "{slowest:?}");
+    }
+}
+
+/// The range `r` has a hundred pages, which take seconds to read, and shares its segment with the busy key `a`.
+fn adders_beside_a_long_range() -> Adders {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning { page_rows: 32, ..Tuning::default() });
+    ring.settle();
+    let mut adders = Adders { deadline: 3 * PROMISE, ..Adders::new(ring) };
+    adders.send("fill", Vec::from_iter((0..3200).map(|number| put(&format!("r{number:04}")))));
+    adders.finish();
+    adders.add_for(SECOND, 100, |_, _| {});
+    adders
+}
+
+fn count_of(range: KeyRange) -> Operation {
+    Operation::Read(Read { detail: Detail::Count, ..Read::of(range) })
+}
+
+#[test]
+fn a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range() {
+    for busy in [add("a"), count_of(KeyRange::new("a", "b"))] {
+        let mut adders = adders_beside_a_long_range();
+        // Its prepares then arrive well after whatever was sent before them.
+        adders.via.clone().into_iter().for_each(|node| adders.ring.limit_line(node, 10_000_000));
+        adders.send("long", [count_of(KeyRange::new("r", "s")), busy, put("z")]);
+        adders.add_for(3 * PROMISE, 100, |_, _| {});
+        let slowest = ["long", "add"].map(|kind| adders.slowest(kind));
+        assert!(slowest[1] < 2 * SECOND, "{slowest:?}");
+    }
+}
+
+/// The range changes after the first attempt has read it, and the transaction then keeps losing at the busy key.
+#[test]
+fn a_long_range_that_is_not_read_again_is_validated() {
+    for is_written in [true, false] {
+        let mut adders = adders_beside_a_long_range();
+        let is_open = Condition {
+            range: KeyRange::single(b"gate"),
+            relation: Relation::Equal,
+            operand: Operand::Generation(0),
+        };
+        let add = Transaction { conditions: vec![is_open], then: vec![add("a")], otherwise: Vec::new() };
+        adders.send("long", [count_of(KeyRange::new("r", "s")), Operation::Nested(add)]);
+        adders.add_for(3 * PROMISE, 100, |adders, number| {
+            if number == 50 {
+                adders.send("other", [put("r"), put(if is_written { "z" } else { "gate" })]);
+            }
+        });
+        adders.slowest("long");
+        let answer = |kind| adders.ended.iter().find(|it| it.kind == kind).unwrap().result.clone().unwrap();
+        let (long, other) = (answer("long"), answer("other"));
+        let Effect::Read(page) = &long.outcome.effects[0] else { panic!("it begins with a count") };
+        assert!(long.timestamp >= other.timestamp && page.count == 3201, "it has counted {}", page.count);
     }
 }

@@ -283,12 +283,7 @@ fn write_beside_an_orphans_read_lock(meanwhile: impl FnOnce(&mut Scenario, &[Mac
 
 #[test]
 fn a_healthy_segment_is_written_although_its_replicas_have_restarted_with_an_orphans_read_lock() {
-    write_beside_an_orphans_read_lock(|ring, healthy| {
-        for &node in healthy {
-            ring.kill(node);
-            ring.start(node);
-        }
-    });
+    write_beside_an_orphans_read_lock(|ring, healthy| healthy.iter().for_each(|&node| restart(ring, node)));
 }
 
 #[test]
@@ -296,22 +291,114 @@ fn a_healthy_segment_is_written_although_new_members_have_inherited_an_orphans_r
     write_beside_an_orphans_read_lock(|ring, healthy| healthy.iter().for_each(|&node| ring.leave(node)));
 }
 
-/// An open bug: only a part without writes is revocable. Either of the two segments may be the anchor.
-#[test]
-#[should_panic(expected = "the read lock stays")]
-fn a_key_is_written_although_a_commit_in_doubt_has_read_it_and_writes_beside_it() {
+/// The transaction reads a key in one segment, and writes in both. Either may be the anchor. `meanwhile` gets the healthy
+/// segment's members and the coordinator.
+fn write_where_a_commit_in_doubt_has_read_and_writes(
+    is_direct: bool,
+    meanwhile: impl Fn(&mut Scenario, &[MachineId], MachineId),
+) {
     for (lost, key) in [(1, "a1"), (0, "z1")] {
-        let (mut ring, groups, coordinator) = ring_with_groups_apart(false);
+        let (mut ring, groups, coordinator) = ring_with_groups_apart(is_direct);
         read(&mut ring, coordinator, Span::new("a", "zz"));
-        lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptVotes));
+        lose(&mut ring, |envelope| {
+            carries_any(envelope, &[RequestKind::AcceptVotes, RequestKind::DirectVote])
+        });
         ring.submit(coordinator, 1, Request::of([get(key), put("a", "one"), put("z", "other")]), PROMISE);
         ring.run_for(SECOND / 3);
         groups[lost][..2].iter().for_each(|&member| ring.kill(member));
+        meanwhile(&mut ring, &groups[1 - lost], coordinator);
         heal(&mut ring);
         let deadline = ring.now() + 3 * PROMISE;
         let written =
             ring.insist(coordinator, deadline, |attempt| Request::of([put(key, attempt.to_string())]));
         assert!(written.is_some(), "the read lock stays");
+        groups[lost][..2].iter().for_each(|&member| ring.start(member));
+        ring.run_for(PROMISE);
+        read(&mut ring, coordinator, Span::new("a", "zz"));
+        ring.judge().unwrap();
+    }
+}
+
+fn restart(ring: &mut Scenario, node: MachineId) {
+    ring.kill(node);
+    ring.start(node);
+}
+
+#[test]
+fn a_key_is_written_although_a_commit_in_doubt_has_read_it_and_writes_beside_it() {
+    for is_direct in [false, true] {
+        write_where_a_commit_in_doubt_has_read_and_writes(is_direct, |_, _, _| {});
+    }
+}
+
+#[test]
+fn a_key_is_written_although_an_orphan_has_read_it_and_writes_beside_it() {
+    write_where_a_commit_in_doubt_has_read_and_writes(false, |ring, _, coordinator| {
+        restart(ring, coordinator)
+    });
+    write_where_a_commit_in_doubt_has_read_and_writes(false, |ring, healthy, coordinator| {
+        healthy.iter().chain([&coordinator]).for_each(|&node| restart(ring, node))
+    });
+}
+
+/// An open bug: nobody within reach knows the timestamp of a stamped transaction. Its readers make `z` hot.
+#[test]
+#[should_panic(expected = "the read lock stays")]
+fn a_key_is_written_although_a_stamped_commit_in_doubt_has_read_it() {
+    let (mut ring, [healthy, anchor], coordinator) = ring_with_groups_apart(false);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    for round in 0..200 {
+        ring.submit(
+            coordinator,
+            2 * round + 2,
+            Request::of([put(&format!("z{}", round % 8), format!("hot {round}"))]),
+            SECOND,
+        );
+        ring.submit(anchor[0], 2 * round + 3, Request::of([range("z", "zz")]), SECOND);
+        ring.run_for(SECOND / 100);
+    }
+    assert!(ring.events().get(Event::CommitStamped) > 0, "the segment should be hot");
+    lose(&mut ring, |envelope| envelope.carries(RequestKind::AcceptStamps));
+    ring.submit(coordinator, 1, Request::of([get("a1"), put("zy", "in doubt")]), PROMISE);
+    assert!(ring.step_until(SECOND, |ring| healthy.iter().any(|&it| ring.report(it).unwrap().intents > 0)));
+    ring.run_for(SECOND / 10);
+    anchor[..2].iter().for_each(|&member| ring.kill(member));
+    heal(&mut ring);
+    let deadline = ring.now() + 3 * PROMISE;
+    let written = ring.insist(coordinator, deadline, |attempt| Request::of([put("a1", attempt.to_string())]));
+    assert!(written.is_some(), "the read lock stays");
+}
+
+/// The managers have chosen the commit, and nobody else hears of that until the key that it has read is overwritten.
+#[test]
+fn a_commit_keeps_its_writes_beside_a_released_read_lock() {
+    for is_orphan in [false, true] {
+        let waits = [(1, "a1", "a"), (0, "z1", "z")].map(|(other, key, beside)| {
+            let (mut ring, groups, coordinator) = ring_with_groups_apart(false);
+            read(&mut ring, coordinator, Span::new("a", "zz"));
+            let managers = groups[other].clone();
+            lose(&mut ring, move |it| {
+                managers.contains(&it.from)
+                    && carries_any(it, &[ReplyKind::AcceptedVotes, ReplyKind::AcceptedBundle])
+                    || managers.contains(&it.to) && it.carries(RequestKind::PromiseVotes)
+            });
+            ring.submit(coordinator, 1, Request::of([get(key), put("a", "one"), put("z", "other")]), PROMISE);
+            ring.run_for(SECOND / 3);
+            if is_orphan {
+                restart(&mut ring, coordinator);
+            }
+            let deadline = ring.now() + PROMISE;
+            let written =
+                ring.insist(coordinator, deadline, |attempt| Request::of([put(key, attempt.to_string())]));
+            assert!(written.is_some(), "the read lock stays");
+            let outcome = ring.call(coordinator, Request::of([get(beside)]), SECOND);
+            heal(&mut ring);
+            ring.run_for(PROMISE);
+            assert_eq!(["a", "z"].map(|key| read(&mut ring, coordinator, Span::key(key)).len()), [1, 1]);
+            ring.judge().unwrap();
+            !matches!(outcome, torc_checker::Outcome::Answered(_))
+        });
+        assert!(waits.contains(&true), "one of the two is not the anchor, and its reader has to wait");
     }
 }
 

@@ -102,9 +102,8 @@ fn is_back_in_time_on_a_busy_disk(cold_share: f64) -> bool {
     ring.report(needed).expect("it runs").seats.iter().all(|seat| seat.voting)
 }
 
-/// An open bug: each of its loads waits for a sync, and a chunk takes up to a dozen in a row.
+/// Each of its loads waits for a sync, so a chunk must not take many in a row.
 #[test]
-#[should_panic(expected = "a cold cache keeps the group from its majority")]
 fn a_needed_member_with_a_cold_cache_and_slow_syncs_is_back_in_time() {
     assert!(is_back_in_time_on_a_busy_disk(0.0), "even a warm cache is too slow");
     assert!(is_back_in_time_on_a_busy_disk(0.3), "a cold cache keeps the group from its majority");

@@ -34,12 +34,28 @@ pub(crate) struct Intents {
     write_locks: Locks,
     range_write_locks: Vec<(KeyRange, Lock)>,
     intention_locks: Locks,
-    key_read_locks: Locks,
-    range_read_locks: Vec<(KeyRange, TxnId)>,
+    read_locks: ReadLocks,
     /// The intents that write, each with the group in which this run has granted it. Residues that differ in their low bits
     /// cannot overlap, so each prepare looks at few.
     residue_locks: BTreeMap<ResidueBucket, BTreeMap<IntentKey, Option<GroupDigest>>>,
     last_stamper: Option<Arc<Sender>>,
+}
+
+#[derive(Debug, Default)]
+struct ReadLocks {
+    keys: Locks,
+    ranges: Vec<(KeyRange, TxnId)>,
+    /// The intents that have let go of theirs.
+    released: BTreeSet<IntentKey>,
+}
+
+impl ReadLocks {
+    fn release(&mut self, Intent { id, part, .. }: &Intent) {
+        for key in part.reads.iter().filter_map(|read| read.range.only_key()) {
+            self.keys.release(key, *id);
+        }
+        self.ranges.retain(|(range, reader)| reader != id || !part.scope.covers(range));
+    }
 }
 
 type ResidueBucket = (u16, Option<Incarnation>);
@@ -181,19 +197,21 @@ impl Intents {
         self.write_locks.on(key).iter().chain(of_ranges.map(|(_, lock)| lock))
     }
 
-    /// The most senior of the other transactions whose locks conflict with `part`: when it was first tried, and its
+    /// The most senior of the other transactions whose locks conflict with the prepare: when it was first tried, and its
     /// id.
-    pub fn most_senior_in_the_way(&self, id: TxnId, part: &TxnPart) -> Option<(Timestamp, TxnId)> {
+    pub fn most_senior_in_the_way(&self, prepare: &Prepare) -> Option<(Timestamp, TxnId)> {
+        let Prepare { id, part, reservation, .. } = prepare;
         let written = part.writes.iter().map(|Write { key, .. }| key);
-        let on_keys = written.flat_map(|key| self.writers_of(key).chain(self.key_read_locks.on(key)));
+        let on_keys = written.flat_map(|key| self.writers_of(key).chain(self.read_locks.keys.on(key)));
         let on_ranges =
-            self.range_read_locks.iter().filter(|(range, _)| part.changed_key_in(range).is_some());
+            self.read_locks.ranges.iter().filter(|(range, _)| part.changed_key_in(range).is_some());
         let in_ranges = (part.ranges.iter())
-            .flat_map(|it| self.write_locks_in(&it.range).chain(self.key_read_locks.within(&it.range)));
+            .flat_map(|it| self.write_locks_in(&it.range).chain(self.read_locks.keys.within(&it.range)));
         let against_writes =
             on_keys.chain(in_ranges).map(|lock| lock.id).chain(on_ranges.map(|&(_, reader)| reader));
         let writers = part.reads.iter().flat_map(|read| self.write_locks_in(&read.range)).map(|lock| lock.id);
-        let others = writers.chain(against_writes).filter(|&holder| holder != id);
+        let others =
+            writers.chain(against_writes).filter(|&holder| holder != *id && Some(holder) != *reservation);
         others
             .map(|holder| {
                 (self.of(holder).map(|intent| intent.first_tried).min().unwrap_or_default(), holder)
@@ -204,7 +222,7 @@ impl Intents {
     /// A key of `part` at which another transaction's lock is in the way.
     pub fn contended_key<'a>(&self, id: TxnId, part: &'a TxnPart) -> Option<&'a Key> {
         let is_written = |key: &&Key| self.writers_of(key).any(|lock| lock.id != id);
-        let is_read = |key: &&Key| self.key_read_locks.on(key).iter().any(|lock| lock.id != id);
+        let is_read = |key: &&Key| self.read_locks.keys.on(key).iter().any(|lock| lock.id != id);
         let mut read = part.reads.iter().filter_map(|read| read.range.only_key());
         part.keys_of_writes().find(|key| is_written(key) || is_read(key)).or_else(|| read.find(is_written))
     }
@@ -276,6 +294,19 @@ impl Intents {
         self.iter().filter(|intent| intent.is_revocable)
     }
 
+    /// Lets go of the read locks of `id`'s intents that overlap `range`. That is not logged, so a restart takes them again.
+    /// Returns whether they had any.
+    pub fn release_reads(&mut self, id: TxnId, range: &KeyRange) -> bool {
+        let before = self.read_locks.released.len();
+        for (key, intent) in self.intents.range(of(id)).filter(|(_, held)| held.part.scope.overlaps(range)) {
+            if self.read_locks.released.insert(key.clone()) {
+                self.confirmable.remove(key);
+                self.read_locks.release(intent);
+            }
+        }
+        self.read_locks.released.len() > before
+    }
+
     /// Takes out what `id` holds within `range`. The caller must apply the writes, if it is going
     /// to, before it writes the returned deletions.
     pub fn take(&mut self, id: TxnId, range: &KeyRange) -> (Vec<Intent>, Vec<Change>) {
@@ -308,8 +339,8 @@ impl Intents {
         for Observation { range, .. } in &intent.part.reads {
             match range.only_key() {
                 Some(key) if self.write_locks.on(key).iter().any(|holder| holder.id == id) => {}
-                Some(key) => self.key_read_locks.take(key, &lock),
-                None => self.range_read_locks.push((range.clone(), id)),
+                Some(key) => self.read_locks.keys.take(key, &lock),
+                None => self.read_locks.ranges.push((range.clone(), id)),
             }
         }
         if intent.part.changed_key().is_some() {
@@ -328,6 +359,7 @@ impl Intents {
         let key = intent.key();
         self.expired.remove(&key);
         self.confirmable.remove(&key);
+        self.read_locks.released.remove(&key);
         let Intent { id, part, stamper, .. } = intent;
         if let Entry::Occupied(mut holders) = self.residue_locks.entry(residue_bucket(*id, stamper)) {
             holders.get_mut().remove(&key);
@@ -341,11 +373,8 @@ impl Intents {
         for root in &part.roots {
             self.intention_locks.release(root, *id);
         }
-        for key in part.reads.iter().filter_map(|read| read.range.only_key()) {
-            self.key_read_locks.release(key, *id);
-        }
+        self.read_locks.release(intent);
         self.range_write_locks.retain(|(range, lock)| lock.id != *id || !part.scope.covers(range));
-        self.range_read_locks.retain(|(range, reader)| reader != id || !part.scope.covers(range));
     }
 }
 
@@ -365,6 +394,8 @@ impl Intent {
         } = self;
         let fields = (id, anchor, epoch, scope, reads, writes, roots, stamper);
         match self.is_revocable {
+            // An older release takes the first flag as leave to discard the whole intent, and ignores the second.
+            true if !self.part.only_reads() => encode(&(fields, ranges, false, true)),
             true => encode(&(fields, ranges, true)),
             false if ranges.is_empty() => encode(&fields),
             false => encode(&(fields, ranges)),
@@ -376,9 +407,19 @@ impl Intent {
     }
 
     fn from_record(record: &[u8]) -> Self {
-        const LEFT_OUT: &[u8] = &[0, 0];
-        let (id, anchor, epoch, scope, reads, writes, roots, stamper, ranges, is_revocable) =
-            decode(&[record, LEFT_OUT].concat());
+        const LEFT_OUT: &[u8] = &[0, 0, 0];
+        let (
+            id,
+            anchor,
+            epoch,
+            scope,
+            reads,
+            writes,
+            roots,
+            stamper,
+            ranges,
+            [is_revocable, is_revocable_in_part],
+        ) = decode(&[record, LEFT_OUT].concat());
         Self {
             id,
             anchor,
@@ -386,7 +427,7 @@ impl Intent {
             epoch,
             part: TxnPart { scope, reads, writes, roots, ranges },
             stamper,
-            is_revocable,
+            is_revocable: is_revocable || is_revocable_in_part,
             earliest: Timestamp::ZERO,
             first_tried: Timestamp::ZERO,
             arrived: Default::default(),

@@ -31,9 +31,9 @@ impl Shields {
     pub fn row_in_the_way(&self, now: Instant, from: NodeId, prepare: &Prepare) -> Option<Key> {
         self.0.values().filter(|shield| now < shield.until).find_map(|Shield { rows, owner, .. }| {
             let row = prepare.part.changed_key_in(rows)?;
-            // A client's write has read its key to learn of the lease, but has not read the row.
-            let compares_rows =
-                prepare.is_blind || prepare.part.reads.iter().any(|it| it.range.overlaps(rows));
+            // A client's write is in a batch, or has read its key to learn of the lease but has not read the row.
+            let compares_rows = prepare.is_blind && !prepare.is_batch
+                || prepare.part.reads.iter().any(|it| it.range.overlaps(rows));
             (from != *owner || !compares_rows).then(|| row.clone())
         })
     }

@@ -1,0 +1,15 @@
+# A write of a busy key starved if it also read a long range
+
+**Who found it.** A model testing the core at 6098d45e.
+
+**How it showed.** A `Txn` counted 250,000 keys that nobody wrote, and added to a key that three clients kept adding to. It was refused after its whole 30 s, and stalled those clients again and again. No fault was needed.
+
+**The cause.** Each attempt read everything again, and [its reservation](ranges-that-starved.md) of the busy key lapsed after 0.8 s. Even in time, the reservation would have been released as the prepares left.
+Those carry every row that was read and are validated over many turns, so other writers got in between.
+
+**The fix.** After a conflict, a transaction keeps what it has read of long ranges, unless the key in the way lies there. If no key is named, it keeps them every other time. The replicas validate old reads like any others, and a transaction
+that ends without writes reads everything again. Long prepares name the reservation and pass its locks, so it stays until the real ones are held. That is safe because a reservation never commits.
+
+**The tests** are `a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range` and `a_long_range_that_is_not_read_again_is_validated`.
+
+**The cost.** The busy key's writers wait while the long prepares travel and are validated. If the long range itself has changed, one attempt may be made in vain. A busy range that takes over 0.8 s to read can still starve its reader.

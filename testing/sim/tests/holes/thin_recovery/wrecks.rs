@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torc_checker::{Revision, Step};
 use torc_protocol::era::LossKind;
+use torc_protocol::keys::Key;
 
 use super::*;
 
 const HISTORY_SECONDS: u32 = 4;
+const HALF_FILLED: &str = "a half-filled seat";
 
 struct Story {
     ring: Scenario,
@@ -65,10 +67,30 @@ impl Story {
         }
     }
 
-    fn strike(&mut self) {
+    /// Whether a thin member has the first of the keys that were written at the beginning, and not the last.
+    fn is_half_filled(&self) -> impl Fn(&Scenario, MachineId) -> bool + use<> {
+        let old = self.acknowledged.iter().filter(|(key, (exists, _))| *exists && key.as_str() < "k0090");
+        let old = Vec::from_iter(old.map(|(key, _)| Key::from(key.clone())));
+        move |ring, machine| {
+            let has = |key| ring.node(machine).is_some_and(|node| node.newest_version(key).is_some());
+            has(&old[0]) && !has(&old[old.len() - 1])
+        }
+    }
+
+    fn await_fill(&mut self) {
+        let (members, is_half_filled) = (self.members(), self.is_half_filled());
+        self.ring.kill(members[0]);
+        let others = Vec::from_iter(self.ring.running().into_iter().filter(|it| !members.contains(it)));
+        self.ring.step_until(6 * PROMISE, |ring| others.iter().any(|&it| is_half_filled(ring, it)));
+    }
+
+    fn strike(&mut self, awaits_fill: bool) {
         let old_disks = Vec::from_iter(self.members().into_iter().map(|it| (it, self.ring.copy_disk(it))));
         let tenths = self.rng.u32(..10);
         self.write_for(tenths);
+        if awaits_fill {
+            self.await_fill();
+        }
         let (mut members, thin) = (self.members(), Topology::of(&self.ring).group_of("k").thin_machines());
         self.rng.shuffle(&mut members);
         if self.rng.bool() {
@@ -77,6 +99,9 @@ impl Story {
         let left = members.split_off(self.rng.usize(3..=5));
         members.iter().for_each(|&member| self.ring.destroy(member));
         self.circumstances.extend(left.iter().any(|it| thin.contains(it)).then_some("a thin seat"));
+        if awaits_fill && left.iter().any(|&it| thin.contains(&it) && self.is_half_filled()(&self.ring, it)) {
+            self.circumstances.insert(HALF_FILLED);
+        }
         if let Some((survivor, Some(copy))) =
             old_disks.into_iter().find(|it| left.contains(&it.0) && self.rng.u8(..4) == 0)
         {
@@ -97,7 +122,7 @@ impl Story {
     }
 }
 
-fn wreck(seed: u64) -> (Option<LossKind>, BTreeSet<&'static str>) {
+fn wreck(seed: u64, awaits_fill: bool) -> (Option<LossKind>, BTreeSet<&'static str>) {
     println!("seed {seed}");
     let (history, repair_after) = (HISTORY_SECONDS * SECOND, 2 * SECOND);
     let tuning = Tuning { history, repair_after, chunk_rows: 2, ..Tuning::default() };
@@ -112,7 +137,7 @@ fn wreck(seed: u64) -> (Option<LossKind>, BTreeSet<&'static str>) {
     };
     story.write_for(100);
     story.wear_down();
-    story.strike();
+    story.strike(awaits_fill);
 
     let Story { mut ring, acknowledged, circumstances, .. } = story;
     let via = ring.running()[0];
@@ -144,10 +169,16 @@ fn wreck(seed: u64) -> (Option<LossKind>, BTreeSet<&'static str>) {
 fn a_recovery_announces_all_that_it_loses_and_leaves_equal_copies() {
     let (mut kinds, mut circumstances) = (BTreeSet::new(), BTreeSet::new());
     let has_seen_all = (0..200).any(|seed| {
-        let (kind, met) = wreck(seed);
+        let (kind, met) = wreck(seed, false);
         kinds.extend(kind);
         circumstances.extend(met);
         seed >= 30 && kinds.len() == 3 && circumstances.len() == 3
     });
     assert!(has_seen_all, "the seeds have led only to {kinds:?}, beside {circumstances:?}");
+}
+
+#[test]
+fn so_does_one_whose_disaster_strikes_while_a_seat_is_being_filled() {
+    let met = (0..200).filter(|&seed| wreck(seed, true).1.contains(HALF_FILLED));
+    assert_eq!(met.take(10).count(), 10, "too few seeds leave a half-filled seat");
 }

@@ -6,7 +6,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::{ReplyKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario};
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
@@ -210,7 +210,9 @@ fn replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history() {
             Request::of((0..9).map(|key| put(&format!("{prefix}{key}"), format!("{key} {attempt}"))))
         });
         ring.run_for(3 * PROMISE);
-        let is_locked = groups[healthy].iter().any(|&member| ring.report(member).unwrap().intents > 0);
+        // Its seats may have moved, for a merge.
+        let members = Topology::of(&ring).group_of(prefix).machines();
+        let is_locked = members.iter().any(|&member| ring.report(member).is_some_and(|it| it.intents > 0));
         is_locked.then(|| (ring, coordinator, Span::new(format!("{prefix}0"), format!("{prefix}9"))))
     });
     let (mut ring, coordinator, span) = stuck.expect("one of the two is the anchor");

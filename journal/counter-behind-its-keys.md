@@ -41,4 +41,4 @@ The first version of this fix also ignored young keys beside a live counter. A m
 ## Other keys hid the last number
 
 A model testing `next` at 6098d45e gave the newest entry 16 keys of its own, such as comments. After a lossy recovery every `next` was refused, since only the last 16 keys were read, and none of them had a number.
-Reading ever more was tried, and another model found that 200,000 dated keys then made the commit too large. The read now skips to the last possible number below the keys that it has seen. After 16 such skips the counter is believed, and a number that is taken is refused. The test is `a_counter_that_was_set_back_finds_its_last_key_among_others`. It costs a round trip for each such step, once after a recovery.
+Reading ever more was tried, and another model found that 200,000 dated keys then made the commit too large. The read now skips to the last possible number below the keys that it has seen. Sixteen short pages were too few beside 1,000 random ids, so later pages are long. After 4 MiB of other keys the counter is believed, and a number that is taken is refused. The test is `a_counter_that_was_set_back_finds_its_last_key_among_others`. It costs a round trip for each such step, once after a recovery.

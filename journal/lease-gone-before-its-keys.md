@@ -11,7 +11,7 @@ A closed lease has no owner any more, so it is shown to whoever may read one of 
 
 Another model found that an add or a put with `ignore_lease` got the same error, although it names no lease, and a named one kept that as its outcome. It is now `Unavailable` until the key is gone. Letting it through would be safe, but a busy key could then keep its lease from ending.
 
-A model that tested this fix found that puts with short deadlines claimed a large lease's deletion and then fell silent, so that it ended 5 to 9 s late. A call that only reports an ending now claims nothing with under four seconds left
+A model that tested this fix found that puts with short deadlines claimed a large lease's deletion and then fell silent, so that it ended 5 to 9 s late. A refused put now claims nothing, and nor does any other call that only reports an ending, if it has under four seconds left
 (`a_hasty_call_leaves_a_large_lease_to_others`). It also found a listing that looked only at the first key, and a waiting `Lock` that called its session expired too early.
 
 **The tests** are `no_call_says_that_a_lease_is_gone_before_its_keys_are` and `a_put_that_names_no_lease_is_not_told_that_one_is_missing`. The finder's script then saw no key in 36 revokes.

@@ -133,6 +133,9 @@ fn a_hasty_call_leaves_a_large_lease_to_others() {
     let ring = SlowRing::with_keys(8000, 100);
     let found = Call::new(&ring, Duration::from_millis(300)).find(LEASE).now_or_never().unwrap();
     assert_eq!(found.unwrap_err(), Refusal::Unavailable.into());
+    let put = Operation::Update { key: "k".into(), value: None, lease: Some(LEASE) }.into();
+    let refusal = Call::new(&ring, Duration::from_secs(10)).refusal_for_missing_lease(&put).now_or_never();
+    assert_eq!(refusal, Some(Refusal::Unavailable));
     assert_eq!(ring.0.into_inner().unwrap().claims, 0);
 }
 

@@ -9,8 +9,9 @@ use crate::wire::Row;
 
 /// Other keys may lie among the numbered ones, so more than the last is read.
 const LAST_KEYS_READ: usize = 16;
-/// How often a page of other keys is skipped, before the counter is believed.
-const MOST_SKIPS: usize = 16;
+const LONGEST_PAGE: usize = 1024;
+/// The commit carries all that has been read. After so much of other keys, the counter is believed.
+const MOST_SEARCHED_BYTES: usize = 4 << 20;
 
 impl Evaluator<'_> {
     /// Gives the entry that it has written.
@@ -57,15 +58,18 @@ impl Evaluator<'_> {
             let number = str::from_utf8(&key[counter.len() + 1..]).ok()?.parse().ok()?;
             (number > 0 && numbered_key(counter, number) == *key).then_some((number, version.created))
         };
-        for _ in 0..MOST_SKIPS {
+        let mut searched_bytes = 0;
+        while searched_bytes < MOST_SEARCHED_BYTES {
             let (_, seen) = self.fact(last_keys.clone())?;
             let live = || seen.rows.iter().filter(|row| row.version.is_live());
             if let Some(last) = live().filter_map(number_of).max() {
                 return Some(last);
             }
-            let lowest = live().map(|row| &row.key).min().filter(|_| live().count() >= LAST_KEYS_READ);
+            let lowest = live().map(|row| &row.key).min().filter(|_| live().count() >= last_keys.limit);
             let Some(next) = lowest.and_then(|key| numbered_key_below(counter, key)) else { break };
             last_keys.range = KeyRange::new(last_keys.range.start, successor(&next));
+            last_keys.limit = LONGEST_PAGE;
+            searched_bytes += seen.rows.iter().map(Row::weight).sum::<usize>();
         }
         Some(Default::default())
     }

@@ -138,7 +138,7 @@ fn counter_after_running(
     counter_beside_subkeys(transaction, facts, last_key, given_up_at, 0)
 }
 
-/// So many `subkeys` begin with the last key, and as many have a date in place of a number.
+/// So many `subkeys` begin with the last key, and as many have a date in place of a number. Up to 5,000 have an id there.
 fn counter_beside_subkeys(
     transaction: Transaction,
     mut facts: Facts,
@@ -161,6 +161,8 @@ fn counter_beside_subkeys(
             let subkey = |it| Key::joined(&last, format!("/{it:04}").as_bytes());
             let rows = (0..subkeys).rev().map(|it| Row { key: subkey(it), ..seen.rows[0].clone() });
             let dated = |it| Row { key: format!("n/2026-01-01/{it:0128}").into(), ..seen.rows[0].clone() };
+            let with_id = |it| Row { key: format!("n/1{it:04}f").into(), ..seen.rows[0].clone() };
+            let rows = (0..subkeys.min(5000)).rev().map(with_id).chain(rows);
             let rows = (0..subkeys).rev().map(dated).chain(rows).chain(seen.rows.clone());
             seen.rows = rows.filter(|row| need.range.contains(&row.key)).take(need.limit).collect();
         }

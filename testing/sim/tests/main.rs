@@ -20,6 +20,7 @@ mod holds;
 mod hot_values;
 mod large_commits;
 mod large_leases;
+mod large_writes;
 mod late_appends;
 mod learning_readers;
 mod lease_backlogs;

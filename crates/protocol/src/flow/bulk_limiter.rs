@@ -27,6 +27,10 @@ const HIGHEST_COST: usize = 256;
 const TIME_FOR_BYTES: Duration = Duration::from_millis(15);
 /// A permit that is overdue by this much may be lost, and no longer counts against the limit.
 const GRACE: Duration = Duration::from_millis(400);
+/// Its holder renews it while the values are on their way.
+const RENEWED_FOR: Duration = Duration::from_millis(1500);
+/// A renewed permit has kept other writes out all along, so a pause would soon leave the link idle.
+const SLACK_IF_RENEWED: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const MAX_QUEUED: usize = 1 << 14;
 /// A write asks the members at random, and its client pauses between attempts.
@@ -47,6 +51,14 @@ struct Claim {
     cost: usize,
     /// When a waiting write is to be turned away, or when a granted permit is due back.
     until: Instant,
+    renewed_at: Option<Instant>,
+}
+
+impl Claim {
+    /// Whether it is less than `grace` overdue, or has been renewed lately.
+    fn lasts(&self, now: Instant, grace: Duration) -> bool {
+        now < self.until + grace || self.renewed_at.is_some_and(|at| now < at + RENEWED_FOR)
+    }
 }
 
 #[derive(Debug)]
@@ -84,7 +96,7 @@ impl Default for BulkLimiter {
 }
 
 impl BulkLimiter {
-    /// A write that is deferred only waits for its time here to run out, and then asks again.
+    /// To ask for a permit that one holds renews it. A write that is deferred only waits for its time here to run out, and then asks again.
     pub fn on_permit_wanted(
         &mut self,
         io: &mut Io,
@@ -95,9 +107,12 @@ impl BulkLimiter {
     ) {
         let BulkWrite { id, key, bytes } = write;
         let cost = (bytes / io.tuning.bulk_write_bytes.max(1)).clamp(1, HIGHEST_COST);
-        self.granted.remove(&id);
-        self.dequeue(id);
         self.last_asked = Some(io.now);
+        if let Some(claim) = self.granted.get_mut(&id) {
+            claim.renewed_at = Some(io.now);
+            return io.reply(caller, Reply::Permit { is_granted: true });
+        }
+        self.dequeue(id);
         let came = self.places.get(&xxh3_64(key)).map_or(id.at, |&(came, _)| came.min(id.at));
         self.first_came.insert(id, came);
         // A copy, since the key may be a slice of a large packet.
@@ -108,7 +123,8 @@ impl BulkLimiter {
             is_last_stay && self.first_came.len() == 1 && self.places.len() <= 1 && self.granted.is_empty();
         self.paused_until.take_if(|_| goes_ahead);
         let queue = if is_deferred && !goes_ahead { &mut self.deferred } else { &mut self.waiting };
-        queue.insert((came, id), Claim { caller, key, cost, until: io.now + stay.min(MAX_STAY) });
+        let until = io.now + stay.min(MAX_STAY);
+        queue.insert((came, id), Claim { caller, key, cost, until, renewed_at: None });
         self.issue_permits(io);
         let is_full = self.first_came.len() > MAX_QUEUED;
         if (stay.is_zero() || is_full) && self.dequeue(id).is_some() {
@@ -148,10 +164,11 @@ impl BulkLimiter {
     pub fn on_permit_returned(&mut self, io: &mut Io, id: TxnId) {
         let now = io.now;
         self.dequeue(id);
-        if let Some(Claim { until, .. }) = self.granted.remove(&id) {
+        if let Some(Claim { until, renewed_at, .. }) = self.granted.remove(&id) {
             let lag = std::mem::take(&mut self.worst_lag);
             if now > until || lag > TARGET_LAG {
-                let pause = MAX_PAUSE.min((2 * (now - until)).max(8 * lag));
+                let overdue = now - if renewed_at.is_some() { until + SLACK_IF_RENEWED } else { until };
+                let pause = MAX_PAUSE.min((2 * overdue).max(8 * lag));
                 self.paused_until = self.paused_until.max(Some(now + pause));
                 self.width /= 2;
             } else {
@@ -164,7 +181,7 @@ impl BulkLimiter {
     /// Forgets lost permits, and turns away the writes that have waited too long.
     pub fn tick(&mut self, io: &mut Io) {
         let now = io.now;
-        self.granted.retain(|_, claim| now < claim.until + MAX_PAUSE);
+        self.granted.retain(|_, claim| claim.lasts(now, MAX_PAUSE));
         self.issue_permits(io);
         let queues = [&mut self.waiting, &mut self.deferred].into_iter();
         let overdue = queues.flat_map(|queue| queue.extract_if(.., |_, claim| now > claim.until));
@@ -203,7 +220,7 @@ impl BulkLimiter {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        let out = self.granted.values().filter(|claim| now < claim.until + GRACE);
+        let out = self.granted.values().filter(|claim| claim.lasts(now, GRACE));
         let taken: usize = out.map(|claim| claim.cost.min(WIDEST / 2)).sum();
         self.paused_until.is_none() && taken < self.width.max(1)
     }

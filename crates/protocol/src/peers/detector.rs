@@ -364,6 +364,11 @@ impl Detector {
         self.peers.get(&node).is_some_and(doubtful)
     }
 
+    /// A doubt alone is not enough, since a peer behind a full link is often doubted for a moment.
+    pub fn is_away(&self, now: Instant, node: NodeId) -> bool {
+        self.is_doubtful(node) && !self.heard_within(now, node, Duration::from_secs(2))
+    }
+
     /// Whether a probe is outstanding that has not led to a verdict yet.
     pub fn awaits(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.unanswered > 0 && peer.suspected_since.is_none())

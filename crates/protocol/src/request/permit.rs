@@ -10,14 +10,19 @@ use crate::flow::MAX_STAY;
 use crate::io::Io;
 use crate::quorum::{Call, Context};
 use crate::types::atomic::Atomic;
-use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
+use crate::types::{Instant, Key, Operation, Peer, RefusalReason, Transaction};
 use crate::wire::{Message, Reply, Request, TxnId, View};
 
 /// This many puts are a bulk write however small they are.
 const BULK_PUTS: usize = 64;
-/// A write leaves the queue this long before its deadline, or half way there. Otherwise a long queue would serve
-/// only writes that have no time left.
-const TIME_TO_COMMIT: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+struct Grant {
+    by: Peer,
+    cost: usize,
+    renew_at: Instant,
+}
 
 #[derive(Debug)]
 pub(super) struct Permit {
@@ -26,11 +31,13 @@ pub(super) struct Permit {
     pub key: Key,
     /// The view whose members may have granted the permit, or queued the request.
     asked_in: Option<Arc<View>>,
-    call: Option<Call>,
-    is_held: bool,
+    /// With the cost that it names.
+    call: Option<(Call, usize)>,
+    grant: Option<Grant>,
     /// Once the write is queued at a member, this is when that member counts as silent.
     queued_until: Option<Instant>,
-    waits_until: Instant,
+    came: Instant,
+    deadline: Instant,
 }
 
 impl Permit {
@@ -42,22 +49,25 @@ impl Permit {
         }
         let key = median_key(io, transaction, cost)?.clone();
         let id = TxnId { at: io.timestamp(), nonce: io.rng.u64(..) };
-        let timeout = deadline - io.now;
-        let waits_until = io.now + (timeout - TIME_TO_COMMIT.min(timeout / 2));
-        Some(Self { id, key, asked_in: None, call: None, is_held: false, queued_until: None, waits_until })
+        let came = io.now;
+        Some(Self { id, key, asked_in: None, call: None, grant: None, queued_until: None, came, deadline })
+    }
+
+    pub fn waits_until(&self, cx: &Context) -> Instant {
+        cx.flow.upload_window.latest_start(self.came, self.deadline)
     }
 
     /// Ready once the write may go ahead. A write that is thinly spread over many segments needs no permit.
     pub fn obtain(&mut self, cx: &mut Context, transaction: &Transaction) -> Poll<Result<(), RefusalReason>> {
-        while !self.is_held {
-            let Some(call) = &mut self.call else {
+        while self.grant.is_none() {
+            let Some((call, cost)) = &mut self.call else {
                 let view = ready!(cx.view_of(&self.key));
                 let here = puts(&cx.io, transaction).filter(|(key, _)| view.range.contains(key));
                 let cost = here.map(|(_, cost)| cost).sum();
                 if cost < cx.io.tuning.bulk_write_bytes {
                     break;
                 }
-                self.call = Some(self.ask(cx, &view, cost));
+                self.call = Some((self.ask(cx, &view, cost), cost));
                 self.asked_in = Some(view);
                 continue;
             };
@@ -69,9 +79,10 @@ impl Permit {
                 }
                 polled => ready!(polled).is_ok(),
             };
-            if call.replies().any(|reply| matches!(reply, Reply::Permit { is_granted: true })) {
+            let granted = call.answers().find(|it| matches!(it.reply, Reply::Permit { is_granted: true }));
+            if let Some(by) = granted.map(|answer| answer.from.peer) {
+                self.grant = Some(Grant { by, cost: *cost, renew_at: cx.io.now + RENEWAL_INTERVAL });
                 self.call = None;
-                self.is_held = true;
                 self.queued_until = None;
                 break;
             }
@@ -81,7 +92,7 @@ impl Permit {
             }
             self.hand_back(&mut cx.io);
             self.queued_until = is_answered.then(|| cx.io.now + queue_timeout(cx));
-            if is_answered && cx.io.now >= self.waits_until {
+            if is_answered && cx.io.now >= self.waits_until(cx) {
                 return Poll::Ready(Err(RefusalReason::BulkQueue));
             }
         }
@@ -101,9 +112,20 @@ impl Permit {
         // Distance hardly matters now, and the queues should be equally long.
         cx.io.rng.shuffle(&mut members);
         members.sort_by_key(|member| cx.avoids(member.peer.id));
-        let stay = self.waits_until - cx.io.now;
+        let stay = self.waits_until(cx) - cx.io.now;
         let targets = members.iter().map(|member| (member.peer, request(stay)));
         Call::hedged(cx, view, &self.key, targets, 1).with_timeout(2 * queue_timeout(cx))
+    }
+
+    /// While the values wait for a link, so that the member does not take the permit for lost and let more writes in.
+    pub fn renew(&mut self, cx: &mut Context) {
+        let (Some(grant), Some(view)) = (&mut self.grant, cx.peers.views.view_at(&self.key)) else { return };
+        if cx.io.now >= grant.renew_at {
+            grant.renew_at = cx.io.now + RENEWAL_INTERVAL;
+            let request = Request::Permit { id: self.id, cost: grant.cost, stay: Duration::ZERO };
+            Call::tell(&mut cx.io, view, &self.key, [grant.by].into_iter(), request);
+        }
+        cx.io.wake_at(grant.renew_at);
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -117,7 +139,7 @@ impl Permit {
     /// Returns the permit, or withdraws the request for it.
     pub fn hand_back(&mut self, io: &mut Io) {
         self.call = None;
-        self.is_held = false;
+        self.grant = None;
         if let Some(view) = self.asked_in.take() {
             for peer in view.peers() {
                 io.send(peer, Message::PermitReturned(self.id));

@@ -13,20 +13,18 @@ use std::time::Duration;
 use super::tiles::touched_tiles;
 use crate::io::{Io, Precedence};
 use crate::quorum::Context;
-use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Value};
+use crate::types::{Instant, Key, KeyRange, NodeId, Peer, Value, encoded_size};
 use crate::wire::{CallId, Message, Payload, Prepare, Reply, Request, TxnPart, UploadId, View, Write};
 
 /// A query also keeps the member from dropping what it has.
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Five copies of this keep a donor's link busy for 26 ms, for which the key's readers would wait behind its lock.
-const LARGE_VALUE: usize = 64 << 10;
+/// Five copies of this keep a donor's link busy for 26 ms, for which the keys' readers would wait behind their locks.
+const LARGE_PUTS: usize = 64 << 10;
 /// A member that a commit leaves without its bulk file fetches the rows one by one, which costs far more than to wait for it.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(40);
 /// A member keeps and logs the whole file for each of its segments. This is a third of its room for all files.
 const MAX_COPIES_BYTES: usize = 64 << 20;
-/// One behind a full link is often doubted for a moment.
-const AWAY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
@@ -72,12 +70,15 @@ impl Uploads {
         bytes.into_values().any(|bytes| bytes > MAX_COPIES_BYTES)
     }
 
+    /// The size of the values in `whole`, if they have to be uploaded and this request has uploaded none yet.
+    pub fn first_bytes(&self, io: &Io, whole: &TxnPart) -> Option<usize> {
+        let is_first = self.is_empty() && whole.file().is_none() && is_large(io, whole);
+        is_first.then(|| encoded_size(&whole.writes))
+    }
+
     /// Begins whichever uploads `whole` needs, and ends those of an earlier plan. Ready once every view is known.
     pub fn plan(&mut self, cx: &mut Context, whole: &TxnPart, deadline: Instant) -> Poll<()> {
-        let is_large = whole.file().is_some()
-            || Write::weigh(&whole.writes) >= cx.io.tuning.upload_bytes
-            || whole.writes.iter().flat_map(|write| &write.value).any(|value| value.len() >= LARGE_VALUE);
-        let tiles = if is_large { ready!(touched_tiles(cx, whole)) } else { Vec::new() };
+        let tiles = if is_large(&cx.io, whole) { ready!(touched_tiles(cx, whole)) } else { Vec::new() };
         let is_outdated = |upload: &mut Upload| {
             !whole
                 .writes
@@ -107,6 +108,8 @@ impl Uploads {
                             (payload.file_bytes() * tile.view.members.len()) as u64,
                         );
                     }
+                } else {
+                    cx.flow.upload_window.begin(io.now, io.running.task, encoded_size(&payload.writes));
                 }
                 self.uploads.push(Upload {
                     id,
@@ -146,14 +149,26 @@ impl Uploads {
                 upload.send_where_missing(cx);
             }
         }
+        self.report_progress(cx);
+    }
+
+    fn report_progress(&self, cx: &mut Context) {
+        let task = cx.io.running.task;
+        if !cx.flow.upload_window.is_in_flight(task) {
+            return;
+        }
+        let late = self.uploads.iter().filter(|upload| !upload.has_arrived(cx));
+        let deliveries = late.flat_map(|upload| upload.deliveries.values());
+        let awaited = deliveries.filter(|it| it.progress == Progress::OnItsWay).map(|it| (it.to.id, it.call));
+        match Vec::from_iter(awaited) {
+            awaited if awaited.is_empty() => cx.flow.upload_window.note_arrival(cx.io.now, task),
+            awaited => cx.flow.upload_window.note_awaited(task, awaited),
+        }
     }
 
     /// Whether a majority of every segment is ready for its prepare.
     pub fn have_arrived(&self, cx: &Context) -> bool {
-        let has_arrived = |upload: &Upload| {
-            cx.peers.views.views_in(&upload.scope).all(|view| upload.has_arrived_in(cx, view))
-        };
-        self.uploads.iter().all(has_arrived)
+        self.uploads.iter().all(|upload| upload.has_arrived(cx))
     }
 
     /// What each member of `view` is to be sent in order to lock `prepare`.
@@ -174,8 +189,9 @@ impl Uploads {
         view.peers().map(|peer| (peer, if is_refused(peer) { &whole } else { &bare }.clone())).collect()
     }
 
-    pub fn end(&mut self, io: &mut Io) {
-        self.uploads.drain(..).for_each(|upload| upload.end(io));
+    pub fn end(&mut self, cx: &mut Context) {
+        cx.flow.upload_window.give_up(cx.io.now, cx.io.running.task);
+        self.uploads.drain(..).for_each(|upload| upload.end(&mut cx.io));
     }
 
     /// An upload whose scope includes all the writes of `part`. It then has the very same, since `plan` has compared them.
@@ -192,16 +208,25 @@ impl Uploads {
     }
 }
 
+fn is_large(io: &Io, whole: &TxnPart) -> bool {
+    let puts = whole.writes.iter().filter_map(|write| Some(write.key.len() + write.value.as_ref()?.len()));
+    whole.file().is_some()
+        || Write::weigh(&whole.writes) >= io.tuning.upload_bytes
+        || puts.sum::<usize>() >= LARGE_PUTS
+}
+
 impl Upload {
     fn progress_at(&self, member: Peer) -> Progress {
         self.deliveries.get(&member.id).map_or(Progress::OnItsWay, |delivery| delivery.progress)
     }
 
+    fn has_arrived(&self, cx: &Context) -> bool {
+        cx.peers.views.views_in(&self.scope).all(|view| self.has_arrived_in(cx, view))
+    }
+
     fn has_arrived_in(&self, cx: &Context, view: &View) -> bool {
         let is_ready = |peer: &Peer| self.progress_at(*peer) != Progress::OnItsWay;
-        let detector = &cx.peers.detector;
-        let is_away =
-            |node| detector.is_doubtful(node) && !detector.heard_within(cx.io.now, node, AWAY_AFTER);
+        let is_away = |node| cx.peers.detector.is_away(cx.io.now, node);
         view.peers().filter(is_ready).count() >= view.majority()
             && (cx.io.now >= self.waits_for_all_until
                 || view.peers().all(|peer| is_ready(&peer) || is_away(peer.id)))

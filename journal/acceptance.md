@@ -231,7 +231,7 @@ Except for the largest, all ten rings shared 32 cores, for most of the time with
 | 1,000 | The new one, without delays or CI beside it, 94110 | 124,598 | 6 | **45 broken**: leases ended up to 1.7 s late before any fault. The check of 18 failed, as told below. |
 
 The ring of 94108 still evicted live members two minutes after its clients had stopped. The final watches of 15 of its 22 ranges never ended, so those keys were judged against the answers alone, and `torc verify` did not run.
-Neither failure on 100 processes has been traced, or tried on a quiet machine.
+Both were [tried again later](#large-rings-on-cores-of-their-own).
 
 Of the 1,000 processes, 50 at a time were killed, paused and cut off, 10 left while 10 joined, two returned empty and two on old disks. There was no time for a recovery, a lost site or a restart of all.
 Every key was read and watched in the end, and `torc verify` had not succeeded when the time ran out. The check of promise 18 wants an instant within 60 s at which no node has a short segment, and found none.
@@ -242,6 +242,31 @@ non-voting member in every sample for 60 s, perhaps from the balancer's moves. O
 
 Small trials without load kept the promises of holds, a replaced invitation, an import from etcd, and the folders and backups of `1fdf7a96`. One check of promise 89 failed: after `torc up` was stopped and
 started, keys and members were the same, but the epoch had gone from 4 to 7. It is not known whether the restart alone explains that.
+
+## Large rings on cores of their own
+
+The release build of `6098d45e` ran on eight cores that were set aside for it, with folders in memory. Each row is one run, and the third shared the cores with some small rings. No answer was wrong.
+
+| processes | load | faults | calls, and those answered | result |
+|--:|---|---|--:|---|
+| 100 | The audit, 94106 | `coordinator,orphans-in-blackout,wipe,lost-site,replace,pause,blackout` | 80,539, 75,431 | Passed |
+| 100 | The audit, 94108, with round trips of 20, 40 and 60 ms between the sites | `crash,pause,partition,replace,old-disks,blackout` | 69,806, 64,655 | Passed |
+| 100 | `audit --endpoints`, with 24 clients and up to 200 operations a second, on 560 segments | See below | 21,998, 21,082 | Passed |
+| 1,000 | The same with 6 clients and up to 20 a second, on 130 segments | See below | 2,236, 2,120 | Passed |
+
+The recorder that first ran 94108 was not kept. So the audit took its place, with as many faults and a kill of all nodes among them. An earlier run of that on shared cores [missed two time limits](crowded-cores.md).
+
+A ring is whole when every node answers, none reports a short or thin segment, and every `/health` is true. The times are from the end of each fault, under load, and include the survey.
+
+| | 100 processes | 1,000 processes |
+|---|--:|--:|
+| One node in 50 is killed and as many leave, while others join | 2 s | 10 s |
+| A site is paused for 20 s | under 1 s | 41 s |
+| All are killed and started again | 3 s | 25 s |
+| `torc verify` then agrees on | 30,757 keys in 28 s | 500,764 keys in 14 s |
+
+The 1,000 took 6.3 of the eight cores without any clients, so they could not carry much more. An import of 500,000 keys filled all eight, and the ring was whole 79 s after it. Nothing committed for 29 s around the restart, and for up to 5.9 s
+around the pause. The ring of 100 went on to be [starved](crowded-cores.md) under the same audit.
 
 ## Seeds
 

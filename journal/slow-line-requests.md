@@ -20,3 +20,4 @@ later than before, and a lost request for changes one round trip later.
 These were found after that fix, and have entries of their own.
 
 - [Large writes timed out below 60 Mbit/s](uploads.md).
+- [Many large writes at once still did](large-writes-on-a-narrow-link.md).

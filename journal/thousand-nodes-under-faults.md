@@ -22,4 +22,4 @@ The simulator did show [two loops of probes](probes-of-a-crowd.md) that sustain 
 With those fixes and assertions, 100 processes under the same light audit were whole 5 s after churn, 8 s after a site's pause and 6 s after a kill of all. The audit and `torc verify` passed.
 
 The audit of seed 94106, with its own full load, failed twice while other tests took the machine to a load of 150 to 400. In the second run the ring got 3.5 cores, while 40 to 65 of its threads waited for one. Both times nearly half of the
-requests were refused for a full window, and `/health` still said "overloaded" 90 s after a fault, which breaks promises 13 and 18. No answer was wrong. It was not repeated on quiet cores, nor with the earlier code, so starvation is the likely cause but not a proven one.
+requests were refused for a full window, and `/health` still said "overloaded" 90 s after a fault, which breaks promises 13 and 18. No answer was wrong. [Later runs](crowded-cores.md) showed that the cores were too few for that load.

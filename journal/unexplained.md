@@ -39,7 +39,7 @@ These have been seen, but not explained or not confirmed.
 - On crowded cores, one node of twelve refused or left unanswered 60 reads of one key in a row, after `torc recover` had said that all 2,316 segments served again (`73ef1f7f`).
   The errors were not recorded. A second run, on idle cores and a later commit, read everything within 4 s.
 - Of five audits that shared six cores with other work, three ended because a node's `/health` still said "overloaded" 90 s after `freeze`, `unheard` or `twin-stays` (`1b1f19a5`). In a fourth, `large-lease` did not end in time.
-  No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. Whether a starved ring would ever have recovered is not known.
+  No answer was wrong. In similar runs the busiest thread waited for a core for 40 to 70% of the time. With 12%, the same faults passed. [Starved rings of a later commit](crowded-cores.md) recovered by themselves.
 - In seed 297 at `8c08ee1c`, five groups had no majority for over 17 s while a killed member caught up. Its copies seem to have kept to their lowest pace although no client could be served.
 - On 40 simulated nodes, `breaking-news` missed 327 and 753 operations of 170,000 at `c1593924`, against 256 and 358 at `26564efb`. It is no better without the combiner, and was not bisected.
 - A follower once saved nothing for two minutes after all its first nodes had left. It used to forget nodes that it could not reach when they were listed, which gives that symptom and is mended. In 190 runs the old code did not fail again.
@@ -48,4 +48,3 @@ These have been seen, but not explained or not confirmed.
 - Beside 400 wide watches at one gateway, a third of all requests were refused for a full window (`363cd6d6`). The ring shared three cores with other work, and the run was not repeated.
 - Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
 - Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
-- On a shared link of 60 Mbit/s, 60 clients completed about 25 puts of 900 KB in 50 s, where 12 clients completed 65. Most failed by their deadlines, and were not refused (`6ae10142`).

@@ -343,13 +343,18 @@ fn a_key_is_written_although_an_orphan_has_read_it_and_writes_beside_it() {
     });
 }
 
-/// An open bug: nobody within reach knows the timestamp of a stamped transaction. Its readers make `z` hot.
+/// An open bug: nobody within reach knows the timestamp of a stamped transaction. Now and then it happens to take no stamp.
 #[test]
 #[should_panic(expected = "the read lock stays")]
 fn a_key_is_written_although_a_stamped_commit_in_doubt_has_read_it() {
+    (200..216).for_each(write_where_a_commit_in_a_hot_range_has_read);
+}
+
+/// Readers and writers meet at `z` for so many `rounds` first.
+fn write_where_a_commit_in_a_hot_range_has_read(rounds: usize) {
     let (mut ring, [healthy, anchor], coordinator) = ring_with_groups_apart(false);
     read(&mut ring, coordinator, Span::new("a", "zz"));
-    for round in 0..200 {
+    for round in 0..rounds {
         ring.submit(
             coordinator,
             2 * round + 2,

@@ -37,11 +37,13 @@ Each of these is one record of requests of which two promises demand opposite th
 only looking, it must go. Nothing in the request says which, so all that can be chosen is which kinds of read keep a key.
 
 - A read that singles the key out keeps it. Hardly anybody but its owner sends one, and a key that stays too long is better than two holders. The test of the other side is
-  `a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name`.
+  `a_cancelled_call_leaves_the_queue_although_its_key_was_asked_for_by_name`. A trial in which such a read pinned nothing mended that test, and broke
+  `a_key_that_a_recipe_has_only_read_is_not_withdrawn`, which sends the very same requests.
 - A listing, a watch or a compare does not (`a_key_that_a_recipe_has_found_in_a_listing_is_not_withdrawn`). A trial in which listings pinned the key mended that test, and
   broke `a_cancelled_call_leaves_the_queue_although_others_have_seen_its_key`. That is the ordinary case of a library's waiter behind a call that times out, and the lock
   would be blocked for as long as the lease is renewed. The same goes for the first key of a queue in a `Txn` that may join it, since Go's mutex asks for that whenever it joins.
 
 **A call's node falls silent, and a later call with its lease is cancelled.** If the node is only cut off, the key must stay, and if it is dead, the key must go. A trial that never struck out
 earlier claims mended `a_call_that_is_cut_off_keeps_its_place_when_a_later_one_is_given_up`, and broke `a_cancelled_call_leaves_the_queue_although_an_earlier_one_has_died_with_its_node`.
+So did a trial that kept the struck key until nobody was ahead of it. That also leaves the deletion to a node which may not live so long. A refused connection would tell a killed process from a paused one, but not a dead machine.
 Any finite wait only moves the border between the two. Losing a place is the smaller harm, since the call fails and is never given the lock.

@@ -600,6 +600,7 @@ fn a_resumed_recovery_stays_within_its_consent() {
         ConsentOutlastsTheSeal,
         MovedFoldersAreForgotten,
         LaterCopiesCountAsMoved,
+        OriginalRunIsNamed,
         CopyIsFoundAnew,
     ];
     check(&flaws, |flaw| exhaust(Resumption { flaw }));

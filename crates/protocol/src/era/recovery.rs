@@ -21,7 +21,7 @@ use super::signer::signers;
 use crate::types::{
     End, Era, Instant, Key, KeyRange, Loss, LossKind, NodeId, Peer, RingConfig, Sender, Timestamp,
 };
-use crate::wire::{Action, Consent, Holding, Order, PlanSummary, Response, Share};
+use crate::wire::{Action, Consent, Holding, Inventory, Order, PlanSummary, Response, Share};
 
 /// How often an order is repeated before its node counts as silent.
 const ORDERS_PER_PATIENCE: u32 = 10;
@@ -505,13 +505,12 @@ impl Recovery {
         if !is_forced && stuck.is_empty() && responses.iter().all(|it| it.seals.is_empty()) {
             return self.finish(now, self.success());
         }
-        let was_moved = |run| {
-            self.options.folders_were_moved
-                || self.consent.as_ref().is_some_and(|it| it.moved_runs.contains(&run))
-        };
+        let is_vouched_for = |run| self.consent.as_ref().is_some_and(|it| it.moved_runs.contains(&run));
+        let was_moved =
+            |it: &Inventory| self.options.folders_were_moved || it.runs.since_copying().any(is_vouched_for);
         let signers = signers(&responses, &self.last, was_moved);
-        let copied_runs = signers.values().flat_map(|it| it.inventory.runs.copied_runs());
-        let moved_runs = copied_runs.filter(|&run| was_moved(run)).collect();
+        let moved = signers.values().map(|it| it.inventory).filter(|it| it.runs.copied > 0 && was_moved(it));
+        let moved_runs = moved.map(|it| it.incarnation).collect();
         let plan =
             match EraPlan::new(self.open_seal.unwrap_or_default(), &self.last, &signers, self.replicas()) {
                 Ok(plan) => plan,

@@ -31,7 +31,7 @@ pub(super) struct Held<'a> {
 pub(super) fn signers<'a>(
     responses: &[&'a Response],
     last: &PlanSummary,
-    was_moved: impl Fn(Incarnation) -> bool,
+    was_moved: impl Fn(&Inventory) -> bool,
 ) -> Signers<'a> {
     let inventories = responses.iter().filter_map(|&response| Some((response, response.inventory.as_ref()?)));
     let by_id = BTreeMap::from_iter(inventories.map(|answer| (answer.0.peer.id, answer)));
@@ -50,7 +50,6 @@ pub(super) fn signers<'a>(
     let signer = |(node, (response, inventory)): (NodeId, (&Response, &'a Inventory))| {
         let was_refuted = response.era < last.era && last.signature_of(node).is_some_and(|it| it.is_refuted);
         let is_refuted = was_refuted || refuted.contains(&node);
-        let is_moved = inventory.runs.copied_runs().next_back().is_some_and(&was_moved);
         (
             node,
             Signer {
@@ -59,7 +58,7 @@ pub(super) fn signers<'a>(
                 sealed_in: response.sealed_in.unwrap_or_default(),
                 inventory,
                 is_refuted,
-                copied_runs: if is_moved { 0 } else { inventory.runs.copied },
+                copied_runs: if was_moved(inventory) { 0 } else { inventory.runs.copied },
             },
         )
     };
@@ -86,7 +85,7 @@ impl Signer<'_> {
 
     /// Whether its files have been copied since `run`, so that the originals may have gone on.
     pub fn is_copied_since(&self, run: Incarnation) -> bool {
-        self.inventory.runs.copied_runs().take(self.copied_runs).any(|it| it == run)
+        self.inventory.runs.runs.iter().take(self.copied_runs).any(|it| it.run == run)
     }
 }
 

@@ -101,7 +101,7 @@ pub(crate) struct GivenUp {
 pub(crate) struct Consent {
     pub losses: Vec<Loss>,
     pub nodes: BTreeSet<NodeId>,
-    /// Runs whose files were moved, so that the originals have not gone on.
+    /// The runs that have answered from moved folders. Any older copy lacks them, and a later one counts them as copied.
     pub moved_runs: BTreeSet<Incarnation>,
 }
 
@@ -263,8 +263,9 @@ pub(crate) struct DiskRuns {
 }
 
 impl DiskRuns {
-    pub fn copied_runs(&self) -> impl DoubleEndedIterator<Item = Incarnation> {
-        self.runs.iter().take(self.copied).map(|it| it.run)
+    /// Those that have written to these very files.
+    pub fn since_copying(&self) -> impl Iterator<Item = Incarnation> {
+        self.runs.iter().skip(self.copied).map(|it| it.run)
     }
 }
 

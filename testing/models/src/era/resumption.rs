@@ -14,6 +14,7 @@ const MAJORITY: u8 = 2;
 const ARBITER: u8 = 0;
 const DEPUTY: u8 = 1;
 const THIRD: u8 = 2;
+const FIRST_RUN: u8 = 1;
 /// The deputy signs in this run.
 const SEALED_IN: u8 = 2;
 const LAST_RUN: u8 = 4;
@@ -38,6 +39,8 @@ pub enum Flaw {
     MovedFoldersAreForgotten,
     /// The consent says only that folders were moved, and not which.
     LaterCopiesCountAsMoved,
+    /// The consent names the run whose folder was moved, of which there may be older copies.
+    OriginalRunIsNamed,
     /// A signer does not store that it has seen the copying, so each start counts all earlier runs as copied.
     CopyIsFoundAnew,
 }
@@ -55,8 +58,8 @@ enum Disk {
 struct Consent {
     given_up: Set,
     loss: bool,
-    /// The deputy's last run that the operator has vouched for, or zero.
-    moved_run: u8,
+    /// Whether it names the run in which the deputy has signed, as one on a moved folder.
+    is_moved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -68,7 +71,8 @@ pub struct State {
     run: u8,
     copied_run: u8,
     is_copied_since_seal: bool,
-    lacks_write: bool,
+    /// Its disk then lacks the write, and the run in which it has signed.
+    is_restored: bool,
     was_released: bool,
     was_installed: bool,
     /// The nodes that have answered the new round, and whether that has ended in a plan.
@@ -81,7 +85,9 @@ pub enum Step {
     Install(u8),
     RestartArbiter,
     RestartDeputy,
-    CopyDeputy { is_old: bool },
+    CopyDeputy,
+    /// A backup of its first run, from before the write.
+    RestoreDeputy,
     Resume(Set),
 }
 
@@ -109,9 +115,13 @@ impl Resumption {
     }
 
     fn makes_plan(&self, state: &State, answering: Set) -> bool {
-        let is_deputy_trusted = state.copied_run == 0
-            || state.copied_run == state.consent.moved_run && !self.has(Flaw::MovedFoldersAreForgotten)
-            || state.consent.moved_run > 0 && self.has(Flaw::LaterCopiesCountAsMoved);
+        let is_vouched_for = match self.flaw {
+            Some(Flaw::MovedFoldersAreForgotten) => false,
+            Some(Flaw::LaterCopiesCountAsMoved) => true,
+            Some(Flaw::OriginalRunIsNamed) => state.copied_run == FIRST_RUN,
+            _ => !state.is_restored && state.copied_run < SEALED_IN,
+        };
+        let is_deputy_trusted = state.copied_run == 0 || state.consent.is_moved && is_vouched_for;
         let is_lossy = answering.count() - u8::from(answering.has(DEPUTY) && !is_deputy_trusted) < MAJORITY;
         (answering.iter().all(|it| !state.has_left_seal(it)) || self.has(Flaw::ConsentOutlastsTheSeal))
             && (state.is_agreed_to_do_without_others(answering) || self.has(Flaw::PutsOutDarkNodes))
@@ -126,11 +136,11 @@ impl Model for Resumption {
     fn init_states(&self) -> Vec<State> {
         let mut states = Vec::new();
         for third in [Disk::Sealed, Disk::Unsealed] {
-            for (copied_run, moved_run) in [(0, 0), (1, 0), (1, 1)] {
+            for (copied_run, is_moved) in [(0, false), (FIRST_RUN, false), (FIRST_RUN, true)] {
                 let given_up = Set::from_iter((third == Disk::Unsealed).then_some(THIRD));
-                let loss = given_up.has(THIRD) && copied_run != moved_run;
+                let loss = given_up.has(THIRD) && copied_run > 0 && !is_moved;
                 let (disks, consent) =
-                    ([Disk::Sealed, Disk::Sealed, third], Consent { given_up, loss, moved_run });
+                    ([Disk::Sealed, Disk::Sealed, third], Consent { given_up, loss, is_moved });
                 states.push(State { disks, consent, run: SEALED_IN, copied_run, ..State::default() });
             }
         }
@@ -140,7 +150,7 @@ impl Model for Resumption {
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         steps.extend((0..NODES).flat_map(|node| [Step::Release(node), Step::Install(node)]));
         steps.extend([Step::RestartArbiter, Step::RestartDeputy]);
-        steps.extend([false, true].map(|is_old| Step::CopyDeputy { is_old }));
+        steps.extend([Step::CopyDeputy, Step::RestoreDeputy]);
         steps.extend(Set::all_within(NODES).map(Step::Resume));
     }
 
@@ -167,9 +177,12 @@ impl Model for Resumption {
                     next.copied_run = state.run;
                 }
             }
-            Step::CopyDeputy { is_old } => {
-                (next.run, next.copied_run, next.is_copied_since_seal) = (state.run + 1, state.run, true);
-                next.lacks_write |= is_old;
+            Step::CopyDeputy => {
+                (next.run, next.copied_run, next.is_copied_since_seal) = (state.run + 1, state.run, true)
+            }
+            Step::RestoreDeputy => {
+                (next.run, next.copied_run) = (state.run + 1, FIRST_RUN);
+                (next.is_copied_since_seal, next.is_restored) = (true, true);
             }
             Step::Resume(answering) => {
                 demand(state.has_arbiter_restarted && state.disk(ARBITER) == Disk::Sealed)?;
@@ -194,7 +207,7 @@ impl Model for Resumption {
             }),
             Property::always("a write is lost only with consent", |_, state: &State| {
                 let has_write =
-                    |signers: Set| signers.has(THIRD) || signers.has(DEPUTY) && !state.lacks_write;
+                    |signers: Set| signers.has(THIRD) || signers.has(DEPUTY) && !state.is_restored;
                 state.consent.loss || state.signers_of_plan().is_none_or(has_write)
             }),
             Property::always("no plan follows once a signer has gone on", |_, state: &State| {
@@ -208,7 +221,7 @@ impl Model for Resumption {
                 })
             }),
             Property::sometimes("it is finished with a moved folder", |_, state: &State| {
-                state.signers_of_plan().is_some_and(|it| !it.has(THIRD)) && state.consent.moved_run > 0
+                state.signers_of_plan().is_some_and(|it| !it.has(THIRD)) && state.consent.is_moved
             }),
         ]
     }

@@ -1,5 +1,6 @@
 //! Data folders that were restored or moved file by file, and can tell (`journal/copied-files.md`).
 
+use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
@@ -137,4 +138,27 @@ fn it_does_not_cover_a_copy_that_is_made_afterwards() {
         ring.run_for(SECOND);
         assert!(!ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, members[2])));
     }
+}
+
+/// The backup is of the same run as the folder that was moved. Of the three that are left, only that folder has `second`.
+#[test]
+fn nor_an_older_backup_that_is_restored_afterwards() {
+    let Past { mut ring, mut members, .. } = Past::of(1, Layout::even(7, 5), Tuning::default());
+    // The lowest machine will be the arbiter, which must keep its consent.
+    members.sort_by(|one, other| other.cmp(one));
+    ring.run_for(PROMISE);
+    let backup = ring.copy_disk(members[0]).expect("it has a disk");
+    members[1..3].iter().for_each(|&member| ring.kill(member));
+    lose(&mut ring, |it| it.carries(MessageKind::SeatInvitation));
+    write_key(&mut ring, members[0], "second");
+    ring.copy_files(members[0]);
+    members[3..].iter().for_each(|&member| ring.destroy(member));
+    members[..3].iter().for_each(|&member| ring.start(member));
+    ring.run_for(PROMISE);
+    cut_power_while_sealed(&mut ring, MOVED, &[members[0]]);
+    ring.roll_back(members[0], backup);
+    ring.copy_files(members[0]);
+    ring.start(members[0]);
+    ring.run_for(SECOND);
+    assert!(!ring.step_until(12 * PROMISE, |ring| !is_sealed(ring, members[2])), "the backup is trusted");
 }

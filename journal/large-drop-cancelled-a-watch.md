@@ -17,8 +17,9 @@
 A model testing that fix had a watch cancelled with `--segment-kib 524288` and four million tiny keys. That flag also made the sample coarser, to one key in 8 MiB, and the gaps between sampled keys vary widely.
 It now never makes the sample coarser than the default of 16 KiB. The same case then gave all four million events.
 
-The command also took a whole segment if no replica answered its question, and the whole range if its certificate had prefixes. It now reads the keys of such a piece, and drops them at every 6 MiB.
-That costs one pass over the keys, by a single reader for a certificate with prefixes. It also reads a range that is less than half of a large segment, since it knows only the whole segment's size.
+The command also took a whole segment if no replica answered its question, and the whole range if its certificate had prefixes. It now reads the rows of such a piece, and drops them at every 6 MiB.
+At first it read only the keys. A model testing that had a watch with `prev_kv` cancelled by 100,000 values of 4 KB (`it_gets_their_previous_values_too`).
+No answer gives a value's length alone, so with a certificate for prefixes the command now downloads all that it deletes, by a single reader. Those 400 MB took 27 s on a crowded machine. An administrator's certificate spares it that.
 
 The tests are `a_watch_gets_them_all_in_the_largest_segment_too` and `a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk`.
 

@@ -22,7 +22,7 @@ use super::store::Store;
 use super::{Page, effects};
 
 const FEW_KEYS: usize = 256;
-/// What a row takes at least, besides its key.
+/// What a row takes at least, besides its key and value.
 const ROW_BYTES: usize = 32;
 
 pub struct Dropper<'a> {
@@ -45,9 +45,10 @@ impl<'a> Dropper<'a> {
         (self.keys.get(), self.busy.into_inner())
     }
 
-    /// For a range of any size. It reads the keys, and drops them whenever they have come to so many bytes.
+    /// For a range of any size. It reads the rows, and drops them whenever they have come to so many bytes. The values count
+    /// too, since a watch may ask for them, and no answer gives their lengths alone.
     pub async fn delete_in_steps(&self, range: &KeyRange, step_bytes: usize) -> Result<()> {
-        let mut pages = pin!(present_pages(self.ring, range.clone(), 0, true));
+        let mut pages = pin!(present_pages(self.ring, range.clone(), 0, false));
         let (mut rest, mut bytes) = (range.clone(), 0);
         while let Some(Page { pairs, .. }) = pages.try_next().await? {
             for entry in pairs {
@@ -56,7 +57,7 @@ impl<'a> Dropper<'a> {
                     self.delete(&KeyRange::new(start, rest.start.clone())).await?;
                     bytes = 0;
                 }
-                bytes += ROW_BYTES + entry.key.len();
+                bytes += ROW_BYTES + entry.key.len() + entry.value.len();
             }
         }
         self.delete(&rest).await

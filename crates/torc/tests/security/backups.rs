@@ -128,13 +128,22 @@ async fn a_few_keys_are_imported_into_many_segments_that_have_just_been_emptied(
     }
 }
 
-/// Such a client may not see the segments, so no replica divides them for it.
 #[tokio::test]
 async fn a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk() {
-    const KEYS: usize = 18_000;
+    watch_a_limited_client_delete(18_000, 4000, 0).await;
+}
+
+#[tokio::test]
+async fn it_gets_their_previous_values_too() {
+    watch_a_limited_client_delete(3000, 4, 100_000).await;
+}
+
+/// Such a client may not see the segments, so no replica divides them for it.
+async fn watch_a_limited_client_delete(keys: usize, key_bytes: usize, value_bytes: usize) {
+    let value = "v".repeat(value_bytes);
     let fleet = ring_with_clients(&[]).await;
     let file = String::from_iter(
-        (0..KEYS).map(|n| format!("{}\n", json!({"key": format!("k/{n:<4000}"), "value": ""}))),
+        (0..keys).map(|n| format!("{}\n", json!({"key": format!("k/{n:<key_bytes$}"), "value": value}))),
     );
     fs::write(fleet.folder().join("keys"), file).unwrap();
     succeed(torc_as(&fleet, "admin", "import keys")).await;
@@ -146,6 +155,7 @@ async fn a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk() {
         key: "k/".into(),
         range_end: "k0".into(),
         fragment: true,
+        prev_kv: value_bytes > 0,
         ..Default::default()
     };
     let requests =
@@ -156,7 +166,7 @@ async fn a_watch_gets_all_the_keys_that_a_limited_client_deletes_in_bulk() {
 
     succeed(torc_as(&fleet, "bot", "delete-range --prefix=k/ --yes")).await;
     let mut deletions = 0;
-    while deletions < KEYS {
+    while deletions < keys {
         let response = timeout(TIMEOUT, watch.message()).await.unwrap().unwrap().unwrap();
         assert!(!response.canceled, "a prompt watch is cancelled");
         deletions += response.events.len();

@@ -30,6 +30,7 @@ These are single runs of 40 s on real processes, with builds that have assertion
 So the pause begins a second later. Letting whichever waiting write looked first take the room was no worse in these runs, but gives a write no bound on its wait.
 
 **The tests** are in `testing/sim/tests/large_writes.rs`. Before the fix, 4 writes of a possible 22 were served through a narrow coordinator and 146 timed out. With narrow members it was 10 of 55, and 140.
+The stories also fail without the renewals, without the uploads of batches, and if members that are away count. The finder's script served 90 to 110 large puts in three runs, where it had served about 25, and none timed out.
 
 **The cost.** Clients that just fill a link have some writes refused that would have been served late, as in the last row. A batch of 64 to 256 KiB takes one more round trip. A burst of large writes at an idle node starts with one, and doubles with each round trip.
 One group with narrow links slows a coordinator's large writes to other groups too.

@@ -15,7 +15,9 @@
 ## The command's pieces could still be too large
 
 A model testing that fix had a watch cancelled with `--segment-kib 524288` and four million tiny keys. That flag also made the sample coarser, to one key in 8 MiB, and the gaps between sampled keys vary widely.
-It now never makes the sample coarser than the default of 16 KiB. The same case then gave all four million events.
+With the default of 16 KiB, the same case gave all four million events. But a model testing that found rows of an older folder's sample that outlived their keys, since the new unit did not choose those.
+So the unit is now the first divisor of the old one from 16 KiB on (`the_sample_of_large_segments_has_every_key_that_earlier_releases_have_sampled`). For a prime number of KiB that can be nearly 1 MiB.
+An older folder's keys stay coarsely sampled, and its sizes may be off by that sample's error until the next restart.
 
 The command also took a whole segment if no replica answered its question, and the whole range if its certificate had prefixes. It now reads the rows of such a piece, and drops them at every 6 MiB.
 At first it read only the keys. A model testing that had a watch with `prev_kv` cancelled by 100,000 values of 4 KB (`it_gets_their_previous_values_too`).

@@ -335,12 +335,27 @@ impl CommonArgs {
 }
 
 fn with_segments_of(bytes: u64, usual: &Tuning) -> Tuning {
-    let samples = usual.min_segment_bytes / usual.sample_bytes;
+    let coarsest = bytes / (usual.min_segment_bytes / usual.sample_bytes);
+    // `torc delete-range` needs a fine sample. Older folders have the coarsest, and only a divisor of that takes in all
+    // its keys, and so deletes their rows with them.
+    let finer = (usual.sample_bytes..coarsest).find(|&unit| coarsest.is_multiple_of(unit));
     Tuning {
         min_segment_bytes: bytes,
         max_segment_bytes: bytes,
-        // `torc delete-range` divides a segment by its sample.
-        sample_bytes: usual.sample_bytes.min(bytes / samples),
+        sample_bytes: finer.unwrap_or(coarsest),
         ..usual.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sample_of_large_segments_has_every_key_that_earlier_releases_have_sampled() {
+        for kib in [1, 1000, 1025, 100_000, 524_288, 1_048_573] {
+            let unit = with_segments_of(kib * KIB, &Tuning::default()).sample_bytes;
+            assert!((kib * KIB / 64).is_multiple_of(unit) && unit < MIB, "{unit} for {kib} KiB");
+        }
     }
 }

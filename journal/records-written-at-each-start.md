@@ -18,4 +18,4 @@ through all of its 88 restarts. Another ring took 2,500 deletes, and had one or 
 ## What cannot be mended
 
 A start must sync its new run and a new view before it votes, and packing cannot make those smaller than some hundred bytes. So a reserve to which nothing ever returns lasts for only so many starts: about a hundred for each of the smallest files.
-`the_smallest_kept_file_takes_a_day_of_restarts` is expected to fail.
+`the_smallest_kept_file_takes_a_day_of_restarts` is expected to fail. It restarts no node, and only packs the rows that so many starts would write, so a fix in the protocol would have to change it.

@@ -10,6 +10,6 @@ Those carry every row that was read and are validated over many turns, so other 
 **The fix.** After a conflict, a transaction keeps what it has read of long ranges, unless the key in the way lies there. If no key is named, it keeps them every other time. The replicas validate old reads like any others, and a transaction
 that ends without writes reads everything again. Long prepares name the reservation and pass its locks, so it stays until the real ones are held. That is safe because a reservation never commits.
 
-**The tests** are `a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range` and `a_long_range_that_is_not_read_again_is_validated`.
+**The tests** are `a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range`, `its_reservation_lasts_while_the_long_range_is_validated` and `a_long_range_that_is_not_read_again_is_validated`.
 
 **The cost.** The busy key's writers wait while the long prepares travel and are validated. If the long range itself has changed, one attempt may be made in vain. A busy range that takes over 0.8 s to read can still starve its reader.

@@ -43,6 +43,8 @@ The story in which nine clients each load a new prefix passes by the luck of its
 Seeds 4 to 6 were traced at `6ae10142`. The clients keep 1,152 batches in flight, and the ring commits only 950 to 1,130 in the first ten seconds, while it splits the one segment and moves some 300 seats. On seeds 5 and 6 that lasts for over 15 s.
 Each member serves its oldest batch first, but there is no order among segments, so the first batches seem to stay behind in whichever are spread last. After 25 s, 53 and 20 of them were left.
 
+A trial gave each request for a permit a random head start of up to three seconds, so that no batch is last in its queue each time. A batch still waited all 25 s on seed 1, and it was not kept.
+
 A batch asks the members at random, and so has a place in five queues. We tried having it always ask the same one, by a hash of its key. The longest wait was then 23 s on seed 5, and still all 25 s on seed 6, so that was not kept.
 What is missing is a faster spread. The refusals have no effect, as promise 24 asks.
 

@@ -107,6 +107,16 @@ fn a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range() {
     }
 }
 
+/// With cold caches each step of a validation waits for a load, and other writers would get in between.
+#[test]
+fn its_reservation_lasts_while_the_long_range_is_validated() {
+    let mut adders = adders_beside_a_long_range();
+    adders.via.clone().into_iter().for_each(|node| adders.ring.shrink_cache(node, 1.0));
+    adders.send("long", [count_of(KeyRange::new("r", "s")), add("a")]);
+    adders.add_for(3 * PROMISE, 100, |_, _| {});
+    adders.slowest("long");
+}
+
 /// The range changes after the first attempt has read it, and the transaction then keeps losing at the busy key.
 #[test]
 fn a_long_range_that_is_not_read_again_is_validated() {

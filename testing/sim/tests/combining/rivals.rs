@@ -81,7 +81,14 @@ fn a_busy_key_is_written_between_transactions_that_keep_reserving_its_range() {
 
 /// The range `r` has a hundred pages, which take seconds to read, and shares its segment with the busy key `a`.
 fn adders_beside_a_long_range() -> Adders {
-    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning { page_rows: 32, ..Tuning::default() });
+    let tuning = Tuning {
+        page_rows: 32,
+        min_segment_bytes: 1 << 30,
+        max_segment_bytes: 1 << 32,
+        light_work: 1 << 30,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
     ring.settle();
     let mut adders = Adders { deadline: 3 * PROMISE, ..Adders::new(ring) };
     adders.send("fill", Vec::from_iter((0..3200).map(|number| put(&format!("r{number:04}")))));

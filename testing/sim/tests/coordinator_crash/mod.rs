@@ -9,15 +9,18 @@ mod many_keys;
 mod many_segments;
 mod sequencer;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::script::{get, put, read};
-use torc_sim::{CallId, Layout, MachineId, Scenario, Topology, Turn};
+use torc_sim::{CallId, Fate, Layout, MachineId, Scenario, Topology, Turn};
 
 const PROMISE: Duration = Duration::from_secs(10);
 /// One more than two groups can occupy, so that some node belongs to neither.
@@ -63,6 +66,8 @@ enum Form {
     Direct,
     /// It has just read the keys.
     DirectAfterReading,
+    /// The same, and the transaction reads only a key that it writes.
+    DirectWithoutReadLock,
     Relayed,
     Stamped,
 }
@@ -159,12 +164,13 @@ impl Commit {
         let (mut ring, _) = ring_with_keys_apart(manner.sites);
         match manner.form {
             Form::Direct => {}
-            Form::DirectAfterReading => learn_views(&mut ring, coordinator),
+            Form::DirectAfterReading | Form::DirectWithoutReadLock => learn_views(&mut ring, coordinator),
             Form::Relayed => ring.retune(|tuning| tuning.max_direct_writes = 0),
             Form::Stamped => heat_up(&mut ring, coordinator),
         }
         let mut request = write_both("new");
-        request.success.extend((!manner.is_blind).then(|| get("b")));
+        let read = if manner.form == Form::DirectWithoutReadLock { KEYS[0] } else { "b" };
+        request.success.extend((!manner.is_blind).then(|| get(read)));
         let call = ring.submit(coordinator, 1, request, PROMISE);
         Self { ends_at: ring.now() + PROMISE, ring, coordinator, call }
     }
@@ -225,6 +231,12 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
     let mut undisturbed = Commit::begin(coordinator, manner);
     let before = undisturbed.ring.events();
     let knows_views = !KEYS.iter().any(|key| has_old_view(&undisturbed.ring, coordinator, key));
+    let has_confirmed = Rc::new(Cell::new(false));
+    let seen = has_confirmed.clone();
+    undisturbed.ring.intercept(move |envelope| {
+        seen.set(seen.get() || envelope.carries(RequestKind::ConfirmReads));
+        Fate::Deliver
+    });
     let steps = undisturbed.by_ref().count();
     let was = |event| undisturbed.ring.events().get(event) > before.get(event);
     assert_eq!(was(Event::CommitStamped), manner.form == Form::Stamped, "{manner:?}");
@@ -235,8 +247,20 @@ fn survive_every_step(coordinator: MachineId, manner: Manner, co_victims: &[Vec<
             co_victims,
             tries,
         );
+    } else if matches!(manner.form, Form::Direct | Form::DirectAfterReading)
+        && !manner.is_blind
+        && has_confirmed.get()
+    {
+        // Chance has anchored it away from its read lock, which rules direct votes out.
+        assert!(!was(Event::CommitDirect), "{manner:?}");
+        survive_every_step(
+            coordinator,
+            Manner { form: Form::DirectWithoutReadLock, ..manner },
+            co_victims,
+            tries,
+        );
     } else {
-        let is_direct = matches!(manner.form, Form::Direct | Form::DirectAfterReading);
+        let is_direct = !matches!(manner.form, Form::Relayed | Form::Stamped);
         assert_eq!(was(Event::CommitDirect), is_direct, "{manner:?}");
     }
     assert!(undisturbed.is_acknowledged(), "the commit should succeed if nothing crashes");

@@ -28,7 +28,7 @@ pub(super) const ASSIGNMENTS_KEY: &[u8] = b"era share";
 const OLD_ASSIGNMENTS_KEY: &[u8] = b"era assignments";
 
 pub(super) fn load_assignments(disk: &Disk) -> Vec<Assignment> {
-    disk.load(Table::Meta, ASSIGNMENTS_KEY).unwrap_or_else(|| {
+    disk.load(Table::Meta, ASSIGNMENTS_KEY).map(Assignment::with_repeated_notes).unwrap_or_else(|| {
         let old: Vec<_> = disk.load(Table::Meta, OLD_ASSIGNMENTS_KEY).unwrap_or_default();
         old.into_iter()
             .map(|(view, unconfirmed)| Assignment { view, unconfirmed, commits: Vec::new() })

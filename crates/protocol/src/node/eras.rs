@@ -21,7 +21,9 @@ use crate::replica::Replica;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
-use crate::wire::{Action, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share};
+use crate::wire::{
+    Action, Assignment, Inventory, Lane, Message, Order, Packet, PlanSummary, Response, Share,
+};
 
 /// A command that has given its arbiter no order for so long is taken to have died. Safety does not depend on that.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
@@ -411,7 +413,7 @@ impl Node {
             deletion_of_milestones(),
             forget(PENDING_MILESTONES_KEY),
             forget(STARTS_KEY),
-            Change::put(Table::Meta, ASSIGNMENTS_KEY, &assignments),
+            Change::put(Table::Meta, ASSIGNMENTS_KEY, &Assignment::without_repeated_notes(&assignments)),
             Change::put(Table::Meta, GIVEN_UP_KEY, &given_up),
             forget(RELEASED_KEY),
         ]);

@@ -59,7 +59,8 @@ impl Participant {
             self.apply_row(io, replicas, row, None);
         }
         let earlier = self.intents.iter().take_while(|it| it.id < note.id);
-        let is_near = |it: &&Intent| writes.ranges().any(|written| written.overlaps(&it.part.scope));
+        let near = Vec::from_iter(writes.ranges().filter(|it| it.overlaps(range)));
+        let is_near = |it: &&Intent| near.iter().any(|written| written.overlaps(&it.part.scope));
         let (mut rows, mut ranges) = (Vec::new(), Vec::new());
         for attempt in Vec::from_iter(earlier.filter(is_near)).chunk_by(|one, next| one.id == next.id) {
             let parts = Vec::from_iter(attempt.iter().map(|it| &it.part));

@@ -1,11 +1,11 @@
 //! What a recovery says to the nodes and hears from them, and the plan with which an era begins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::commit_note::CommitNote;
 use super::epoch::Epoch;
@@ -70,10 +70,41 @@ pub(crate) struct Assignment {
     pub commits: Vec<Arc<CommitNote>>,
 }
 
+impl Assignment {
+    /// For sending or storing. A wide commit's note describes all its segments, so only the first to need it gets more than its name.
+    pub fn without_repeated_notes(assignments: &[Self]) -> Vec<Self> {
+        let (mut assignments, mut seen) = (assignments.to_vec(), BTreeSet::new());
+        for note in assignments.iter_mut().flat_map(|it| &mut it.commits) {
+            if note.is_whole() && !seen.insert((note.id, note.at)) {
+                *note = CommitNote::bare(note.id, note.at);
+            }
+        }
+        assignments
+    }
+
+    /// Undoes that.
+    pub fn with_repeated_notes(mut assignments: Vec<Self>) -> Vec<Self> {
+        let mut first = BTreeMap::new();
+        for note in assignments.iter_mut().flat_map(|it| &mut it.commits) {
+            *note = first.entry((note.id, note.at)).or_insert_with(|| note.clone()).clone();
+        }
+        assignments
+    }
+
+    fn serialize_all<S: Serializer>(assignments: &[Self], serializer: S) -> Result<S::Ok, S::Error> {
+        Self::without_repeated_notes(assignments).serialize(serializer)
+    }
+
+    fn deserialize_all<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Self>, D::Error> {
+        Vec::deserialize(deserializer).map(Self::with_repeated_notes)
+    }
+}
+
 /// A plan as far as it concerns one node: the assignments whose views mention it. The arbiter's has them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub summary: Arc<PlanSummary>,
+    #[serde(serialize_with = "Assignment::serialize_all", deserialize_with = "Assignment::deserialize_all")]
     pub assignments: Vec<Assignment>,
     pub given_up: Arc<GivenUp>,
     /// Seals of the sender's era under which no plan will ever be installed.
@@ -344,4 +375,24 @@ fn to_bytes(value: &impl Versioned) -> Vec<u8> {
 fn from_bytes<T: Versioned>(bytes: &[u8]) -> Option<T> {
     let (&version, rest) = bytes.split_first()?;
     (WIRE.oldest..=WIRE.newest).contains(&version).then(|| T::decode(version, rest))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Decision, KeyMeta};
+
+    #[test]
+    fn a_note_that_many_segments_need_is_sent_once() {
+        let key_meta = KeyMeta { key: vec![0; 10_000].into(), created: Timestamp(1), generation: 2 };
+        let decision = Decision::Commit { at: Timestamp(9), key_metas: vec![key_meta] };
+        let commits = Vec::from_iter(CommitNote::of(TxnId::default(), &decision));
+        let view = Arc::new(View::placeholder(KeyRange::ALL));
+        let assignments = vec![Assignment { view, unconfirmed: Vec::new(), commits: commits.clone() }; 100];
+        let share = Share { assignments, ..Share::without_assignments(Arc::default(), Arc::default()) };
+        let bytes = Order(Action::Install(share)).to_bytes();
+        assert!(bytes.len() < 20_000, "{} bytes", bytes.len());
+        let Some(Order(Action::Install(read))) = Order::from_bytes(&bytes) else { panic!("it is not read") };
+        assert_eq!(Vec::from_iter(read.assignments.into_iter().map(|it| it.commits)), vec![commits; 100]);
+    }
 }

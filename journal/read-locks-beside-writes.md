@@ -16,6 +16,11 @@ The last also fails if the whole intent is discarded.
 
 **The cost.** A small commit with such a key, in a segment with other members than its anchor's, takes one more round trip and no direct votes.
 
+**Two stories had to change their scenes.** In `a_read_that_leaves_out_the_waiters_own_key_misses_no_lower_revision`, a leased put commits on one side of a partition. It now first needs a confirmation from the lease's segment on the other,
+so no seed set the scene. The story now loses that confirmation, and parts the ring during the retry, which needs none. What it asserts is the same, and still fails.
+
+The stories of a coordinator's crash demanded that a transaction which reads `b` and writes `a` and `z` be direct. It no longer is if chance anchors it at `z`. It is then still crashed at every step, and so is a direct one that reads `a`.
+
 ## What stays open
 
 A stamped transaction keeps its read locks (`a_key_is_written_although_a_stamped_commit_in_doubt_has_read_it`). Its timestamp is not known when the locks could be confirmed, and a bound on it is not enough. A reader may pass

@@ -66,7 +66,8 @@ impl Layout {
             }
             self.replace_file(&self.invitation, invitation, 0o600, owner)?;
             // A node that has run may have put a link in its folder's place, to be given what that leads to.
-            if !self.settings.exists() || !self.data.exists() {
+            let is_behind_link = self.data.canonicalize().is_ok_and(|real| real != self.data);
+            if !self.settings.exists() || !is_behind_link {
                 DirBuilder::new().recursive(true).mode(0o700).create(&self.data)?;
                 give(&self.data, owner)?;
             }
@@ -119,5 +120,9 @@ mod tests {
         std::thread::sleep(std::time::Duration::from_millis(50));
         layout.write("", "", Some(&owner)).unwrap();
         assert_eq!(changed(), before);
+
+        let plain = Layout { data: foreign.canonicalize().unwrap(), ..layout };
+        plain.write("", "", Some(&owner)).unwrap();
+        assert_ne!(changed(), before, "a new disk at the folder's place is given to the node");
     }
 }

@@ -13,3 +13,6 @@ succeed either, the command names it and fails. At first it succeeded in that ca
 that copy overwrote whatever had been written since. No write can beat a busy key without replacing a value that it has not seen, so the guard stays.
 
 **The tests** are `keys_that_are_written_all_the_time_hold_up_no_restore_and_no_deletion` and `a_late_write_of_a_busy_key_does_nothing` in `crates/torc/tests/copy/links.rs`.
+
+**What is left.** `torc delete-range` still fails on such a key, against promise 59. `a_key_is_deleted_although_it_is_rewritten_in_every_round_trip` is an expected failure on real processes. Its proxy holds each attempt
+until the key has been written again, and the command gives up after 30 seconds. Nothing has been tried since the unguarded write.

@@ -11,3 +11,4 @@
 **Test.** `a_watch_is_cancelled_behind_many_requests_that_only_wait_for_their_turn`.
 
 **What is left.** Some bound must stay, so 64 watches that cannot begin still stop their stream's later requests. To refuse those would also end the watches of a client that connects while the whole ring is down.
+`a_watch_is_cancelled_behind_many_that_cannot_be_created` is an expected failure: behind 63 such watches the cancellation is answered, and behind 64 not within a minute. No fix has been built.

@@ -33,3 +33,10 @@ Garbage then waits for the absent member or a spare. Other changes of view still
 
 **The cost.** A member that has been away for that long copies in full each segment that has been written meanwhile, where it used to fetch only what it had missed. It votes there only afterwards, so if two others fail
 before then, the segment waits for that copy. Views and heartbeats have new fields. A seat is not vacated while another is thin, or while a transaction from before the suspension cannot be finished.
+
+**What is left.** Two expected failures show that last sentence. A model wrote them at fc5a742c, and no fix has been tried. In both, a tombstone stays for the 150 s that the story waits, where a vacancy is due after 48 s.
+
+- In `garbage_is_collected_while_a_member_is_away_and_another_seat_is_thin`, it goes after the thin seat's copy.
+- In `garbage_is_collected_while_a_member_is_away_and_a_commit_is_in_doubt`, a healthy segment has intents of commits that a range without a majority must decide. Without those commits the seat is vacated, and the tombstone goes.
+
+The absent member turned out not to be needed. With that member running, the thin seat or the commits in doubt held up the tombstone all the same.

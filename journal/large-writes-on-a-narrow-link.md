@@ -36,3 +36,11 @@ The stories also fail without the renewals, without the uploads of batches, and 
 One group with narrow links slows a coordinator's large writes to other groups too.
 
 **What is left.** A single write whose copies take longer than its deadline still times out. Smaller writes are held back by the link's window alone: puts of 50 KB at 10 Mbit/s had a fifth of their later rate for the first 15 s, and 21 of them timed out.
+No fix for those has been tried. `smaller_writes_are_served_or_refused_as_soon_as_a_line_is_full` is an expected failure. In the simulator it is worse, and with enough clients it does not end after 15 s.
+These are single runs through one gateway on a line of 10 Mbit/s, with a deadline of 8 s. Each cell has the puts of 50 KB that were served, and those that failed otherwise than as overload.
+
+| clients | in 15 s | in 40 s | in 120 s |
+|---|--:|--:|--:|
+| 4 | 133, 0 | 371, 0 | 1,106, 0 |
+| 30 | 2, 30 | 96, 73 | 472, 73 |
+| 60 | 0, 60 | 32, 476 | 315, 689 |

@@ -247,6 +247,21 @@ async fn a_watch_is_cancelled_behind_many_requests_that_only_wait_for_their_turn
     assert_eq!(call.answers_within(3).await, [(1, false, true)], "the cancellation waits for the outage");
 }
 
+/// An open bug: a stream reads no further while 64 of its requests wait for the ring.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cancellation waits behind 64 creations")]
+async fn a_watch_is_cancelled_behind_many_that_cannot_be_created() {
+    for stuck in [63, 64] {
+        let mut call = WatchCall::open(&Ring::new(Rights::everything()));
+        call.create_as("healthy", 1);
+        assert_eq!(call.answers_within(1).await, [(1, true, false)]);
+        (0..stuck).for_each(|_| call.create(LOST_KEY, 0));
+        call.cancel(1);
+        let answers = call.answers_within(60).await;
+        assert!(answers.contains(&(1, false, true)), "the cancellation waits behind {stuck} creations");
+    }
+}
+
 /// The answers must keep their order, and the first needs a revision that only the lost range can give.
 #[tokio::test(start_paused = true)]
 async fn a_watch_is_created_behind_one_that_cannot_be() {

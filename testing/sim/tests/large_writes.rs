@@ -126,3 +126,16 @@ fn large_writes_to_a_dead_segment_hold_up_no_others() {
         ring.run_for(2 * SECOND);
     }
 }
+
+/// An open bug: these puts are too small to be uploaded, so only the link's window holds them back.
+#[test]
+#[should_panic(expected = "30 clients mostly time out")]
+fn smaller_writes_are_served_or_refused_as_soon_as_a_line_is_full() {
+    let smaller_put: Write = |key, number| Request::of([put(key, number.to_string() + &"v".repeat(50_000))]);
+    for clients in [4, 30] {
+        let (mut ring, gateways) = ring_with_gateways(1);
+        ring.limit_line(gateways[0], 10_000_000);
+        let (served, timed_out) = flood(&mut ring, &gateways, smaller_put, clients, TIMEOUT, 15);
+        assert!(timed_out < served, "{clients} clients mostly time out: {timed_out}, and {served} served");
+    }
+}

@@ -77,3 +77,26 @@ async fn a_late_write_of_a_busy_key_does_nothing() {
         );
     }
 }
+
+/// An open bug: every attempt is guarded by the key's last known revision, and meets a newer write.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "some keys were left")]
+async fn a_key_is_deleted_although_it_is_rewritten_in_every_round_trip() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let (client, request) = (Client::new(fleet.endpoint()), put("log/busy", ""));
+    let write = async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message);
+    eventually(write).await;
+    taps.lock().unwrap().parks = Some("log/busy");
+    let overtake = async {
+        loop {
+            let parked = taps.lock().unwrap().parked;
+            eventually(write).await;
+            taps.lock().unwrap().released = parked;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        said = run(proxy, &["delete-range", "--prefix=log/", "--yes"]) => drop(said.unwrap()),
+        () = overtake => {}
+    }
+}

@@ -4,7 +4,9 @@ use std::cell::RefCell;
 
 use torc_checker::{Request, Span, Step};
 use torc_protocol::RequestKind;
+use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_sim::scenes::groups_apart;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -240,4 +242,60 @@ fn the_successor_of_a_member_that_has_voted_again_does_not_report_a_vacated_seat
     ring.run_for(SECOND);
     let seats = ring.report(newcomer).unwrap().seats;
     assert!(!seats.is_empty() && seats.iter().all(|seat| !seat.vacated), "{seats:?}");
+}
+
+/// Whether the tombstone of a key that is deleted now goes within three times the wait for an absent member.
+fn collects_a_tombstone(ring: &mut Scenario, via: MachineId) -> bool {
+    write(ring, via, |attempt| Request::of([put("a", attempt.to_string())]));
+    write(ring, via, |_| Request::of([Step::Delete(Span::key("a"))]));
+    ring.step_until(15 * PROMISE, has_collected)
+}
+
+/// An open bug: a thin seat holds up tombstones, and no other is vacated beside it. Its copy takes five minutes here.
+#[test]
+#[should_panic(expected = "the garbage waits for the copy")]
+fn garbage_is_collected_while_a_member_is_away_and_another_seat_is_thin() {
+    let tuning = Tuning {
+        history: 4 * SECOND,
+        max_lateness: 2 * SECOND,
+        copy_bandwidth: 2000,
+        chunk_bytes: 4 << 10,
+        sample_bytes: 1 << 10,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout::even(6, 5), tuning);
+    let members = ring.settle().group_of("a").machines();
+    for batch in 0..12 {
+        let row = |attempt, n| put(&format!("m{batch}/{n}"), format!("{attempt} {batch} {n:01000}"));
+        write(&mut ring, members[0], |attempt| Request::of((0..50).map(|n| row(attempt, n))));
+    }
+    ring.run_for(3 * PROMISE);
+    ring.destroy(members[4]);
+    run_until(&mut ring, Event::ThinSeated);
+    ring.run_for(PROMISE);
+    ring.kill(members[3]);
+    let is_in_time = collects_a_tombstone(&mut ring, members[0]);
+    assert_eq!(Topology::of(&ring).group_of("a").thin_machines().len(), 1, "the copy should be under way");
+    assert!(ring.step_until(90 * PROMISE, has_collected), "it is not even collected afterwards");
+    assert!(is_in_time, "the garbage waits for the copy");
+}
+
+/// An open bug: only the lost range knows how the commits have ended. Their intents hold up tombstones and the vacancy.
+#[test]
+#[should_panic(expected = "the garbage waits for the lost range")]
+fn garbage_is_collected_while_a_member_is_away_and_a_commit_is_in_doubt() {
+    let tuning = Tuning { min_segment_bytes: 256, max_direct_writes: 0, ..small_and_forgetful() };
+    let (mut ring, [healthy, _], coordinator) = groups_apart(1, tuning);
+    read(&mut ring, coordinator, Span::new("a", "zz"));
+    lose(&mut ring, |it| it.carries(RequestKind::AcceptVotes));
+    // The coordinator draws each anchor, and one in the lost range is enough.
+    for client in 1..=12 {
+        let halves = ["a", "z"].map(|side| put(&format!("{side}{client}"), format!("{side} {client}")));
+        ring.submit(coordinator, client, Request::of(halves), PROMISE);
+    }
+    ring.run_for(SECOND / 3);
+    let others = ring.running().into_iter().filter(|node| !healthy[..2].contains(node));
+    others.for_each(|node| ring.kill(node));
+    heal(&mut ring);
+    assert!(collects_a_tombstone(&mut ring, healthy[0]), "the garbage waits for the lost range");
 }

@@ -44,3 +44,6 @@ A coordinator whose first ballot is answered after more than three seconds now b
 | `many_copies_are_deleted_at_once_although_the_cache_is_tiny` | 1 | passes |
 | `a_large_lease_ends_while_a_client_overwrites_its_keys` | 0 | fails |
 | `a_newcomer_takes_the_seats_of_a_dead_node_so_that_its_data_moves_once` | 2 | fails |
+
+**A story looked for its lock in the wrong place.** `replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history` missed its scene with two salts of six once balance had changed. The lock was there, but the story asked the group's
+first members, whose seats had moved for a merge that it brings about itself. It now asks the present members. Its seed, timing and assertions are the same, and all six salts pass.

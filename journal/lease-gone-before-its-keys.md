@@ -17,3 +17,4 @@ A model that tested this fix found that puts with short deadlines claimed a larg
 **The tests** are `no_call_says_that_a_lease_is_gone_before_its_keys_are` and `a_put_that_names_no_lease_is_not_told_that_one_is_missing`. The finder's script then saw no key in 36 revokes.
 
 **The cost.** Such a refusal takes one more read, or waits for the deletion, and is `Unavailable` while that cannot be done. `LeaseLeases` takes one or two more reads. Calls that succeed do nothing new.
+The advice that comes with `Unavailable` for a put that keeps an ending lease names an unrelated cause, such as silent replicas. That has not been mended.

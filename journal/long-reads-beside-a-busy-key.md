@@ -15,9 +15,13 @@ that ends without writes reads everything again. Long prepares name the reservat
 **The cost.** The busy key's writers wait while the long prepares travel and are validated. If the long range itself has changed, one attempt may be made in vain.
 
 **No test needs the passing of the reservation.** The simulator validates in no time unless the caches are cold. With cold caches and 600 to 700 loads a second, 1 of 8 rings refused the transaction, and 4 of 8 without the passing.
-With 500 or fewer, nearly all refused it either way. That was not traced.
+With 500 or fewer, nearly all refused it either way. That was not traced, and `its_reservation_lasts_while_the_long_range_is_validated` is expected to fail.
+The stories keep the range in one segment by their tuning, and pass with the default one too.
 
 ## What stays open
+
+A model testing the fix got 40 quiet values of 1 MB by name, on a link of 100 Mbit/s, and was refused three times of three. Only a range that is long by itself is kept, so keys and short ranges are read again.
+No fix was tried. `a_write_of_a_busy_key_gets_through_although_it_reads_many_short_ranges` is expected to fail.
 
 If the long range is itself busy, and takes over 0.8 s to read, the transaction still starves (`a_write_gets_through_although_it_reads_a_long_range_that_is_busy`). A longer reservation would stop the range's writers for as long as
 the reading takes. To read again only the pages that have changed was not built, since a replica does not say which they are.

@@ -34,6 +34,6 @@ These were not built:
 
 ## Two of CI's seeds, in which the checks were wrong
 
-At 359df812, seed 1513 said that a replica lacked a lease's row. A commit that the plan of a recovery named had deleted it, and the invariant had booked that deletion only for the old line. It now books every deletion by a sealed node for the later lines too. A second reader noted that this is wider than the plan, so this invariant could excuse a key that a plan wrongly deletes. The check of the clients' history is unchanged.
+At 359df812, seed 1513 said that a replica lacked a lease's row. A commit that the plan of a recovery named had deleted it, and the invariant had booked that deletion only for the old line. It now books every deletion by a sealed node for the later lines too. That is wider than the plan, so this invariant could excuse a key that a plan wrongly deletes. The check of the clients' history is unchanged.
 
 The simulated operator now lets a group wait for its [lost history](lost-timelines.md) to expire, unless a hold keeps that. In seed 142 of the everyday faults, the group then got half a second to come back. It now gets the usual eight.

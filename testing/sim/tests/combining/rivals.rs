@@ -114,6 +114,33 @@ fn a_write_of_a_busy_key_gets_through_although_it_reads_a_long_range() {
     }
 }
 
+/// An open bug. With cold caches each step of a validation waits for a load.
+#[test]
+#[should_panic(expected = "1 of kind long were refused")]
+fn its_reservation_lasts_while_the_long_range_is_validated() {
+    let mut adders = adders_beside_a_long_range();
+    for node in adders.via.clone() {
+        adders.ring.shrink_cache(node, 1.0);
+        adders.ring.narrow_disk(node, 300.0, 100 << 20);
+    }
+    adders.send("long", [count_of(KeyRange::new("r", "s")), add("a")]);
+    adders.add_for(3 * PROMISE, 100, |_, _| {});
+    adders.slowest("long");
+}
+
+/// An open bug: each attempt reads them all again.
+#[test]
+#[should_panic(expected = "1 of kind long were refused")]
+fn a_write_of_a_busy_key_gets_through_although_it_reads_many_short_ranges() {
+    let mut adders = adders_beside_a_long_range();
+    let border = |number: u32| format!("r{:04}", 32 * number);
+    let counts = (0..100).map(|number| count_of(KeyRange::new(border(number), border(number + 1))));
+    adders.via.clone().into_iter().for_each(|node| adders.ring.limit_line(node, 10_000_000));
+    adders.send("long", Vec::from_iter(counts.chain([add("a")])));
+    adders.add_for(3 * PROMISE, 100, |_, _| {});
+    adders.slowest("long");
+}
+
 /// An open bug: its reservation lapses before the range has been read.
 #[test]
 #[should_panic(expected = "1 of kind long were refused")]

@@ -32,3 +32,14 @@ The command was `SETTLE=20 scripts/cost 9 15000`.
 | 0cfec576 | 340, 380, 332 | 331, 362, 328 | 30.1, 32.2, 30.0 |
 
 All operations were on time, and every audit was clean. The differences lie within the spread of the runs.
+
+## At 30fd1ef8
+
+The command was the same.
+
+| build | server CPU for an operation, µs | the whole run's CPU, s | median edit, ms |
+|---|--:|--:|--:|
+| 363cd6d6 | 371, 358, 321 | 352, 331, 298 | 32.9, 30.6, 28.7 |
+| 30fd1ef8 | 371, 386, 377 | 354, 362, 353 | 30.5, 31.5, 32.1 |
+
+All operations were on time, and every audit was clean. By the medians an operation costs 5% more, and the whole run 7%. The old build's own runs differ by more than that.

@@ -54,3 +54,11 @@ These have been seen, but not explained or not confirmed.
 At 4e07e7f1, seed 1663 said that a replica lacked a write below its resolved timestamp. Two recoveries had given up all of that range. A third plan named the commit again, and three members applied it to their incomplete replicas.
 All seven then caught up without a source and were empty, presumably because they began afresh. The commit was logged as kept in part, with that key. Either the check should not count such a write, or the members should keep it.
 Neither was changed. The seed passes at 8a2b4aaa, probably by luck.
+
+## From the last check of a record, at af2cc192
+
+The machine was heavily overloaded.
+
+- Two of 24 runs ended with a range that had no majority. In each, folders had been emptied or deleted, and two nodes had stopped on SIGTERM without a handover and kept their folders. The script did not start those again, as the manual asks.
+  Status named them. It was not tried whether that would have brought the range back. In one of these runs the checker also could not match two refusals of atomic operations to a state.
+- A node whose log was damaged about two seconds after its first start knew of no peer, and needed `--join`. That happened once in eight runs. It had probably not yet stored its contacts.

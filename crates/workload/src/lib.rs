@@ -4,11 +4,13 @@
 
 mod bots;
 mod day;
+mod floor;
 mod hex;
 mod layout;
 mod lots;
 mod mix;
 mod news;
+mod noise;
 mod page;
 mod record;
 mod share;
@@ -21,9 +23,11 @@ use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
 pub use day::{Churn, Day, FLEET_NODES, Sickness, Target, Victim};
+pub use floor::ideal_group;
 pub use layout::Layout;
 pub use lots::Lot;
 pub use mix::{CounterWrite, Habits, Kind, Mix, Operation, PAGE_ENTRIES, Weights, parse_weights};
+pub use noise::{Interruptions, Noise};
 pub use page::Page;
 pub use record::{Listing, Record, Stamp};
 pub use share::Share;

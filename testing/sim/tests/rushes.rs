@@ -8,7 +8,10 @@ const RUSH_SECONDS: u64 = 8;
 
 /// Also returns the capacity.
 fn withstand(flags: &str) -> (Summary, f64) {
-    let flags = format!("days --nodes 12 --seconds {} --warm-up 2 --churn 0 {flags}", 2 * RUSH_SECONDS);
+    let flags = format!(
+        "days --nodes 12 --seconds {} --warm-up 2 --churn 0 --noise 0 --gateways 0 {flags}",
+        2 * RUSH_SECONDS
+    );
     let setup = Setup::parse_from(flags.split(' '));
     let summary = days::play(Day::Rush, &setup).unwrap();
     let story = format!("{}{}", summary.details(), summary.timeline());

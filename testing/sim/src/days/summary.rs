@@ -16,7 +16,7 @@ pub struct Summary {
     pub(super) day: Day,
     /// Those that the target is about.
     pub(super) counted: Vec<Visit>,
-    /// Those that were sent to the sick machine, to a stalled one or to the lost site.
+    /// Those that were sent to the sick machine or to the lost site.
     pub(super) apart: Vec<Visit>,
     pub(super) bots: Vec<Visit>,
     /// The nodes of the sick machine or the lost site.
@@ -28,11 +28,16 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub const HEADING: &str = "                                                   worst    worst   p99 in ms\n\
-        day                on time  target          met   second     10 s   read   page recent   edit  conflicts";
+    pub const HEADING: &str = "                                                            worst    worst   p99 in ms\n\
+        day                on time    floor  target          met   second     10 s   read   page recent   edit  conflicts";
 
     pub fn percent_on_time(&self) -> f64 {
         Count::of(&self.counted).percent_on_time()
+    }
+
+    /// The share of the ideal reads that were on time.
+    pub fn floor_percent(&self) -> f64 {
+        floor_percent(&self.counted)
     }
 
     /// Of the operations that were due in these seconds.
@@ -126,7 +131,16 @@ impl Summary {
             }
             writeln!(f)?;
         }
-        Ok(())
+        write!(f, "{:8}", "floor")?;
+        for (site, _) in SITES {
+            let here = Vec::from_iter(self.counted.iter().filter(|visit| visit.site == site));
+            if here.is_empty() {
+                write!(f, "{:27}", "")?;
+            } else {
+                write!(f, "{:14.3}%{:12}", floor_percent(here), "")?;
+            }
+        }
+        writeln!(f)
     }
 
     pub fn timeline(&self) -> impl fmt::Display {
@@ -159,12 +173,24 @@ impl Summary {
     }
 }
 
+fn floor_percent<'a>(visits: impl IntoIterator<Item = &'a Visit>) -> f64 {
+    let ideal = Vec::from_iter(visits.into_iter().filter_map(|visit| visit.ideal_is_on_time));
+    let missed = ideal.iter().filter(|is_on_time| !**is_on_time).count();
+    Count { offered: ideal.len(), missed, conflicts: 0 }.percent_on_time()
+}
+
 /// A row under [`Summary::HEADING`].
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let target = self.day.target();
         let met = if self.meets_target() { "yes" } else { "NO" };
-        write!(f, "{:17} {:7.3}%  {target:15} {met:3}", self.day, self.percent_on_time())?;
+        write!(
+            f,
+            "{:17} {:7.3}% {:7.3}%  {target:15} {met:3}",
+            self.day,
+            self.percent_on_time(),
+            self.floor_percent()
+        )?;
         write!(f, " {:7.2}% {:7.2}%", self.worst_window(1), self.worst_window(Target::WINDOW_SECONDS))?;
         let of_kind = |kind| self.counted.iter().filter(move |visit| visit.kind == kind);
         for kind in [Kind::Read, Kind::Page, Kind::Recent, Kind::Edit] {

@@ -13,7 +13,7 @@ use crate::world::{MachineId, World};
 /// Starts the day's fault, and returns the nodes that it strikes.
 pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineId>, String> {
     if let Some(site) = day.lost_site() {
-        let mut lost = world.running();
+        let mut lost = world.endpoints();
         lost.retain(|&id| world.site(id) == site);
         world.cut_off(&lost, setup.outage(day));
         return Ok(lost);

@@ -27,15 +27,15 @@ pub struct Visit {
     pub via: MachineId,
     pub site: u8,
     pub outcome: Outcome,
-    /// Whether the node that it was sent to stood still meanwhile.
-    pub met_a_stall: bool,
+    /// Of the ideal read that is made beside each read.
+    pub ideal_is_on_time: Option<bool>,
     /// Of its slowest request, if the node traced that.
     pub trace: Option<Box<Trace>>,
 }
 
 impl Visit {
     pub fn new(kind: Kind, due: Duration, via: MachineId, site: u8) -> Self {
-        Self { kind, due, via, site, outcome: Outcome::Unanswered, met_a_stall: false, trace: None }
+        Self { kind, due, via, site, outcome: Outcome::Unanswered, ideal_is_on_time: None, trace: None }
     }
 
     pub fn note_trace(&mut self, trace: Box<Trace>) {

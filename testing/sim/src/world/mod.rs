@@ -22,6 +22,7 @@ mod losses;
 mod machine;
 mod meter;
 mod network;
+mod noise;
 mod presplits;
 mod process;
 mod processor;
@@ -64,6 +65,7 @@ pub use machine::MachineId;
 use network::Network;
 pub use network::{Envelope, Fate};
 pub(crate) use network::{Links, MessageFault, Partition};
+use noise::NoisyFleet;
 use process::Input;
 pub use process::Turn;
 pub use processor::Processor;
@@ -171,6 +173,7 @@ pub struct World {
     schedule: Schedule<WorldEvent>,
     machines: Vec<Machine>,
     network: Network,
+    noise: Option<NoisyFleet>,
     calls: Calls,
     watchers: Watchers,
     commands: Commands,
@@ -220,6 +223,7 @@ impl World {
             schedule: Schedule::default(),
             machines: Vec::new(),
             network,
+            noise: None,
             calls: Calls::default(),
             watchers: Watchers::default(),
             commands: Commands::default(),

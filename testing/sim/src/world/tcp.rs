@@ -12,6 +12,7 @@ use torc_protocol::Lane;
 
 use super::schedule::{Schedule, Slot};
 use super::{Envelope, MachineId, World, WorldEvent};
+use crate::dice::Dice;
 
 /// A retransmission timeout is this much longer than the round trip, and doubles each time.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
@@ -30,6 +31,12 @@ pub(super) struct Tcp {
     /// These machines and the others cannot reach each other until `cut_until`.
     cut_off: BTreeSet<MachineId>,
     cut_until: Duration,
+}
+
+impl Tcp {
+    fn is_cut(&self, from: MachineId, to: MachineId, now: Duration) -> bool {
+        now < self.cut_until && self.cut_off.contains(&from) != self.cut_off.contains(&to)
+    }
 }
 
 #[derive(Default)]
@@ -146,9 +153,9 @@ impl World {
         let Envelope { from, to, lane, .. } = envelope;
         let one_way = self.least_delay(from, to);
         let on_lines = self.cross_lines(&envelope, Duration::ZERO)? - self.now;
+        let jittery_way = self.cross_links(from, to, self.now) - self.now;
         let tcp = self.network.tcp.as_mut()?;
-        let is_cut = self.now < tcp.cut_until && tcp.cut_off.contains(&from) != tcp.cut_off.contains(&to);
-        let cut_until = if is_cut { tcp.cut_until } else { self.now };
+        let cut_until = if tcp.is_cut(from, to, self.now) { tcp.cut_until } else { self.now };
         let connection = tcp.connections.entry((from.min(to), from.max(to), lane)).or_default();
         let Some(departure) = connection.departure(self.now, 2 * one_way, cut_until) else {
             self.trace_packet(&envelope, format_args!("cut off"));
@@ -161,7 +168,7 @@ impl World {
         while tcp.losses.get(&from).is_some_and(|&loss| self.dice.chance(loss)) {
             losses += 1;
         }
-        let arrival = departure + on_lines + timeouts(losses, one_way) + one_way + jitter;
+        let arrival = departure + on_lines + timeouts(losses, one_way) + jittery_way + jitter;
         if losses == 0 {
             stream.hasten(departure, one_way, self.now, &mut self.schedule);
         }
@@ -175,6 +182,30 @@ impl World {
             self.trace_packet(envelope, format_args!("due {:.6}", at.as_secs_f64()));
         }
         Some(slot)
+    }
+
+    /// How long a datagram and its echo would take now, without any queue. Gives `None` if there would be no echo.
+    pub(crate) fn ping(&mut self, from: MachineId, to: MachineId, dice: &mut Dice) -> Option<Duration> {
+        let mut time = self.after_stall(from, self.now);
+        if from != to {
+            for (sender, receiver) in [(from, to), (to, from)] {
+                let tcp = self.network.tcp.as_ref()?;
+                let is_lost = tcp.losses.get(&sender).is_some_and(|&loss| dice.chance(loss));
+                let is_deaf = self.process(receiver).is_none() || self.is_paused(receiver);
+                if is_lost || is_deaf || tcp.is_cut(sender, receiver, self.now) {
+                    return None;
+                }
+                let arrival = self.cross_links(sender, receiver, time);
+                time = self.after_stall(receiver, arrival);
+            }
+        }
+        Some(time - self.now)
+    }
+
+    /// When a packet arrives that leaves at `departure`, and meets no queue.
+    fn cross_links(&mut self, from: MachineId, to: MachineId, departure: Duration) -> Duration {
+        let at_the_far_link = self.after_hold(from, departure) + self.least_delay(from, to);
+        self.after_hold(to, at_the_far_link)
     }
 
     fn tcp(&mut self) -> &mut Tcp {

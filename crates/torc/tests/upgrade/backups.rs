@@ -18,7 +18,14 @@ async fn the_backups_of_every_release_are_restored() {
     let client = Client::new(ring.endpoints[0]);
     for file in recorded(
         "backup",
-        &["format-4.backup", "format-6.backup", "format-10.backup", "format-11.backup", "format-12.backup"],
+        &[
+            "format-4.backup",
+            "format-6.backup",
+            "format-10.backup",
+            "format-11.backup",
+            "format-12.backup",
+            "format-14.backup",
+        ],
     ) {
         let restore =
             torc().arg("restore").arg(&file).arg(format!("--endpoint={}", ring.endpoints[0])).output();

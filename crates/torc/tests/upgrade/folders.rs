@@ -48,9 +48,10 @@ struct Pair {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_folders_of_every_release_open_in_place() {
-    for archive in
-        recorded("xz", &["format-10.tar.xz", "format-11.tar.xz", "format-12.tar.xz", "format-13.tar.xz"])
-    {
+    for archive in recorded(
+        "xz",
+        &["format-10.tar.xz", "format-11.tar.xz", "format-12.tar.xz", "format-13.tar.xz", "format-14.tar.xz"],
+    ) {
         let (fleet, notes) = reopen(&archive).await;
         assert_same_keys(&fleet, &notes).await;
         assert!(keys_at(&fleet, notes.past_revision).await == notes.past, "{archive:?} had another past");

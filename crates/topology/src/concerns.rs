@@ -212,7 +212,7 @@ fn strangers(topology: &Topology) -> impl Iterator<Item = Concern> {
     }
     let warning = match topology.nodes.iter().any(|node| node.era.era != Era::FIRST) {
         true => {
-            " If a recovery has gone on without them, they cannot hear of it, and MAY BE SERVING OLD DATA. Stop them."
+            " If a recovery has gone on without them, they may not have heard of it, and MAY BE SERVING OLD DATA. Stop them."
         }
         false => "",
     };

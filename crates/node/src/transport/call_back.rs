@@ -120,7 +120,7 @@ impl<P: Payload> Transport<P> {
         opening.extend(wire::encode_small(&question));
         stream.write_all(&opening).await?;
         let hello = Hello::read(&mut stream).await?;
-        self.strangers.agree(P::VERSIONS, peer, hello.versions)?;
+        self.strangers.agree(P::VERSIONS, peer, &hello)?;
         wire::read_small(&mut stream).await
     }
 

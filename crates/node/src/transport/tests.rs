@@ -3,6 +3,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use torc_protocol::formats::Versions;
+use torc_protocol::identity::{Era, RingId};
 use torc_protocol::packing::Codec;
 
 use super::*;
@@ -240,14 +241,14 @@ async fn dials_from_the_listening_address() {
 #[tokio::test]
 async fn nonsense_closes_only_its_own_connection() {
     let (a, mut b) = (Peer::new(), Peer::new());
-    let after_hello = |frame: &[u8]| {
-        [&Hello { versions: Plain::VERSIONS, port: 1, purpose: Purpose::Packets }.encode(), frame].concat()
-    };
-    let greeting =
-        Hello { versions: Plain::VERSIONS, port: b.address().port(), purpose: Purpose::Packets }.encode();
+    let hello =
+        |port| Hello { versions: Plain::VERSIONS, port, purpose: Purpose::Packets, era_chain: None }.encode();
+    let after_hello = |frame: &[u8]| [&hello(1), frame].concat();
+    let greeting = hello(b.address().port());
     for nonsense in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         b"torc\xff\xff\0\x01\0".to_vec(),
+        b"torc\x01\x01\0\x01\x80\0\x0a12345678\0\x01".to_vec(),
         after_hello(&[0; 4]),
         after_hello(&[0xff; 4]),
         after_hello(&[0, 0, 0, 3, 1, 9, 0]),
@@ -292,6 +293,43 @@ async fn releases_with_no_version_in_common_both_know_it() {
     assert_eq!(old.strangers.recent(), [(new.advertised, Versions { oldest: 3, newest: 4 })]);
     assert_eq!(new.strangers.recent(), [(old.advertised, Versions { oldest: 1, newest: 2 })]);
     assert_eq!(arrivals.count(), 0);
+}
+
+fn era_chain(count: u32) -> EraChain {
+    EraChain { ring: RingId(7), eras: (0..count).map(|number| Era { number, nonce: 9 }).collect() }
+}
+
+/// Every later release has to write and read these very bytes.
+#[tokio::test]
+async fn the_hello_never_changes_and_may_be_added_to() {
+    let versions = Versions { oldest: 19, newest: 20 };
+    let hello = Hello { versions, port: 258, purpose: Purpose::BulkPackets, era_chain: Some(era_chain(2)) };
+    let (head, ring) = (b"torc\x13\x14\x01\x02\x81", [0, 0, 0, 0, 0, 0, 0, 7]);
+    let eras = [[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9], [0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 9]].concat();
+    assert_eq!(hello.encode(), [&head[..], &[0, 34], &ring, &[0, 2], &eras].concat());
+    let longer = [&head[..], &[0, 38], &ring, &[0, 2], &eras, b"more", b"frame"].concat();
+    let mut unread = &longer[..];
+    assert_eq!((Hello::read(&mut unread).await.unwrap(), unread), (hello.clone(), &b"frame"[..]));
+
+    let of_many_eras = Hello { era_chain: Some(era_chain(10_000)), ..hello }.encode();
+    let eras = Hello::read(&mut &of_many_eras[..]).await.unwrap().era_chain.unwrap().eras;
+    assert_eq!(eras, era_chain(10_000).eras[10_000 - 1024..]);
+}
+
+#[tokio::test]
+async fn only_releases_with_no_version_in_common_learn_their_eras_from_the_hello() {
+    let (old, _arrivals) = start::<Witness<1, 2>>(anywhere());
+    let (between, mut at_between) = start::<Witness<2, 3>>(anywhere());
+    let (new, _arrivals) = start::<Witness<3, 4>>(anywhere());
+    old.era_chain.set(era_chain(1)).unwrap();
+    new.era_chain.set(era_chain(2)).unwrap();
+    new.send(Route { peer: between.advertised, lane: Lane::Main }, Witness(0));
+    soon(at_between.recv()).await;
+    assert_eq!(between.strangers.take_era_chains(), []);
+
+    old.ask_for_call_back(new.advertised, &Default::default()).await.unwrap_err();
+    assert_eq!(old.strangers.take_era_chains(), [(new.advertised, era_chain(2))]);
+    assert_eq!(new.strangers.take_era_chains(), [(old.advertised, era_chain(1))]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,7 @@ use super::state_machine::Node;
 use super::witness_duty::deletion_of_milestones;
 use crate::io::{Output, RequestId, Stop};
 use crate::replica::Replica;
+use crate::types::identity::EraChain;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
@@ -47,6 +48,25 @@ impl Node {
     /// The eras from which this run's descends, and then that one.
     pub fn eras(&self) -> Vec<Era> {
         self.eras.row.summary.former.iter().copied().chain([self.eras.present()]).collect()
+    }
+
+    /// What this node tells peers in its hello. A gateway tells nothing, since it may outlive an era that an operator has discarded.
+    pub fn era_chain(&self) -> Option<EraChain> {
+        let ring = self.identity.ring_config?.ring.filter(|_| !self.cx.io.is_gateway)?;
+        Some(EraChain { ring, eras: self.eras() })
+    }
+
+    /// Takes the hello of an admitted peer with which this node shares no wire version. No packet can then tell it that it is out.
+    pub fn hear_from_other_release(&mut self, now: Instant, from: SocketAddr, theirs: &EraChain) {
+        self.cx.io.now = now;
+        let Some((ours, (&era, former))) = self.era_chain().zip(theirs.eras.split_last()) else { return };
+        // Eras of which neither descends from the other are rings of their own.
+        let is_superseded = ours.ring == theirs.ring && former.contains(&self.eras.present());
+        // A signer serves nothing, and can still install its share once it has been upgraded.
+        let is_signer = self.eras.row.seals.contains(&era) && !self.eras.row.is_out;
+        if is_superseded && !is_signer && !self.eras.has_ended {
+            self.stop_as_left_out(era, from);
+        }
     }
 
     pub(super) fn is_sealed(&self) -> bool {
@@ -359,11 +379,15 @@ impl Node {
             }
             self.install(heard);
         } else {
-            // It must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.
-            self.eras.row.is_out = true;
-            self.sign(summary.era);
-            self.end_run(Stop::Out(from.address));
+            self.stop_as_left_out(summary.era, from.address);
         }
+    }
+
+    /// The node must not serve again if it is restarted out of reach. Only a recovery of its own side ends that.
+    fn stop_as_left_out(&mut self, era: Era, told_by: SocketAddr) {
+        self.eras.row.is_out = true;
+        self.sign(era);
+        self.end_run(Stop::Out(told_by));
     }
 
     /// For a gateway whose era an operator has discarded. As long as that still answers, the other side may have been recovered

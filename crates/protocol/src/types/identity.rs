@@ -82,6 +82,14 @@ impl fmt::Display for Era {
     }
 }
 
+/// A member's ring and eras. Every release understands it, since it is part of the hello that opens a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EraChain {
+    pub ring: RingId,
+    /// The eras from which the member's own descends, and then that one.
+    pub eras: Vec<Era>,
+}
+
 /// A node, and where to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {

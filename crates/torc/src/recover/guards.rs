@@ -14,7 +14,7 @@ pub const HOW_TO_CHOOSE: &str = "to choose between two groups, stop the nodes th
 
 /// What no flag can allow.
 pub fn check_ring(topology: &Topology) -> Result<()> {
-    // Such a node cannot sign, and would never learn that it is out.
+    // Such a node cannot sign, and before wire version 19 it would never learn that it is out.
     let nodes = topology.nodes.iter().map(|node| (node.peer.address, node.speaks));
     let strangers = topology.nodes.iter().flat_map(|node| node.strangers.iter().copied());
     // A node that has just been upgraded is still remembered as a stranger.
@@ -24,7 +24,7 @@ pub fn check_ring(topology: &Topology) -> Result<()> {
     ensure!(
         misfits.is_empty(),
         "another release of torc runs at {}. Give those nodes this command's release, which loses nothing. Otherwise stop \
-         them, EMPTY THEIR FOLDERS, and wait for a minute. They would never hear that they are out, and would serve on",
+         them, EMPTY THEIR FOLDERS, and wait for a minute. They might never hear that they are out, and serve on",
         misfits.join(", ")
     );
     if let Some(node) = topology.later_era() {

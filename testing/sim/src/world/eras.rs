@@ -7,6 +7,7 @@ use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::transitions::Transition;
 
 use super::losses::Hearings;
+use super::process::Input;
 use super::{Image, MachineId, World};
 
 #[derive(Default)]
@@ -88,6 +89,15 @@ impl World {
             _ => return,
         }
         self.eras.warnings.push(transition);
+    }
+
+    /// Has `to` hear only the hello of `from`, as if their releases had no wire version in common.
+    pub fn say_hello(&mut self, from: MachineId, to: MachineId) {
+        if let Some((address, chain)) =
+            self.node(from).and_then(|it| Some((it.report().peer.address, it.era_chain()?)))
+        {
+            self.feed(to, Input::Hello(address, chain));
+        }
     }
 
     /// The era in which the machine last ran, unless it has never been in a ring or its disk has gone.

@@ -93,6 +93,7 @@ impl World {
                 | Input::Presplit(..)
                 | Input::ForceClock(_)
                 | Input::Hold(_) => self.note(format_args!("{id:?} <- operator")),
+                Input::Hello(from, _) => self.note(format_args!("{id:?} <- a hello from {from}")),
                 Input::LeaseJob(_) => self.note(format_args!("{id:?} <- a call on leases")),
             }
         }

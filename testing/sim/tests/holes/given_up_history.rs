@@ -215,10 +215,8 @@ fn a_later_recovery_does_not_list_the_losses_of_a_finished_one() {
     );
 }
 
-/// Nodes of two releases that share no wire version drop each other's packets (`journal/old-binaries-after-a-recovery.md`).
-#[test]
-#[should_panic(expected = "a node that is out has acknowledged a write")]
-fn nodes_that_are_out_stop_although_they_understand_no_packet_of_the_ring() {
+/// Nodes of two releases that share no wire version drop each other's packets. Gives the old nodes, which run again.
+fn recover_without_an_old_release() -> (Scenario, Vec<MachineId>) {
     let (mut ring, _) = write_to_majority(|ring| {
         lose(ring, |it| (2..5).contains(&it.from.0) != (2..5).contains(&it.to.0));
     });
@@ -229,6 +227,43 @@ fn nodes_that_are_out_stop_although_they_understand_no_packet_of_the_ring() {
     ring.recover(LOSING_RECENT_WRITES);
     old.iter().for_each(|&node| ring.start(node));
     ring.run_for(3 * PROMISE);
+    (ring, old)
+}
+
+fn assert_majority_refuses(ring: &mut Scenario) {
     let outcome = ring.call(MAJORITY, Request::of([put("k", "later")]), PROMISE);
     assert!(!matches!(outcome, Outcome::Answered(_)), "a node that is out has acknowledged a write");
+}
+
+/// A limit of the binaries before wire version 19, which read no era in a hello (`journal/old-binaries-after-a-recovery.md`).
+#[test]
+#[should_panic(expected = "a node that is out has acknowledged a write")]
+fn nodes_that_are_out_stop_although_they_understand_no_packet_of_the_ring() {
+    assert_majority_refuses(&mut recover_without_an_old_release().0);
+}
+
+#[test]
+fn nodes_that_are_out_stop_for_good_once_they_have_heard_a_hello_of_the_ring() {
+    let (mut ring, old) = recover_without_an_old_release();
+    for &node in &old {
+        ring.say_hello(node, SURVIVOR);
+        ring.say_hello(SURVIVOR, node);
+    }
+    ring.run_for(SECOND);
+    assert!(old.iter().all(|&node| ring.is_out(node)) && !ring.is_out(SURVIVOR));
+    old.iter().for_each(|&node| ring.start(node));
+    ring.run_for(3 * PROMISE);
+    assert_majority_refuses(&mut ring);
+}
+
+/// The side that is to lose may be recovered only to save its writes.
+#[test]
+fn a_hello_from_the_other_side_of_two_recoveries_stops_nobody() {
+    let (mut ring, _) = recover_without_an_old_release();
+    ring.recover_via(MAJORITY, Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    assert_ne!(ring.era_of(SURVIVOR), ring.era_of(MAJORITY));
+    ring.say_hello(SURVIVOR, MAJORITY);
+    ring.say_hello(MAJORITY, SURVIVOR);
+    ring.run_for(SECOND);
+    assert!(!ring.is_out(SURVIVOR) && !ring.is_out(MAJORITY));
 }

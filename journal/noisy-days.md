@@ -19,4 +19,5 @@ One sleeping thread on each machine noted every stall of 5 ms or more, 74,439 in
 The stalls explain little of the round trips: a random moment lies more than 50 ms before the end of a stall only 0.03% of the time. The rest is modelled as *holds*, in which a machine's link passes nothing while its processes run. That is a guess at the cause, fitted to the effect.
 
 - **A delay drawn for each packet** was rejected unbuilt. TCP keeps the order, so a connection with 1,000 packets a second would always be as late as the worst of them, and a quiet one would not.
-- **Pausing the process for the jitter too** is what the first trial did. A node can notice its own pause, and cannot notice its link's. That trial also gave each donor the whole round trip's delay, although the measurement had a machine at either end. Here each end has its half, so this noise is milder. `--noise 2` is harsher than either.
+- **Pausing the process for the jitter too** is what the first trial did. A node can notice its own pause, and cannot notice its link's, so holds are the harder case for whatever judges a machine's health.
+- **Giving each end half of the delay** was my first fit, on the guess that the measured round trips had a donor at either end. The simulator then had 99.98% on time on 45 nodes at 5a8072a8, and showed none of the real fleet's causes. Its floor was also better than the measured one. The present fit gives a donor the whole delay as a steady machine sees it, so a round trip between two donors has it twice. The same 45 nodes now have 97.86%, mostly as `read/round_trip` and `read/peer_overloaded`, which were the real fleet's causes too. The measurement allows either reading, and I chose the one that shows the failure. `--noise 0.5` is about the first fit.

@@ -66,6 +66,9 @@ pub struct Args {
     /// Load by ordinary transactions, as etcd is loaded, and not by bulk files
     #[arg(long)]
     pub load_by_puts: bool,
+    /// Plan the segments of a bulk load at this size, so that little data makes as many as a full site does
+    #[arg(long, value_name = "N", conflicts_with = "load_by_puts", value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    pub plan_kib: Option<u64>,
     // This and the next flag measure the delay of watches and what they cost the site. They are off because
     // watchers add load. Set them after a change to watches. At 5,000 edits a second, 1,000 watchers of
     // recent changes had a median delay of 109 ms. See journal/watches.md.

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use rand::prelude::*;
+
 /// Peak traffic is meant for this many nodes. A smaller ring gets its share.
 pub const FLEET_NODES: f64 = 400.0;
+/// Each site has a gateway for so many of the ring's nodes.
+pub const NODES_PER_GATEWAY: u16 = 100;
 const LONGEST_CUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -49,6 +53,18 @@ pub enum Day {
     LostSiteB,
     /// The same, for the site that is 40 and 60 ms from the others
     LostSiteC,
+    /// The sites a and b cannot reach each other for two thirds of the day, and both reach c
+    BrokenLinkAb,
+    /// The same, for a and c
+    BrokenLinkAc,
+    /// The same, for b and c
+    BrokenLinkBc,
+    /// Each node cannot reach one other for two thirds of the day. The sequencer also loses a replica of the end of recent changes, and a coordinator
+    BrokenPairs,
+    /// A quarter of the nodes have links that only just carry their share of the traffic
+    WeakDonors,
+    /// 2% of all packets between machines are lost
+    LossEverywhere,
     /// One article at a time has up to a quarter of all reads, and is edited without a pause
     BreakingNews,
     /// Large transactions keep changing a few much-read categories, while old changes are purged
@@ -90,13 +106,16 @@ pub struct Target {
     pub percent: f64,
     /// If so, it must hold in every window from this second on. Otherwise it is about the whole day.
     pub in_windows_from: Option<usize>,
+    /// If so, an operation may be late, but none may be refused or go unanswered.
+    pub allows_no_failure: bool,
 }
 
 impl Target {
     pub const WINDOW_SECONDS: usize = 10;
 
-    pub fn is_met(self, percent_on_time: f64, worst_window_percent: f64) -> bool {
-        (if self.in_windows_from.is_some() { worst_window_percent } else { percent_on_time }) >= self.percent
+    pub fn is_met(self, percent_on_time: f64, worst_window_percent: f64, failures: u64) -> bool {
+        let percent = if self.in_windows_from.is_some() { worst_window_percent } else { percent_on_time };
+        percent >= self.percent && !(self.allows_no_failure && failures > 0)
     }
 
     /// The first second and the percentage of the worst `length` seconds in a row, given each second's operations that were on
@@ -117,7 +136,8 @@ impl Target {
 impl std::fmt::Display for Target {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let window = self.in_windows_from.map(|_| format!(" in {} s", Self::WINDOW_SECONDS));
-        f.pad(&format!("{}%{}", self.percent, window.unwrap_or_default()))
+        let failures = if self.allows_no_failure { ", none fails" } else { "" };
+        f.pad(&format!("{}%{}{failures}", self.percent, window.unwrap_or_default()))
     }
 }
 
@@ -153,14 +173,20 @@ impl Churn {
 impl Day {
     pub const POOR_DISK_OPERATIONS: u32 = 300;
     pub const PACKET_LOSS_PERCENT: u8 = 5;
+    pub const LOSS_EVERYWHERE_PERCENT: u8 = 2;
+    /// One node in so many is weak. Nodes are dealt to the three sites in turn, so each site has some.
+    pub const WEAK_ONE_IN: usize = 4;
     /// How long an old ring keeps its history, so that some is always expiring.
     pub const OLD_RING_HISTORY: Duration = Duration::from_secs(10);
 
     pub fn target(self) -> Target {
+        let usual = Target { percent: 99.9, in_windows_from: None, allows_no_failure: false };
+        let after_a_cut = Target { percent: 99.0, in_windows_from: Some(4), ..usual };
         match self {
-            Self::PoorDisks => Target { percent: 99.0, in_windows_from: None },
-            _ if self.lost_site().is_some() => Target { percent: 99.0, in_windows_from: Some(4) },
-            _ => Target { percent: 99.9, in_windows_from: None },
+            Self::PoorDisks | Self::LossEverywhere => Target { percent: 99.0, ..usual },
+            _ if self.lost_site().is_some() => after_a_cut,
+            _ if self.has_broken_paths() => Target { allows_no_failure: true, ..after_a_cut },
+            _ => usual,
         }
     }
 
@@ -178,10 +204,12 @@ impl Day {
         }
     }
 
-    /// How long a site is cut off, or a machine is paused or without power, given the length of an ordinary day.
+    /// How long a site is cut off, a path is broken, or a machine is paused or without power, given the length of an ordinary day.
     pub fn outage(self, usual: Duration) -> Duration {
         if self.lost_site().is_some() {
             LONGEST_CUT.min(usual * 2)
+        } else if self.has_broken_paths() {
+            Duration::from_secs(usual.as_secs() * 2 / 3)
         } else {
             Duration::from_secs(usual.as_secs() / 2)
         }
@@ -211,6 +239,20 @@ impl Day {
         }
     }
 
+    /// The two sites that cannot reach each other.
+    pub fn broken_link(self) -> Option<[u8; 2]> {
+        match self {
+            Self::BrokenLinkAb => Some([0, 1]),
+            Self::BrokenLinkAc => Some([0, 2]),
+            Self::BrokenLinkBc => Some([1, 2]),
+            _ => None,
+        }
+    }
+
+    pub fn has_broken_paths(self) -> bool {
+        self == Self::BrokenPairs || self.broken_link().is_some()
+    }
+
     pub fn lost_site(self) -> Option<u8> {
         match self {
             Self::LostSiteA => Some(0),
@@ -219,6 +261,29 @@ impl Day {
             _ => None,
         }
     }
+}
+
+/// The link of a weak donor: 20 Mbit/s at peak, and in proportion at another `rate` of operations a second.
+pub fn weak_link_mbit(rate: f64, nodes: u16) -> u32 {
+    let share_of_peak = Day::WeakDonors.peak() * f64::from(nodes) / FLEET_NODES;
+    (20.0 * rate / share_of_peak).round().max(1.0) as u32
+}
+
+/// Who cannot reach whom on [`Day::BrokenPairs`]. The `coordinators` are the gateways, or the nodes if clients talk to those.
+pub fn broken_pairs<T: Copy + PartialEq>(
+    nodes: &[T],
+    coordinators: &[T],
+    tail: &[T],
+    sequencer: T,
+    rng: &mut impl Rng,
+) -> Vec<[T; 2]> {
+    let mut nodes = nodes.to_vec();
+    nodes.shuffle(rng);
+    let mut pairs = nodes.as_chunks().0.to_vec();
+    let replica = tail.iter().filter(|&&it| it != sequencer).choose(rng);
+    let coordinator = coordinators.iter().filter(|&it| *it != sequencer && !tail.contains(it)).choose(rng);
+    pairs.extend(replica.into_iter().chain(coordinator).map(|&other| [sequencer, other]));
+    pairs
 }
 
 #[cfg(test)]
@@ -234,7 +299,21 @@ mod tests {
             (usual.worst_window(&seconds, 10), cut.worst_window(&seconds, 10)),
             ((0, 90.0), (20, 98.8))
         );
-        assert!(!cut.is_met(100.0, 98.8) && usual.is_met(99.9, 0.0));
+        assert!(!cut.is_met(100.0, 98.8, 0) && usual.is_met(99.9, 0.0, 1));
+    }
+
+    #[test]
+    fn one_failure_misses_the_target_of_a_broken_link() {
+        let target = Day::BrokenLinkAb.target();
+        assert!(target.is_met(99.0, 99.0, 0) && !target.is_met(99.99, 99.99, 1));
+    }
+
+    #[test]
+    fn every_node_loses_a_peer_and_the_sequencer_also_a_tail_replica_and_a_coordinator() {
+        let pairs = broken_pairs(&[0, 1, 2, 3], &[7], &[0, 2], 0, &mut SmallRng::seed_from_u64(1));
+        let mut parted = pairs[..2].concat();
+        parted.sort_unstable();
+        assert_eq!((&parted[..], &pairs[2..]), (&[0, 1, 2, 3][..], &[[0, 2], [0, 7]][..]));
     }
 
     #[test]

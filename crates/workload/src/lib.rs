@@ -22,7 +22,9 @@ use clap::value_parser;
 use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
-pub use day::{Churn, Day, FLEET_NODES, Sickness, Target, Victim};
+pub use day::{
+    Churn, Day, FLEET_NODES, NODES_PER_GATEWAY, Sickness, Target, Victim, broken_pairs, weak_link_mbit,
+};
 pub use floor::ideal_group;
 pub use layout::Layout;
 pub use lots::Lot;

@@ -30,10 +30,10 @@ const MEAN_STALL_MS: f64 = 9.15;
 /// Stalls come in bursts, so a machine's share is drawn anew this often.
 const BURST_MS: f64 = 10_000.0;
 const MOST_STALLED_IN_A_BURST: f64 = 0.4;
-/// With these, a round trip between two donors takes 4 ms beyond its distance at the median, 50 at 99% and 115 at 99.9%.
-const HOLDS: Tail =
-    Tail(&[(1.0, 1.0), (3.0, 0.5), (10.0, 0.045), (25.0, 3.5e-3), (70.0, 2e-4), (200.0, 5e-6)]);
-const MEAN_GAP_BETWEEN_HOLDS_MS: f64 = 2.4;
+/// With these, a round trip from a steady machine to a donor takes 4 ms beyond its distance at the median, 50 at 99% and 115
+/// at 99.9%.
+const HOLDS: Tail = Tail(&[(2.0, 1.0), (7.0, 0.6), (15.0, 0.14), (35.0, 0.013), (85.0, 1e-3), (200.0, 2e-5)]);
+const MEAN_GAP_BETWEEN_HOLDS_MS: f64 = 2.5;
 
 /// A distribution that follows a power law between these points, each a value and the chance of a larger one.
 struct Tail(&'static [(f64, f64)]);
@@ -178,19 +178,13 @@ mod tests {
     fn round_trips_are_as_late_as_the_measured_ones() {
         let noise = Noise::new(1.0, 1).unwrap();
         let mut machines = Vec::from_iter((0..MACHINES).map(|it| (noise.stalls(it), noise.holds(it))));
-        let (mut rng, one_way) = (SmallRng::seed_from_u64(1), Duration::from_millis(10));
-        let ping = |_| {
-            let Ok([asker, peer]) =
-                machines.get_disjoint_mut([(); 2].map(|()| rng.random_range(0..MACHINES)))
-            else {
-                return None;
-            };
-            let sent = asker.0.postpone(SPAN.mul_f64(rng.random()));
-            let heard = peer.0.postpone(peer.1.postpone(asker.1.postpone(sent) + one_way));
-            let answered = asker.0.postpone(asker.1.postpone(peer.1.postpone(heard) + one_way));
-            Some(1e3 * (answered - sent - 2 * one_way).as_secs_f64())
+        let mut rng = SmallRng::seed_from_u64(1);
+        let ping = |number: usize| {
+            let ((stalls, holds), arrival) = (&mut machines[number % MACHINES], SPAN.mul_f64(rng.random()));
+            let heard = stalls.postpone(holds.postpone(arrival));
+            1e3 * (holds.postpone(heard) - arrival).as_secs_f64()
         };
-        let extras = (0..200_000).filter_map(ping).collect();
+        let extras = (0..200_000).map(ping).collect();
         assert_near(extras, [(0.5, 4.0), (0.9, 16.5), (0.99, 50.0), (0.999, 115.0)]);
     }
 }

@@ -1,6 +1,6 @@
 //! What the ring says of itself, through `torc status`, `/health` and `/metrics`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -103,6 +103,22 @@ impl Status {
     pub fn segments_shared_by(&self, nodes: &BTreeSet<SocketAddr>) -> Vec<Borders> {
         let shared = self.segments.iter().filter(|segment| segment.members.is_superset(nodes));
         shared.map(|segment| segment.borders.clone()).collect()
+    }
+
+    /// The most that a node holds of any twelfth of the data in key order, in multiples of an even share.
+    pub fn fullest_share_of_a_twelfth(&self) -> f64 {
+        let all: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
+        let (mut twelfths, mut before) = (BTreeMap::<u64, BTreeMap<SocketAddr, u64>>::new(), 0);
+        for Segment { members, bytes, .. } in &self.segments {
+            let held = twelfths.entry((12 * (before + bytes / 2) / all.max(1)).min(11)).or_default();
+            members.iter().for_each(|&member| *held.entry(member).or_default() += bytes);
+            before += bytes;
+        }
+        let fullest = |held: &BTreeMap<_, u64>| {
+            let even = held.values().sum::<u64>() as f64 / self.nodes.len() as f64;
+            held.values().max().map_or(0.0, |&most| most as f64 / even)
+        };
+        twelfths.values().map(fullest).fold(0.0, f64::max)
     }
 
     /// Fails if one site holds a majority of some segment.

@@ -68,7 +68,10 @@ fn takes_bulk_files(args: &Args) -> Result<bool> {
 fn by_files(args: &Args, site: &Site) -> Result<()> {
     let args = &Args { timeout: args.timeout.max(torc_bulk::DEADLINE), ..args.clone() };
     let nodes = REPLICAS.max(args.endpoints().list()?.len() as u64).max(args.sharing.share.count().into());
-    let mut lots = site.lots(args.sharing.share, segment_bytes(site.first_bytes() * REPLICAS / nodes));
+    let mut lots = site.lots(
+        args.sharing.share,
+        args.plan_kib.map_or(segment_bytes(site.first_bytes() * REPLICAS / nodes), |kib| kib << 10),
+    );
     let plan = |Lot { keys, bytes, .. }: &Lot| PlannedSegment {
         range: KeyRange::new(keys.start.clone(), keys.end.clone()),
         bytes: *bytes,

@@ -61,10 +61,13 @@ impl Cgroups {
     }
 
     /// Version 1 counts reads and writes apart. It misses the file system's journal, and what the kernel writes back unasked.
-    pub fn cap_disk(&self, node: &dyn Display, device: &str, operations: u32) -> Result<()> {
+    pub fn cap_disk(&self, node: &dyn Display, device: &str, reads_and_writes: [u32; 2]) -> Result<()> {
         ["blkio.throttle.read_iops_device", "blkio.throttle.write_iops_device"]
             .iter()
-            .try_for_each(|file| self.set(Controller::Disk, node, file, format!("{device} {operations}")))
+            .zip(reads_and_writes)
+            .try_for_each(|(file, operations)| {
+                self.set(Controller::Disk, node, file, format!("{device} {operations}"))
+            })
     }
 
     pub fn cap_memory(&self, node: &dyn Display, bytes: Option<u64>) -> Result<()> {

@@ -1,7 +1,9 @@
-//! Holds the packets from one site to another for a fixed time. Not every kernel has netem, so threads do it.
+//! Holds the packets from one site to another for a fixed time, and through the holds of donors' links at either end. Not
+//! every kernel has netem, so threads do it.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
+use std::net::Ipv4Addr;
 use std::num::NonZero;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +11,8 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+use super::network::donor_at;
+use super::noise::{Holds, NoiseSwitch};
 use crate::tools::run;
 
 /// While packets wait, a thread looks only this often. Waking for each of them would cost more than moving them.
@@ -32,7 +36,7 @@ impl Path {
 }
 
 /// Creates the path's device, which hands every packet back after the delay. Each flow keeps to one thread.
-pub fn start(path: Path) -> io::Result<()> {
+pub fn start(path: Path, noise: &NoiseSwitch) -> io::Result<()> {
     let builder =
         DeviceBuilder::new().name(path.device()).mtu(1500).multi_queue(true).tx_queue_len(QUEUE_PACKETS);
     let mut queues = vec![builder.build_sync()?];
@@ -41,7 +45,8 @@ pub fn start(path: Path) -> io::Result<()> {
     }
     for queue in queues {
         queue.set_nonblocking(true)?;
-        thread::Builder::new().name(path.device()).spawn(move || hold_packets(&queue, path.delay))?;
+        let holds = Holds::new(noise.clone());
+        thread::Builder::new().name(path.device()).spawn(move || hold_packets(&queue, path.delay, holds))?;
     }
     Ok(())
 }
@@ -52,24 +57,31 @@ pub fn hurry_this_thread() {
     _ = run(&format!("chrt --fifo --pid 1 {}", rustix::thread::gettid().as_raw_nonzero()));
 }
 
-fn hold_packets(queue: &SyncDevice, delay: Duration) -> ! {
+/// The source and the destination in an IPv4 header.
+fn ends_of(packet: &[u8]) -> [Ipv4Addr; 2] {
+    [12, 16].map(|at| Ipv4Addr::new(packet[at], packet[at + 1], packet[at + 2], packet[at + 3]))
+}
+
+fn hold_packets(queue: &SyncDevice, delay: Duration, mut holds: Holds) -> ! {
     hurry_this_thread();
     // On average a packet waits half a tick to be read, and half a tick to be written.
     let hold = delay.saturating_sub(TICK);
-    let mut held: VecDeque<(Instant, Vec<u8>)> = VecDeque::new();
+    let (mut held, mut serial) = (BTreeMap::new(), 0u64);
     let mut buffer = [0; 2048];
     loop {
         let mut reads = 0;
         while reads < READS_PER_TICK
             && let Ok(length) = queue.recv(&mut buffer)
         {
-            held.push_back((Instant::now() + hold, buffer[..length].to_vec()));
-            reads += 1;
+            let (now, [sender, receiver]) = (Instant::now(), ends_of(&buffer).map(donor_at));
+            let sent = holds.postpone(sender, now, now);
+            held.insert((holds.postpone(receiver, sent + hold, now), serial), buffer[..length].to_vec());
+            (reads, serial) = (reads + 1, serial + 1);
         }
         let now = Instant::now();
-        while let Some((_, packet)) = held.pop_front_if(|(due, _)| *due <= now) {
+        while let Some(packet) = held.first_entry().filter(|first| first.key().0 <= now) {
             // The probe notices losses.
-            _ = queue.send(&packet);
+            _ = queue.send(&packet.remove());
         }
         if held.is_empty() {
             _ = poll(&mut [PollFd::new(queue, PollFlags::IN)], None);

@@ -2,6 +2,7 @@
 
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
+use torc_workload::Noise;
 
 /// A cap of 0 is none.
 #[derive(Clone, Copy, Debug, Serialize, clap::Args)]
@@ -21,7 +22,7 @@ pub struct Limits {
     /// The round trips between the sites a and b, a and c, and b and c
     #[arg(long, value_name = "AB,AC,BC", default_value = "20,40,60", value_parser = parse_round_trips)]
     pub round_trips_ms: [u16; 3],
-    /// The reads a second of each node's disk, and its writes. A sync counts as two or more
+    /// The reads and writes a second of each node's disk, together. A sync counts as two or more
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub disk_operations: u32,
     /// Each node's memory, with the kernel's cache of its files
@@ -30,6 +31,9 @@ pub struct Limits {
     /// Each node's share of the processors' time
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub cores: u16,
+    /// How long each node's stalls and its link's jitter last, in multiples of what real machines showed
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = Noise::parse_scale)]
+    pub noise: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, ValueEnum)]

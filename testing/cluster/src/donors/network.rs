@@ -1,4 +1,4 @@
-//! Three sites, with one host for clients at each and one for every node.
+//! Three sites, with one host for clients at each and one for every node and gateway.
 //!
 //! ```text
 //! node's eth0 ── lan [ its router ] wan ── [ the sandbox ] ── a delay for each pair of sites and direction
@@ -10,14 +10,14 @@
 
 use std::fmt::Write;
 use std::fs;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::delay::{self, Path};
-use super::probe::{DelayCheck, Probe};
-use super::{Limits, Tcp};
+use super::probe::{self, DelayCheck, Probe};
+use super::{Limits, NoiseSwitch, Tcp};
 use crate::tools::{admin_tool, run, succeed};
 use crate::{Node, SITES, Sandbox};
 
@@ -26,6 +26,9 @@ const OPERATOR: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const NEIGHBOUR: &str = "169.254.0.1";
 const MAC: &str = "02:00:00:00:00:01";
 const CLIENTS: u16 = 0xff01;
+/// The numbers of gateways and of clients lie from here up, and so in one subnet of 23 bits.
+const FIRST_STEADY: u16 = 0xfe00;
+const FAULT: &str = "add rule ip sites cuts";
 const BURST_BYTES: u32 = 16 << 10;
 const CLIENT_PORT: u16 = 2379;
 const PEER_PORT: u16 = 2380;
@@ -36,7 +39,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub(super) fn new(_: Sandbox, limits: &Limits) -> Result<Self> {
+    pub(super) fn new(_: Sandbox, limits: &Limits, noise: &NoiseSwitch) -> Result<Self> {
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
         for device in ["all", "default"] {
             fs::write(format!("/proc/sys/net/ipv4/conf/{device}/rp_filter"), "0")?;
@@ -49,9 +52,18 @@ impl Network {
             let delay = Duration::from_millis(round_trip.into()) / 2;
             paths.extend([Path { from: one, to: other, delay }, Path { from: other, to: one, delay }]);
         }
-        paths.retain(|path| !path.delay.is_zero());
+        if limits.noise > 0.0 {
+            // Links jitter within a site too, except between steady machines.
+            for site in 0..SITES {
+                paths.push(Path { from: site, to: site, delay: Duration::ZERO });
+                let steady = format!("{}/23", address(site, FIRST_STEADY));
+                ip(None, &format!("rule add from {steady} to {steady} lookup main priority 2"))?;
+            }
+        } else {
+            paths.retain(|path| !path.delay.is_zero());
+        }
         for (table, path) in (100..).zip(&paths) {
-            delay::start(*path).context("cannot delay packets, which needs /dev/net/tun")?;
+            delay::start(*path, noise).context("cannot delay packets, which needs /dev/net/tun")?;
             let (device, [from, to]) = (path.device(), [path.from, path.to].map(subnet));
             ip(
                 None,
@@ -60,7 +72,7 @@ impl Network {
                  rule add from {from} to {to} lookup {table} priority 3"
                 ),
             )?;
-            if limits.site_link_mbit > 0 {
+            if limits.site_link_mbit > 0 && path.from != path.to {
                 share_link(&device, limits.site_link_mbit, limits.queue_ms)?;
             }
         }
@@ -68,7 +80,8 @@ impl Network {
             add_host(&clients(site), address(site, CLIENTS), limits.tcp)?;
         }
         let ends = (0..SITES).map(|site| (namespace_file(&clients(site)), address(site, CLIENTS)));
-        Ok(Self { tcp: limits.tcp, probe: Probe::start(ends.collect(), paths)? })
+        let network = Self { tcp: limits.tcp, probe: Probe::start(ends.collect(), paths)? };
+        network.heal().map(|()| network)
     }
 
     /// Sets the node's addresses, and returns a launcher that enters its namespace.
@@ -79,11 +92,6 @@ impl Network {
         }
         (node.peer, node.client) = ((ip, PEER_PORT).into(), (ip, CLIENT_PORT).into());
         Ok(launcher(&name))
-    }
-
-    pub(super) fn place_beside_clients(&self, gateway: &mut Node) {
-        let (ip, offset) = (address(gateway.site, CLIENTS), 2 * (gateway.number % 256));
-        (gateway.peer, gateway.client) = ((ip, PEER_PORT + offset).into(), (ip, CLIENT_PORT + offset).into());
     }
 
     pub(super) fn clients_at(&self, site: usize) -> Vec<String> {
@@ -105,7 +113,7 @@ impl Network {
     pub fn lose_packets(&self, node: &Node, percent: u8) -> Result<()> {
         let rule = match percent {
             0 => String::new(),
-            _ => format!("add rule ip link loss numgen random mod 100 <= {} drop", percent - 1),
+            _ => format!("add rule ip link loss {}", drop_some(percent)),
         };
         let chain = "add table ip link; add chain ip link loss { type filter hook forward priority 0; }";
         nft(Some(&router(&node.to_string())), &format!("{chain}; flush chain ip link loss; {rule}"))
@@ -113,23 +121,66 @@ impl Network {
 
     /// Its clients still reach its nodes.
     pub fn cut_off(&self, site: usize) -> Result<()> {
-        let (rule, site) = ("add rule ip sites cuts ip protocol tcp", subnet(site));
-        nft(
-            None,
-            &format!(
-                "{rule} ip saddr {site} ip daddr != {site} drop; {rule} ip saddr != {site} ip daddr {site} drop"
-            ),
-        )
+        (0..SITES).filter(|&other| other != site).try_for_each(|other| self.part_sites([site, other]))
     }
 
+    pub fn part_sites(&self, sites: [usize; 2]) -> Result<()> {
+        part(&[sites.map(subnet)])
+    }
+
+    pub fn part_pairs(&self, pairs: &[[SocketAddr; 2]]) -> Result<()> {
+        part(&Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| end.ip().to_string()))))
+    }
+
+    /// Only the connections of the clients, which stand beside their gateways, are spared.
+    pub fn lose_packets_everywhere(&self, percent: u8) -> Result<()> {
+        let mut rules = String::new();
+        for clients in (0..SITES).map(|site| address(site, CLIENTS)) {
+            write!(rules, "{FAULT} ip protocol tcp ip saddr {clients} accept; ")?;
+            write!(rules, "{FAULT} ip protocol tcp ip daddr {clients} accept; ")?;
+        }
+        // A packet is forwarded once into a delay and once out of it.
+        nft(None, &format!("{rules}{FAULT} iifname != \"delay*\" {}", drop_some(percent)))
+    }
+
+    /// Ends all cuts, and the loss everywhere.
     pub fn heal(&self) -> Result<()> {
-        nft(None, "flush chain ip sites cuts")
+        nft(None, &format!("flush chain ip sites cuts; {FAULT} udp dport {} accept", probe::PORT))
     }
 
     /// How well the delays have been kept since the last call.
     pub fn check_delays(&self) -> Result<DelayCheck> {
         self.probe.take()
     }
+}
+
+fn part(pairs: &[[String; 2]]) -> Result<()> {
+    let both_ways = pairs.iter().flat_map(|[one, other]| [(one, other), (other, one)]);
+    nft(
+        None,
+        &String::from_iter(
+            both_ways.map(|(from, to)| format!("{FAULT} ip saddr {from} ip daddr {to} drop;")),
+        ),
+    )
+}
+
+fn drop_some(percent: u8) -> String {
+    format!("numgen random mod 100 <= {} drop", percent - 1)
+}
+
+/// The number of the node that has this address. Gateways and clients are no donors.
+pub(super) fn donor_at(address: Ipv4Addr) -> Option<u16> {
+    Some(address.to_bits() as u16).filter(|&number| number < FIRST_STEADY)
+}
+
+/// Opens a socket on the node's machine.
+pub(super) fn socket_at(node: &Node, port: u16) -> Result<UdpSocket> {
+    let host = namespace_file(&node.to_string());
+    Ok(probe::bind_in(&host, address(node.site, node.number), &[port])?.remove(0))
+}
+
+pub(super) fn socket_at_clients(site: usize) -> Result<UdpSocket> {
+    Ok(probe::bind_in(&namespace_file(&clients(site)), address(site, CLIENTS), &[0])?.remove(0))
 }
 
 fn address(site: usize, number: u16) -> Ipv4Addr {

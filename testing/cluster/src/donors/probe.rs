@@ -20,7 +20,7 @@ use super::usage::link_counters;
 const INTERVAL: Duration = Duration::from_millis(20);
 /// Enough flows to meet each of a path's threads.
 const SENDERS: usize = 16;
-const PORT: u16 = 9;
+pub const PORT: u16 = 9;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct DelayCheck {
@@ -45,7 +45,7 @@ impl Probe {
         let (origin, errors_us) = (Instant::now(), Arc::new(Mutex::new(Histogram::new(2)?)));
         let mut senders = Vec::new();
         for (namespace, address) in &ends {
-            let mut sockets = bind_in(namespace, *address)?;
+            let mut sockets = bind_in(namespace, *address, &[[PORT].as_slice(), &[0; SENDERS]].concat())?;
             let (receiver, errors_us) = (sockets.remove(0), errors_us.clone());
             senders.push(sockets);
             thread::spawn(move || {
@@ -57,7 +57,7 @@ impl Probe {
                 }
             });
         }
-        let routes = paths.clone();
+        let routes = Vec::from_iter(paths.iter().copied().filter(|path| !path.delay.is_zero()));
         thread::spawn(move || {
             hurry_this_thread();
             for sender in (0..SENDERS).cycle() {
@@ -88,13 +88,13 @@ impl Probe {
     }
 }
 
-/// The receiver, and then the senders. A socket stays in the namespace of the thread that made it.
-fn bind_in(namespace: &str, address: Ipv4Addr) -> Result<Vec<UdpSocket>> {
+/// A socket stays in the namespace of the thread that made it.
+pub(super) fn bind_in(namespace: &str, address: Ipv4Addr, ports: &[u16]) -> Result<Vec<UdpSocket>> {
     let bind = || {
         move_into_link_name_space(File::open(namespace)?.as_fd(), Some(LinkNameSpaceType::Network))?;
-        [PORT].into_iter().chain([0; SENDERS]).map(|port| UdpSocket::bind((address, port))).collect()
+        ports.iter().map(|&port| UdpSocket::bind((address, port))).collect()
     };
     let sockets: std::io::Result<_> =
         thread::scope(|scope| scope.spawn(bind).join().expect("it does not panic"));
-    sockets.context("cannot open the probe's sockets")
+    sockets.context("cannot open a socket on a host")
 }

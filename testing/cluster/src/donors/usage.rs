@@ -35,7 +35,7 @@ impl Donors {
         let process = numbers(read("stat")?.rsplit_once(") ").context("a process has no state")?.1);
         let link = link_counters(&read("net/dev")?, "eth0")?;
         let disk = match self.disks.get(&node.number) {
-            Some(disk) => numbers(&fs::read_to_string(disk.in_sysfs().join("stat"))?),
+            Some(disk) => disk.counters()?,
             None => vec![0; 7],
         };
         let threads = fs::read_dir(format!("/proc/{}/task", node.pid()?))?.flatten();
@@ -63,6 +63,6 @@ pub(super) fn link_counters(table: &str, device: &str) -> Result<Vec<u64>> {
     line.map(numbers).with_context(|| format!("there is no link {device}"))
 }
 
-fn numbers(line: &str) -> Vec<u64> {
+pub(super) fn numbers(line: &str) -> Vec<u64> {
     line.split_whitespace().map(|word| word.parse().unwrap_or(0)).collect()
 }

@@ -6,7 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use torc_cluster::donors::Limits;
-use torc_workload::{Day, FLEET_NODES, Layout};
+use torc_workload::{Day, FLEET_NODES, Layout, NODES_PER_GATEWAY};
+
+/// The least that a node can be told to size its caches for.
+const COLD_MEMORY_MIB: u32 = 256;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -37,9 +40,9 @@ pub struct Args {
     /// A flood or a rush offers this many times the rate, in the second quarter of the day
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=100))]
     pub overload: u32,
-    /// Send each site's traffic through this many gateways on its clients' machine, which has no caps
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u8).range(..=80))]
-    pub gateways: u8,
+    /// The gateways at each site, on steady machines without caps. 0 sends the traffic to the nodes [default: one for 100 nodes]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(..=80))]
+    gateways: Option<u8>,
     /// A further flag for every node, as in --node-flag=--copy-mib-per-second=1
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     pub node_flag: Vec<String>,
@@ -53,25 +56,31 @@ pub struct Args {
     pub ring: RingArgs,
     #[command(flatten, next_help_heading = "A donor's machine")]
     pub limits: Limits,
-    // A stand-in for data that no cache can hold. It is off because with enough data --memory-mib does the real thing.
-    // Turn it on to see the disk's part in a small ring. See journal/test-bench.md.
-    /// Empty the kernel's cache of the nodes' files every second, as if they had far more data than memory
+    /// Keep the nodes' caches small, and empty the kernel's cache of their files every second, as if they had far more data
+    /// than memory. This is the default
+    #[arg(long, overrides_with = "warm")]
+    cold: bool,
+    /// Let the nodes cache what their memory holds
     #[arg(long)]
-    pub cold: bool,
+    warm: bool,
     #[command(flatten, next_help_heading = "On top of the day")]
     pub extras: Extras,
 }
 
 #[derive(Debug, clap::Args)]
 pub struct RingArgs {
-    #[arg(long, default_value_t = 15, value_parser = value_parser!(u16).range(5..=1000))]
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u16).range(5..=1000))]
     pub nodes: u16,
-    /// Each takes about 25 KB of disk, with its five replicas
-    #[arg(long, default_value_t = 200_000, value_parser = value_parser!(u32).range(200..))]
+    /// With its five replicas, each takes about 25 KB of disk, and 2 KB more for each further revision
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(200..))]
     pub articles: u32,
     /// The median size of an article
     #[arg(long, value_name = "N", default_value_t = 1500, value_parser = value_parser!(u32).range(64..=1 << 20))]
     pub article_bytes: u32,
+    /// The revisions of an article. With 1 the site is loaded by puts, and otherwise by bulk files after a presplit
+    /// [default: the real site's 62, or as many as fit in about 16 GB]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..200))]
+    pub revisions: Option<u32>,
     /// Keys that an edit writes
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u32).range(5..=1000))]
     pub edit_keys: u32,
@@ -144,6 +153,21 @@ impl Args {
 
     pub fn outage(&self) -> Duration {
         self.day.outage(Duration::from_secs(self.seconds.into()))
+    }
+
+    pub fn gateways_at_a_site(&self) -> usize {
+        self.gateways.map_or(self.ring.nodes.div_ceil(NODES_PER_GATEWAY).into(), usize::from)
+    }
+
+    pub fn is_cold(&self) -> bool {
+        !self.warm
+    }
+
+    /// Those that the nodes have during the day.
+    pub fn node_flags(&self) -> Vec<String> {
+        let has_memory = self.node_flag.iter().any(|flag| flag.starts_with("--memory-mib"));
+        let small_caches = (self.is_cold() && !has_memory).then(|| format!("--memory-mib={COLD_MEMORY_MIB}"));
+        self.node_flag.iter().cloned().chain(small_caches).collect()
     }
 
     pub fn warm_up(&self) -> u32 {

@@ -58,7 +58,10 @@ pub fn traffic_flags(args: &Args, recipe: &Recipe) -> Vec<String> {
         }
         _ => Vec::new(),
     };
-    [recipe.data_flags(), words(&usual), special, args.bench_flag.clone()].concat()
+    // The audit of a site with all its revisions would take longer than the day.
+    let is_chosen = args.bench_flag.iter().any(|flag| flag.starts_with("--audit-percent"));
+    let audit = Vec::from_iter((recipe.revisions > 1 && !is_chosen).then(|| "--audit-percent=10".to_owned()));
+    [recipe.data_flags(), words(&usual), special, audit, args.bench_flag.clone()].concat()
 }
 
 impl Clients {
@@ -192,7 +195,7 @@ impl Clients {
 pub async fn load(fleet: &Fleet, data: &[String]) -> Result<()> {
     let status = bench(fleet, 0, None, "load")?
         .args(data)
-        .args(["--phases=load", "--load-by-puts", "--bulk-requests=96"])
+        .args(["--phases=load", "--bulk-requests=96"])
         .status()
         .await?;
     ensure!(status.success(), "the load failed: {}", last_words(fleet, "load"));
@@ -201,7 +204,7 @@ pub async fn load(fleet: &Fleet, data: &[String]) -> Result<()> {
 
 /// A small second site, whose keys lie beyond the first one's.
 pub fn flooded_data() -> Vec<String> {
-    words(&format!("--data-set=zone --seed=1 --articles={FLOODED_ARTICLES}"))
+    words(&format!("--data-set=zone --seed=1 --articles={FLOODED_ARTICLES} --load-by-puts"))
 }
 
 fn bench(fleet: &Fleet, site: usize, sends_to: Option<usize>, name: &str) -> Result<Command> {

@@ -30,13 +30,18 @@ pub struct Fleet {
     pub donors: Donors,
     /// The nodes that clients have been told of. Nobody tells them of a crash.
     pub listed: BTreeSet<Id>,
+    paused: BTreeSet<Id>,
     pub out: PathBuf,
 }
 
 impl Fleet {
     pub fn new(sandbox: Sandbox, args: &Args, recipe: &Recipe, out: PathBuf) -> Result<Self> {
-        let donors =
-            Donors::new(sandbox, &args.ring.disks.clone().unwrap_or_else(std::env::temp_dir), &args.limits)?;
+        let donors = Donors::new(
+            sandbox,
+            &args.ring.disks.clone().unwrap_or_else(std::env::temp_dir),
+            &args.limits,
+            recipe.seed,
+        )?;
         let mut options = Vec::from_iter(recipe.segment_kib.map(|kib| format!("--segment-kib={kib}")));
         options.extend((!recipe.tls).then(|| "--insecure".to_owned()));
         let settings = Settings {
@@ -56,7 +61,7 @@ impl Fleet {
         let ring = Ring::new(settings, recipe.seed, donors.folder());
         let ring = if recipe.tls { ring.with_tls()? } else { ring };
         fs::create_dir(out.join("logs"))?;
-        let mut fleet = Self { ring, donors, listed: BTreeSet::new(), out };
+        let mut fleet = Self { ring, donors, listed: BTreeSet::new(), paused: BTreeSet::new(), out };
         for number in 0..usize::from(recipe.nodes) {
             fleet.add_machine(number % SITES)?;
         }
@@ -77,11 +82,45 @@ impl Fleet {
         let index = self.ring.add_gateway(site)?;
         let gateway = &mut self.ring.gateways[index];
         link_log(gateway, &self.out)?;
-        self.donors.equip_gateway(gateway);
+        self.donors.equip_gateway(gateway)?;
         let client = gateway.client;
         self.ring.start_gateway(index)?;
         retry(PATIENCE, POLL, async || self.ring.browser.ensure_healthy(client).await).await?;
         self.publish()
+    }
+
+    pub fn pause(&mut self, id: Id) -> Result<()> {
+        self.paused.insert(id);
+        self.note_processes()?;
+        self.ring.nodes[id].signal(Signal::SIGSTOP)
+    }
+
+    pub fn resume(&mut self, id: Id) -> Result<()> {
+        self.paused.remove(&id);
+        self.ring.nodes[id].signal(Signal::SIGCONT)
+    }
+
+    /// Tells the hosts which nodes have started or ended, so that they stall the right processes.
+    pub fn note_processes(&self) -> Result<()> {
+        let mut nodes = self.ring.nodes.iter().enumerate();
+        nodes.try_for_each(|(id, node)| self.donors.note_process(node, self.paused.contains(&id)))
+    }
+
+    /// To be called every second.
+    pub fn tend_disks(&mut self, is_cold: bool) -> Result<()> {
+        for node in self.ring.nodes.iter().filter(|node| node.is_running()) {
+            if is_cold {
+                drop_from_cache(&node.disk);
+            }
+            self.donors.divide_disk_budget(node)?;
+        }
+        Ok(())
+    }
+
+    /// Those that hold the office now, by their own word.
+    pub async fn sequencers(&self) -> Vec<Id> {
+        let metrics = self.metrics().await.into_iter();
+        metrics.filter(|(_, it)| it.get("torc_sequencer") == Some(1.0)).map(|(id, _)| id).collect()
     }
 
     /// What all gateways have used so far.
@@ -107,7 +146,7 @@ impl Fleet {
         if args.day == Day::OldRing {
             settings.options.push(format!("--history-secs={}", Day::OLD_RING_HISTORY.as_secs()));
         }
-        settings.options.extend(args.node_flag.iter().cloned());
+        settings.options.extend(args.node_flags());
         // A node sizes itself by its cores and its memory as it starts.
         self.impose_on_all(&Limits { link_mbit: 0, disk_operations: 0, ..args.limits() })?;
         self.ring.start(&everybody)?;
@@ -115,7 +154,7 @@ impl Fleet {
         if args.day.has_flood() {
             clients::load(self, &clients::flooded_data()).await?;
         }
-        for number in 0..SITES * usize::from(args.gateways) {
+        for number in 0..SITES * args.gateways_at_a_site() {
             self.add_gateway(number % SITES).await?;
         }
         self.await_rest().await
@@ -131,14 +170,15 @@ impl Fleet {
             self.ring.start(&everybody)?;
             self.ring.await_whole().await?;
         }
-        Ok(())
+        self.donors.noise.turn_on();
+        self.note_processes()
     }
 
     async fn load(&mut self, args: &Args, recipe: &Recipe, everybody: &[Id]) -> Result<()> {
         eprintln!("Founding a ring of {} nodes, and loading {} articles", recipe.nodes, recipe.articles);
         everybody.iter().try_for_each(|&id| self.ring.start(&[id]))?;
         self.ring.await_whole().await?;
-        clients::load(self, &recipe.data_flags()).await?;
+        clients::load(self, &recipe.load_flags()).await?;
         self.await_rest().await?;
         self.ring.signal(everybody, Signal::SIGINT)?;
         for &id in everybody {

@@ -26,7 +26,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, sleep_until};
 use torc_bench::report::{Counted, Report};
-use torc_cluster::donors::drop_from_cache;
 use torc_cluster::{SITES, Sandbox, child_command};
 use torc_workload::Day;
 
@@ -35,7 +34,7 @@ use clients::Clients;
 use fleet::Fleet;
 use meter::{Meter, core_ticks};
 use recipe::Recipe;
-use row::{Answers, BenchCheck, Row};
+use row::{Answers, BenchCheck, Floor, Row};
 use trouble::Trouble;
 
 const SITE_NAMES: [&str; SITES] = ["a", "b", "c"];
@@ -88,12 +87,13 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     }
     let mut clients = Clients::prepare(fleet, args, &recipe).await?;
     fleet.impose_the_day(args).await?;
+    let ideal_reads = fleet.donors.begin_ideal_reads(args.gateways_at_a_site() == 0)?;
     let day_begins = clients.start(fleet, args).await?;
     eprintln!("Warming up for {} s, and then playing {} s", args.warm_up(), args.length().as_secs());
     // Seats move during the warm-up, so the victims are chosen late.
     while Instant::now() + 3 * SECOND < day_begins {
         clients.ensure_running(fleet)?;
-        chill(args, fleet);
+        fleet.tend_disks(args.is_cold())?;
         sleep(SECOND).await;
     }
     let status = fleet.ring.ask_status().await?;
@@ -103,13 +103,14 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
     sleep_until(day_begins.into()).await;
 
     fleet.donors.network.check_delays()?;
-    let (ticks_before, mut chilled) = (core_ticks()?, 0);
+    let (ticks_before, mut tended) = (core_ticks()?, 0);
     let gateways_before = fleet.cpu_seconds_of_gateways().await?;
     trouble.strike(fleet).await?;
     while let elapsed = day_begins.elapsed()
         && elapsed < args.length()
     {
         trouble.act(fleet, elapsed).await?;
+        fleet.note_processes()?;
         if let Some(line) = &args.extras.beside {
             clients.begin_job_once(fleet, line)?;
         }
@@ -118,8 +119,8 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         {
             trouble.incidents.note(elapsed, format!("a backup fails: {failure}"));
         }
-        if std::mem::replace(&mut chilled, elapsed.as_secs()) < elapsed.as_secs() {
-            chill(args, fleet);
+        if std::mem::replace(&mut tended, elapsed.as_secs()) < elapsed.as_secs() {
+            fleet.tend_disks(args.is_cold())?;
         }
         meter.sample_if_due(fleet, elapsed).await;
         if day_begins.elapsed() + SECOND < args.length() {
@@ -177,7 +178,10 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
         rate: args.rate(),
         ring: recipe,
         limits: args.limits(),
-        cold: args.cold,
+        cold: args.is_cold(),
+        gateways: fleet.ring.gateways.len(),
+        floor: Floor::new(args.day, ideal_reads.count(&(day_begins..day_begins + args.length()))),
+        worst_twelfth: status.fullest_share_of_a_twelfth(),
         not_imposed: fleet.donors.missing.clone(),
         bench: BenchCheck::new(
             delays,
@@ -190,7 +194,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
             .get("cpu_percent")
             .filter(|_| answered > 0)
             .map(|cpu| 1e4 * cpu.integral / answered as f64),
-        gateway_us_per_operation: (args.gateways > 0 && answered > 0)
+        gateway_us_per_operation: (args.gateways_at_a_site() > 0 && answered > 0)
             .then(|| 1e6 * gateway_seconds / answered as f64),
         incidents: trouble.incidents.list,
         nodes,
@@ -204,7 +208,7 @@ async fn play(args: &Args, fleet: &mut Fleet, recipe: Recipe, tail: &[u8]) -> Re
 /// Those that are passed on would otherwise be refused only after the load.
 fn check_flags(args: &Args, recipe: &Recipe) -> Result<()> {
     for (program, command, flags) in [
-        (args.find_torc()?, "node", args.node_flag.clone()),
+        (args.find_torc()?, "node", args.node_flags()),
         (std::env::current_exe()?, "bench", clients::traffic_flags(args, recipe)),
     ] {
         let output = child_command(&[], &program).arg(command).args(flags).arg("--help").output()?;
@@ -216,12 +220,6 @@ fn check_flags(args: &Args, recipe: &Recipe) -> Result<()> {
         );
     }
     Ok(())
-}
-
-fn chill(args: &Args, fleet: &Fleet) {
-    if args.cold {
-        fleet.ring.nodes.iter().for_each(|node| drop_from_cache(&node.disk));
-    }
 }
 
 fn create_empty(folder: &Path) -> Result<()> {

@@ -17,6 +17,9 @@ const DATA_SET: &str = "site";
 const USUAL_PAST_BYTES: u32 = 128;
 /// Segments that split in half at their limit end up about this full.
 const SEGMENT_FILL: f64 = 0.7;
+const REAL_REVISIONS: u32 = 62;
+/// Of all articles together, unless more are asked for.
+const MOST_REVISIONS: u32 = 6_200_000;
 const RECIPE_FILE: &str = "ring.json";
 
 /// Two runs can begin with the same ring if this is the same.
@@ -26,11 +29,18 @@ pub struct Recipe {
     pub seed: u64,
     pub articles: u32,
     pub article_bytes: u32,
+    /// Rings that were kept before there was a choice have one.
+    #[serde(default = "one")]
+    pub revisions: u32,
     pub edit_keys: u32,
     pub layout: String,
     pub past_bytes: u32,
     pub segment_kib: Option<u64>,
     pub tls: bool,
+}
+
+fn one() -> u32 {
+    1
 }
 
 impl Recipe {
@@ -40,11 +50,23 @@ impl Recipe {
         let kept = ring.keep.as_deref().map(Self::kept_in).transpose()?.flatten();
         let seed =
             ring.seed.or(kept.as_ref().map(|kept| kept.seed)).unwrap_or_else(|| rand::random::<u32>().into());
+        // An old ring gets its bulk from the past of recent changes.
+        let usual = if args.day == Day::OldRing {
+            1
+        } else {
+            (MOST_REVISIONS / ring.articles).clamp(1, REAL_REVISIONS)
+        };
+        let revisions = ring.revisions.or(kept.as_ref().map(|kept| kept.revisions)).unwrap_or(usual);
         // Its size is all that matters here, and that hardly depends on the seed.
         let site = Site::new(
             format!("{DATA_SET}/"),
             0,
-            Shape { layout: ring.layout, article_bytes: ring.article_bytes, ..Shape::plain(ring.articles) },
+            Shape {
+                layout: ring.layout,
+                article_bytes: ring.article_bytes,
+                revisions,
+                ..Shape::plain(ring.articles)
+            },
         );
         let bytes = site
             .first_records()
@@ -64,6 +86,7 @@ impl Recipe {
             seed,
             articles: ring.articles,
             article_bytes: ring.article_bytes,
+            revisions,
             edit_keys: ring.edit_keys,
             layout: ring.layout.to_possible_value().expect("none is hidden").get_name().to_owned(),
             past_bytes,
@@ -83,11 +106,18 @@ impl Recipe {
 
     /// The flags that name this data to `torc bench`.
     pub fn data_flags(&self) -> Vec<String> {
-        let Self { seed, articles, article_bytes, edit_keys, layout, past_bytes, .. } = self;
+        let Self { seed, articles, article_bytes, revisions, edit_keys, layout, past_bytes, .. } = self;
         super::words(&format!(
             "--data-set={DATA_SET} --seed={seed} --articles={articles} --article-bytes={article_bytes} \
-             --edit-keys={edit_keys} --layout={layout} --past-bytes={past_bytes}"
+             --edit-keys={edit_keys} --layout={layout} --past-bytes={past_bytes} --revisions={revisions}"
         ))
+    }
+
+    /// The flags with which `torc bench` loads it.
+    pub fn load_flags(&self) -> Vec<String> {
+        let plan = self.segment_kib.map(|kib| format!("--plan-kib={}", (kib as f64 * SEGMENT_FILL).ceil()));
+        let how = if self.revisions == 1 { Some("--load-by-puts".to_owned()) } else { plan };
+        self.data_flags().into_iter().chain(how).collect()
     }
 
     /// `None` if the folder is still to be filled.

@@ -30,6 +30,11 @@ pub struct Row {
     pub ring: Recipe,
     pub limits: Limits,
     pub cold: bool,
+    /// At all sites together. With none, the clients talked to the nodes.
+    pub gateways: usize,
+    pub floor: Floor,
+    /// As the day began, the most that a node held of any twelfth of the data, in multiples of an even share.
+    pub worst_twelfth: f64,
     /// The limits that this machine could not impose, and why.
     pub not_imposed: BTreeMap<&'static str, String>,
     #[serde(flatten)]
@@ -63,6 +68,27 @@ pub struct Answers {
     pub timeline: BTreeMap<&'static str, Vec<BTreeMap<Kind, Counts>>>,
     #[serde(skip)]
     pub send_lag_p99_ms: f64,
+}
+
+/// The ideal reads, which were made beside torc's on the same machines. A lost site's are left out.
+#[derive(Serialize)]
+pub struct Floor {
+    pub reads: u64,
+    pub on_time_percent: Option<f64>,
+    pub by_site: BTreeMap<&'static str, Option<f64>>,
+}
+
+impl Floor {
+    /// Takes each site's reads that were on time, and all of them.
+    pub fn new(day: Day, by_site: [(u64, u64); 3]) -> Self {
+        let mut by_site = by_site.map(|(on_time, offered)| Counts { offered, on_time, ..Counts::default() });
+        if let Some(site) = day.lost_site() {
+            by_site[usize::from(site)] = Counts::default();
+        }
+        let all: Counts = by_site.into_iter().sum();
+        let by_site = SITE_NAMES.into_iter().zip(by_site.map(percent)).collect();
+        Self { reads: all.offered, on_time_percent: percent(all), by_site }
+    }
 }
 
 /// The times and the causes leave out a lost site, but not a sick machine.
@@ -171,8 +197,10 @@ impl Answers {
             day.target().worst_window(&pairs, Target::WINDOW_SECONDS);
         answers.counted = seconds.into_iter().sum();
         answers.on_time_percent = percent(answers.counted);
-        answers.meets_target =
-            answers.on_time_percent.is_some_and(|all| day.target().is_met(all, answers.worst_10_s_percent));
+        let failures = answers.counted.errors + answers.counted.shed;
+        answers.meets_target = answers
+            .on_time_percent
+            .is_some_and(|all| day.target().is_met(all, answers.worst_10_s_percent, failures));
         Ok(answers)
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
 use rand::prelude::*;
 use torc_cluster::Id;
 
@@ -48,14 +47,14 @@ impl Strikes {
         }
         let victim = self.choose(fleet, spared).await?;
         (self.victim, self.done) = (Some(victim), self.done + 1);
-        let node = &mut fleet.ring.nodes[victim];
+        let node = &fleet.ring.nodes[victim];
         incidents.note(elapsed, format!("{node} is {}", if self.is_pause() { "paused" } else { "killed" }));
-        if self.is_pause() { node.signal(Signal::SIGSTOP) } else { node.kill().await }
+        if self.is_pause() { fleet.pause(victim) } else { fleet.ring.nodes[victim].kill().await }
     }
 
     pub fn mend(&mut self, fleet: &mut Fleet) -> Result<()> {
         match self.victim.take() {
-            Some(victim) if self.is_pause() => fleet.ring.nodes[victim].signal(Signal::SIGCONT),
+            Some(victim) if self.is_pause() => fleet.resume(victim),
             Some(victim) => fleet.ring.start(&[victim]),
             None => Ok(()),
         }

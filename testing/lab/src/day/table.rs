@@ -44,9 +44,10 @@ impl Row {
             () => "MISSED",
         };
         let mut line = format!(
-            "{}: {}% on time, worst 10 s {:.2}% from second {}, target {} {verdict}",
+            "{}: {}% on time, floor {}%, worst 10 s {:.2}% from second {}, target {} {verdict}",
             self.day,
             cell(answers.on_time_percent, 3),
+            cell(self.floor.on_time_percent, 3),
             answers.worst_10_s_percent,
             answers.worst_10_s_from,
             answers.target
@@ -65,19 +66,20 @@ impl Row {
         let tls = if ring.tls { "TLS" } else { "plain text" };
         writeln!(
             f,
-            "{} nodes, {} articles, seed {}, {tls}, round trips of {ab}, {ac} and {bc} ms",
-            ring.nodes, ring.articles, ring.seed
+            "{} nodes, {} gateways, {} articles of {} revisions, seed {}, {tls}, round trips of {ab}, {ac} and {bc} ms",
+            ring.nodes, self.gateways, ring.articles, ring.revisions, ring.seed
         )?;
         let [link, shared] =
             [limits.link_mbit, limits.site_link_mbit].map(|mbit| cap(mbit.into(), " Mbit/s"));
         writeln!(
             f,
-            "link: {link}; between sites: {shared}; queue: {} ms; TCP: {}",
+            "link: {link}; between sites: {shared}; queue: {} ms; TCP: {}; stalls and jitter: {} times as measured",
             limits.queue_ms,
-            limits.tcp.name()
+            limits.tcp.name(),
+            limits.noise
         )?;
-        let disk = cap(limits.disk_operations.into(), " reads and as many writes a second");
-        let cold = if self.cold { ", no files cached" } else { "" };
+        let disk = cap(limits.disk_operations.into(), " operations a second");
+        let cold = if self.cold { ", small caches and no files cached" } else { "" };
         writeln!(
             f,
             "disk: {disk}; cores: {}; memory: {}{cold}",
@@ -115,10 +117,13 @@ impl Row {
         }
         let shares = [answers.on_time_percent].into_iter().chain(answers.by_site.values().copied());
         write_line(f, "all", 6, shares.map(|share| cell(share, 3)))?;
+        let shares = [self.floor.on_time_percent].into_iter().chain(self.floor.by_site.values().copied());
+        write_line(f, "floor", 6, shares.map(|share| cell(share, 3)))?;
         write!(
             f,
-            "{} operations count. {}% of the edits lost to another.",
+            "{} operations count, and {} failed. {}% of the edits lost to another.",
             answers.counted.judged(),
+            answers.counted.errors + answers.counted.shed,
             cell(answers.conflict_percent, 2)
         )?;
         if let Some(share) = percent(answers.counted_apart) {
@@ -158,6 +163,11 @@ impl Row {
         if let Some(us) = self.gateway_us_per_operation {
             writeln!(f, "Gateway CPU: {us:.0} µs an operation.")?;
         }
+        writeln!(
+            f,
+            "The fullest node began with {:.2} times its share of a twelfth of the data.",
+            self.worst_twelfth
+        )?;
         let events =
             EVENTS_SHOWN.map(|name| format!("{name} {}", self.counters.get(&event(name)).unwrap_or(&0)));
         writeln!(f, "Events: {}.\n", events.join(", "))

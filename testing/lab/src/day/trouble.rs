@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use nix::sys::signal::Signal;
 use rand::prelude::*;
 use torc_cluster::donors::Limits;
 use torc_cluster::{Id, SITES, Status};
-use torc_workload::{Churn, Day, Sickness, Victim};
+use torc_workload::{Churn, Day, Sickness, Victim, broken_pairs, weak_link_mbit};
 
 use super::fleet::Fleet;
 use super::incidents::Incidents;
@@ -24,8 +25,10 @@ pub struct Trouble<'a> {
     args: &'a Args,
     rng: SmallRng,
     churn: Churn,
-    /// The sick machine, or the nodes of the lost site.
+    /// The sick machine, the weak ones, or the nodes of the lost site.
     pub struck: Vec<Id>,
+    /// The peer addresses that are to be parted.
+    pairs: Vec<[SocketAddr; 2]>,
     is_mended: bool,
     /// Those that --deaths has yet to kill, each with its time.
     doomed: Vec<(Duration, Id)>,
@@ -51,14 +54,7 @@ impl<'a> Trouble<'a> {
         if let Some(site) = args.day.lost_site() {
             struck.retain(|&id| fleet.ring.nodes[id].site == usize::from(site));
         } else if args.day.sickness().is_some() {
-            let sequencers = Vec::from_iter(
-                fleet
-                    .metrics()
-                    .await
-                    .into_iter()
-                    .filter(|(_, it)| it.get("torc_sequencer") == Some(1.0))
-                    .map(|(id, _)| id),
-            );
+            let sequencers = fleet.sequencers().await;
             struck.retain(|id| match args.day.victim() {
                 Victim::Bystander => {
                     !status.is_member_at(tail, fleet.client(*id)) && !sequencers.contains(id)
@@ -70,9 +66,16 @@ impl<'a> Trouble<'a> {
             let victim = struck.into_iter().min_by_key(|&id| fleet.ring.nodes[id].site);
             struck =
                 vec![victim.context("the ring has no machine of the kind to strike; give it more --nodes")?];
+        } else if args.day == Day::WeakDonors {
+            struck.retain(|id| id % Day::WEAK_ONE_IN == 0);
         } else {
             struck.clear();
         }
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let pairs = match args.day {
+            Day::BrokenPairs => choose_pairs(fleet, status, tail, &mut rng).await?,
+            _ => Vec::new(),
+        };
         let largest =
             status.segments.iter().max_by_key(|segment| segment.bytes).context("there is no segment")?;
         let members =
@@ -80,7 +83,8 @@ impl<'a> Trouble<'a> {
         let times = (1..=args.extras.deaths).map(|nth| BETWEEN_DEATHS * nth.into());
         Ok(Self {
             args,
-            rng: SmallRng::seed_from_u64(seed),
+            rng,
+            pairs,
             churn: Churn::new(args.day, args.length(), args.ring.nodes, args.churn),
             doomed: times.zip(members.filter(|id| !struck.contains(id))).collect(),
             struck,
@@ -95,9 +99,8 @@ impl<'a> Trouble<'a> {
     }
 
     pub async fn strike(&mut self, fleet: &mut Fleet) -> Result<()> {
-        if let Some(site) = self.args.day.lost_site().map(usize::from) {
-            self.incidents.note(Duration::ZERO, format!("site {} is cut off", SITE_NAMES[site]));
-            return fleet.donors.network.cut_off(site);
+        if let Some(what) = self.harm_the_network(fleet)? {
+            self.incidents.note(Duration::ZERO, what);
         }
         let Some(sickness) = self.args.day.sickness() else { return Ok(()) };
         let node = &fleet.ring.nodes[self.struck[0]];
@@ -109,12 +112,38 @@ impl<'a> Trouble<'a> {
                 &Limits { disk_operations: self.args.slow_disk_operations, ..self.args.limits() },
             ),
             Sickness::PacketLoss => fleet.donors.network.lose_packets(node, Day::PACKET_LOSS_PERCENT),
-            Sickness::Pause => node.signal(Signal::SIGSTOP),
+            Sickness::Pause => fleet.pause(self.struck[0]),
             Sickness::PowerLoss => {
                 fleet.donors.network.lose_packets(node, 100)?;
                 fleet.ring.cut_power(&self.struck).await
             }
         }
+    }
+
+    /// Says what it has done, if the day has such a fault.
+    fn harm_the_network(&self, fleet: &mut Fleet) -> Result<Option<String>> {
+        let (day, network) = (self.args.day, &fleet.donors.network);
+        Ok(Some(if let Some(site) = day.lost_site().map(usize::from) {
+            network.cut_off(site)?;
+            format!("site {} is cut off", SITE_NAMES[site])
+        } else if let Some([one, other]) = day.broken_link().map(|sites| sites.map(usize::from)) {
+            network.part_sites([one, other])?;
+            format!("sites {} and {} are parted", SITE_NAMES[one], SITE_NAMES[other])
+        } else if day == Day::BrokenPairs {
+            network.part_pairs(&self.pairs)?;
+            format!("{} pairs are parted", self.pairs.len())
+        } else if day == Day::LossEverywhere {
+            network.lose_packets_everywhere(Day::LOSS_EVERYWHERE_PERCENT)?;
+            format!("{}% of all packets are lost", Day::LOSS_EVERYWHERE_PERCENT)
+        } else if day == Day::WeakDonors {
+            let link_mbit = weak_link_mbit(self.args.rate().into(), self.args.ring.nodes);
+            for &id in &self.struck {
+                fleet.donors.impose(&fleet.ring.nodes[id], &Limits { link_mbit, ..self.args.limits() })?;
+            }
+            format!("{} nodes get links of {link_mbit} Mbit/s", self.struck.len())
+        } else {
+            return Ok(None);
+        }))
     }
 
     /// Does whatever is due `elapsed` into the day.
@@ -155,6 +184,8 @@ impl<'a> Trouble<'a> {
         if self.args.day.sickness() == Some(Sickness::PacketLoss) {
             fleet.donors.network.lose_packets(&fleet.ring.nodes[self.struck[0]], 0)?;
         }
+        fleet.donors.noise.turn_off();
+        fleet.donors.network.heal()?;
         fleet.impose_on_all(&self.args.limits.lifted())
     }
 
@@ -179,13 +210,17 @@ impl<'a> Trouble<'a> {
             self.incidents.hurt(elapsed, format!("site {} is back", SITE_NAMES[usize::from(site)]));
             return fleet.donors.network.heal();
         }
+        if self.args.day.has_broken_paths() {
+            self.incidents.hurt(elapsed, "all paths work again".to_owned());
+            return fleet.donors.network.heal();
+        }
         let Some(sickness @ (Sickness::Pause | Sickness::PowerLoss)) = self.args.day.sickness() else {
             return Ok(());
         };
         let node = &fleet.ring.nodes[self.struck[0]];
         self.incidents.hurt(elapsed, format!("{node} is back"));
         if sickness == Sickness::Pause {
-            return node.signal(Signal::SIGCONT);
+            return fleet.resume(self.struck[0]);
         }
         fleet.donors.network.lose_packets(node, 0)?;
         fleet.ring.start(&self.struck)
@@ -233,4 +268,20 @@ impl<'a> Trouble<'a> {
         fleet.ring.start(&[id])?;
         Ok(id)
     }
+}
+
+async fn choose_pairs(
+    fleet: &Fleet,
+    status: &Status,
+    tail: &[u8],
+    rng: &mut SmallRng,
+) -> Result<Vec<[SocketAddr; 2]>> {
+    let running = Vec::from_iter(fleet.ring.nodes.iter().filter(|node| node.is_running()));
+    let nodes = Vec::from_iter(running.iter().map(|node| node.peer));
+    let gateways = Vec::from_iter(fleet.ring.gateways.iter().map(|gateway| gateway.peer));
+    let replicas = running.iter().filter(|node| status.is_member_at(tail, node.client));
+    let replicas = Vec::from_iter(replicas.map(|node| node.peer));
+    let sequencer =
+        fleet.ring.nodes[*fleet.sequencers().await.first().context("the ring has no sequencer")?].peer;
+    Ok(broken_pairs(&nodes, if gateways.is_empty() { &nodes } else { &gateways }, &replicas, sequencer, rng))
 }

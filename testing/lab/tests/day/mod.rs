@@ -48,7 +48,12 @@ mod as_root {
     #[test]
     fn a_day_with_a_death_keeps_to_its_limits_and_fills_its_row() {
         let folder = tempfile::tempdir().unwrap();
-        let output = day(folder.path(), "ordinary --seconds=12 --link-mbit=10 --keep=ring").output().unwrap();
+        let output = day(
+            folder.path(),
+            "ordinary --seconds=12 --link-mbit=10 --keep=ring --gateways=0 --noise=0 --warm --revisions=1",
+        )
+        .output()
+        .unwrap();
         let printed = [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it)).concat();
         // 3 says only that the machine was too busy for the figures to count.
         assert!(matches!(output.status.code(), Some(0 | 3)), "{printed}");
@@ -79,6 +84,20 @@ mod as_root {
         assert!(String::from_utf8_lossy(&output.stderr).contains("holds another ring"), "{output:?}");
         fs::remove_dir_all(folder.path().join("out")).unwrap();
         a_killed_run_on_the_kept_ring_leaves_nothing_behind(folder.path());
+    }
+
+    #[test]
+    fn a_day_goes_through_gateways_and_its_ideal_reads_meet_its_noise() {
+        let folder = tempfile::tempdir().unwrap();
+        let output = day(folder.path(), "loss-everywhere --seconds=12 --churn=0 --noise=5").output().unwrap();
+        let printed = [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it)).concat();
+        assert!(matches!(output.status.code(), Some(0 | 3)), "{printed}");
+        let row: Value =
+            serde_json::from_slice(&fs::read(folder.path().join("out/row.json")).unwrap()).unwrap();
+        assert_eq!((&row["gateways"], &row["ring"]["revisions"]), (&3.into(), &62.into()), "{printed}");
+        assert!(row["gateway_us_per_operation"].as_f64().unwrap() > 0.0, "{printed}");
+        assert!(row["floor"]["reads"].as_u64().unwrap() > 100, "{printed}");
+        assert!((10.0..99.0).contains(&row["floor"]["on_time_percent"].as_f64().unwrap()), "{printed}");
     }
 
     fn a_killed_run_on_the_kept_ring_leaves_nothing_behind(folder: &Path) {

@@ -16,10 +16,10 @@ pub struct Summary {
     pub(super) day: Day,
     /// Those that the target is about.
     pub(super) counted: Vec<Visit>,
-    /// Those that were sent to the sick machine or to the lost site.
+    /// Those that were sent to the sick machine, a weak one or to the lost site.
     pub(super) apart: Vec<Visit>,
     pub(super) bots: Vec<Visit>,
-    /// The nodes of the sick machine or the lost site.
+    /// The nodes of the sick machine, the weak ones or the lost site.
     pub(super) struck: Vec<MachineId>,
     /// How often a live node has lost a seat as if it were dead.
     pub evictions: u64,
@@ -28,8 +28,8 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub const HEADING: &str = "                                                            worst    worst   p99 in ms\n\
-        day                on time    floor  target          met   second     10 s   read   page recent   edit  conflicts";
+    pub const HEADING: &str = "                                                                    worst    worst   p99 in ms\n\
+        day                on time    floor  target                  met   second     10 s   read   page recent   edit  conflicts";
 
     pub fn percent_on_time(&self) -> f64 {
         Count::of(&self.counted).percent_on_time()
@@ -61,7 +61,17 @@ impl Summary {
     }
 
     pub fn meets_target(&self) -> bool {
-        self.day.target().is_met(self.percent_on_time(), self.worst_window(Target::WINDOW_SECONDS))
+        self.day.target().is_met(
+            self.percent_on_time(),
+            self.worst_window(Target::WINDOW_SECONDS),
+            self.failures(),
+        )
+    }
+
+    /// How many operations were refused or never answered.
+    pub fn failures(&self) -> u64 {
+        let has_failed = |visit: &&Visit| matches!(visit.outcome, Outcome::Refused | Outcome::Unanswered);
+        self.counted.iter().filter(has_failed).count() as u64
     }
 
     fn by_second(&self) -> impl Iterator<Item = &[Visit]> {
@@ -79,7 +89,12 @@ impl Summary {
     pub fn details(&self) -> impl fmt::Display {
         fmt::from_fn(|f| {
             let Count { offered, missed, .. } = Count::of(&self.counted);
-            writeln!(f, "== {}: {missed} of {offered} operations missed", self.day)?;
+            writeln!(
+                f,
+                "== {}: {missed} of {offered} operations missed, and {} of those failed",
+                self.day,
+                self.failures()
+            )?;
             for note in &self.notes {
                 writeln!(f, "{note}")?;
             }
@@ -186,7 +201,7 @@ impl fmt::Display for Summary {
         let met = if self.meets_target() { "yes" } else { "NO" };
         write!(
             f,
-            "{:17} {:7.3}% {:7.3}%  {target:15} {met:3}",
+            "{:17} {:7.3}% {:7.3}%  {target:23} {met:3}",
             self.day,
             self.percent_on_time(),
             self.floor_percent()

@@ -2,23 +2,37 @@
 
 use std::time::Duration;
 
-use torc_workload::{Day, Sickness, Victim};
+use torc_workload::{Day, Sickness, Victim, broken_pairs, weak_link_mbit};
 
 use super::day::Setup;
 use super::keys::SiteKey;
 use crate::dice::Dice;
 use crate::topology::Topology;
-use crate::world::{MachineId, World};
+use crate::world::{Cut, MachineId, World};
 
 /// Starts the day's fault, and returns the nodes that it strikes.
-pub fn strike(world: &mut World, day: Day, setup: &Setup) -> Result<Vec<MachineId>, String> {
+pub fn strike(world: &mut World, day: Day, setup: &Setup, dice: &mut Dice) -> Result<Vec<MachineId>, String> {
     if let Some(site) = day.lost_site() {
         let mut lost = world.endpoints();
         lost.retain(|&id| world.site(id) == site);
         world.cut_off(&lost, setup.outage(day));
         return Ok(lost);
     }
-    world.running().into_iter().for_each(|id| equip(world, day, id));
+    if day == Day::WeakDonors {
+        let weak = Vec::from_iter(world.running().into_iter().step_by(Day::WEAK_ONE_IN));
+        let megabits = u64::from(weak_link_mbit(setup.rate(day), setup.nodes));
+        weak.iter().for_each(|&id| world.limit_line(id, megabits * 1_000_000));
+        return Ok(weak);
+    }
+    if let Some(sites) = day.broken_link() {
+        world.cut(Cut::Sites(sites), setup.outage(day));
+    } else if day == Day::BrokenPairs {
+        let sequencer = Topology::of(world).sequencer().ok_or("the ring has no sequencer")?;
+        let coordinators = if setup.gateways_at_a_site() > 0 { world.gateways() } else { world.running() };
+        let pairs = broken_pairs(&world.running(), &coordinators, &tail(world), sequencer, dice.rng());
+        world.cut(Cut::Pairs(pairs.into_iter().collect()), setup.outage(day));
+    }
+    world.endpoints().into_iter().for_each(|id| equip(world, day, id));
     let Some(sickness) = day.sickness() else { return Ok(Vec::new()) };
     let victim = if day.victim() == Victim::Sequencer {
         Topology::of(world).sequencer()
@@ -50,8 +64,10 @@ pub fn connect(world: &mut World, setup: &Setup, id: MachineId) {
 
 /// Gives a machine what all have on this day.
 fn equip(world: &mut World, day: Day, id: MachineId) {
-    if day == Day::PoorDisks {
+    if day == Day::PoorDisks && !world.is_gateway(id) {
         world.cap_disk(id, Day::POOR_DISK_OPERATIONS.into());
+    } else if day == Day::LossEverywhere {
+        world.make_lossy(id, f64::from(Day::LOSS_EVERYWHERE_PERCENT) / 100.0);
     }
 }
 
@@ -76,11 +92,15 @@ pub fn revive(world: &mut World, struck: &[MachineId]) {
     }
 }
 
+/// The replicas of the end of recent changes.
+pub fn tail(world: &World) -> Vec<MachineId> {
+    Topology::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines()
+}
+
 /// A node on a machine that does or does not hold the end of recent changes. It is at the most central site that has
 /// one, where it is among the nearest replicas for the most clients, and it is of middling load there.
 fn sick_node(world: &World, holds_the_tail: bool) -> Option<MachineId> {
-    let tail = Topology::of(world).group_of(&SiteKey::recent(u32::MAX as usize).to_string()).machines();
-    let tail_hosts: Vec<_> = tail.iter().map(|&id| world.location(id)).collect();
+    let tail_hosts: Vec<_> = tail(world).iter().map(|&id| world.location(id)).collect();
     let mut candidates = world.running();
     candidates.retain(|&id| tail_hosts.contains(&world.location(id)) == holds_the_tail);
     let site = candidates.iter().map(|&id| world.site(id)).min()?;

@@ -72,6 +72,7 @@ pub use processor::Processor;
 use ring_time::RingTime;
 use runs::Runs;
 pub(crate) use schedule::Schedule;
+pub use tcp::Cut;
 pub use trace::Trace;
 pub use translate::POSSIBLY_STALE;
 use twins::Twins;

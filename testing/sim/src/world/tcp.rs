@@ -28,15 +28,18 @@ pub(super) struct Tcp {
     connections: FxHashMap<(MachineId, MachineId, Lane), Connection>,
     /// The share of the packets that each of these machines sends which are lost.
     losses: FxHashMap<MachineId, f64>,
-    /// These machines and the others cannot reach each other until `cut_until`.
-    cut_off: BTreeSet<MachineId>,
+    /// It lasts until `cut_until`.
+    cut: Option<Cut>,
     cut_until: Duration,
 }
 
-impl Tcp {
-    fn is_cut(&self, from: MachineId, to: MachineId, now: Duration) -> bool {
-        now < self.cut_until && self.cut_off.contains(&from) != self.cut_off.contains(&to)
-    }
+/// Who cannot reach whom, in either direction.
+#[derive(Clone, Debug)]
+pub enum Cut {
+    /// These machines and the others.
+    Apart(BTreeSet<MachineId>),
+    Sites([u8; 2]),
+    Pairs(BTreeSet<[MachineId; 2]>),
 }
 
 #[derive(Default)]
@@ -144,9 +147,23 @@ impl World {
 
     /// For `span`, these machines and the others cannot reach each other.
     pub(crate) fn cut_off(&mut self, machines: &[MachineId], span: Duration) {
-        self.note(format_args!("{machines:?} are cut off for {span:?}"));
-        self.tcp().cut_off = machines.iter().copied().collect();
+        self.cut(Cut::Apart(machines.iter().copied().collect()), span);
+    }
+
+    /// This replaces any earlier cut.
+    pub fn cut(&mut self, cut: Cut, span: Duration) {
+        self.note(format_args!("a cut for {span:?}: {cut:?}"));
+        self.tcp().cut = Some(cut);
         self.tcp().cut_until = self.now + span;
+    }
+
+    fn is_cut(&self, one: MachineId, other: MachineId) -> bool {
+        let tcp = self.network.tcp.as_ref().filter(|tcp| self.now < tcp.cut_until);
+        tcp.and_then(|tcp| tcp.cut.as_ref()).is_some_and(|cut| match cut {
+            Cut::Apart(side) => side.contains(&one) != side.contains(&other),
+            &Cut::Sites([a, b]) => [[a, b], [b, a]].contains(&[self.site(one), self.site(other)]),
+            Cut::Pairs(pairs) => pairs.contains(&[one, other]) || pairs.contains(&[other, one]),
+        })
     }
 
     pub(super) fn send_over_tcp(&mut self, envelope: Envelope) -> Option<Slot> {
@@ -154,8 +171,9 @@ impl World {
         let one_way = self.least_delay(from, to);
         let on_lines = self.cross_lines(&envelope, Duration::ZERO)? - self.now;
         let jittery_way = self.cross_links(from, to, self.now) - self.now;
+        let is_cut = self.is_cut(from, to);
         let tcp = self.network.tcp.as_mut()?;
-        let cut_until = if tcp.is_cut(from, to, self.now) { tcp.cut_until } else { self.now };
+        let cut_until = if is_cut { tcp.cut_until } else { self.now };
         let connection = tcp.connections.entry((from.min(to), from.max(to), lane)).or_default();
         let Some(departure) = connection.departure(self.now, 2 * one_way, cut_until) else {
             self.trace_packet(&envelope, format_args!("cut off"));
@@ -192,7 +210,7 @@ impl World {
                 let tcp = self.network.tcp.as_ref()?;
                 let is_lost = tcp.losses.get(&sender).is_some_and(|&loss| dice.chance(loss));
                 let is_deaf = self.process(receiver).is_none() || self.is_paused(receiver);
-                if is_lost || is_deaf || tcp.is_cut(sender, receiver, self.now) {
+                if is_lost || is_deaf || self.is_cut(sender, receiver) {
                     return None;
                 }
                 let arrival = self.cross_links(sender, receiver, time);

@@ -9,3 +9,13 @@
 **The fix.** `SURROUNDINGS` has the ring's id and up to 16 peers. A blank store joins through those and its seeds, ignores `--found`, and accepts only that ring. The file is rewritten only when that would double its live peers. A folder that no run of this version has opened has no such file, and still needs `--join`.
 
 **The test** is `a_founder_whose_store_is_set_aside_finds_its_ring_without_seeds`.
+
+## It still failed in a node's first moments
+
+The script failed in 2 of 10 runs under load at af2cc192, and in 3 of 35 at 5a8072a8, on crowded cores. Two of those three were traced. The node had been killed 67 and 100 ms after it had logged that it belonged to a ring. `SURROUNDINGS` then had
+only the site, and in one case its next version lay beside it as a draft. A task polled for the ring every 100 ms and wrote the file in the background, so the node voted before it knew its way back.
+
+Polling faster would only have narrowed that. Noting the seeds at the start would not have helped a founder, and would have lacked the ring's id. So the driver now makes the first note in the turn in which the node learns its ring,
+and the disk's thread saves it ahead of the next sync. That delays one sync of a new node by two more. The task only keeps the peers up to date.
+
+The test is `a_new_member_knows_the_way_back_before_its_first_vote`, which holds the file back for ten seconds. Since [founding is a command](founding-is-an-act.md), there is no `--found` left to ignore.

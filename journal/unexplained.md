@@ -61,4 +61,3 @@ The machine was heavily overloaded.
 
 - Two of 24 runs ended with a range that had no majority. In each, folders had been emptied or deleted, and two nodes had stopped on SIGTERM without a handover and kept their folders. The script did not start those again, as the manual asks.
   Status named them. It was not tried whether that would have brought the range back. In one of these runs the checker also could not match two refusals of atomic operations to a state.
-- A node whose log was damaged about two seconds after its first start knew of no peer, and needed `--join`. That happened twice in ten runs. It had probably not yet stored its contacts.

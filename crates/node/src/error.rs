@@ -25,12 +25,16 @@ pub enum Error {
     Seed(Address, #[source] Box<Error>),
     #[error(transparent)]
     Invitation(anyhow::Error),
-    #[error("this node has no data yet: give --found to start a new ring, or --join to enter one")]
+    #[error(
+        "this node has no data, and knows of no ring: give --join with the peer addresses of some members. If there is \
+         no ring yet, run `torc found` once, with the same settings"
+    )]
     NoRing,
     #[error(
-        "this node's data was damaged and set aside, and it knows of no peer; give --join, and not --found"
+        "{0} has been founded already, or has belonged to a ring, so no ring was founded. Start its node with \
+         `torc node`. A new ring needs an empty folder"
     )]
-    FoundAfterDamage,
+    NotEmpty(PathBuf),
     #[error("this gateway knows of no ring yet: give --join with the peer addresses of some nodes")]
     NoSeeds,
     #[error("{0} holds a node's data; give the gateway a folder of its own")]
@@ -54,7 +58,7 @@ pub enum Error {
     AnotherRun(SocketAddr),
     #[error(
         "this node is out: `torc recover` has let the ring go on without it, as {peer} has said. Its data in {data} \
-         is untouched. To bring the machine back, empty that folder and start the node again, without --found. But if \
+         is untouched. To bring the machine back, empty that folder and start the node again. But if \
          that recovery was a mistake, keep the folder, and tell the ring's operator"
     )]
     Out { peer: SocketAddr, data: PathBuf },

@@ -39,8 +39,6 @@ pub struct Settings {
     pub location: Location,
     /// Whether nobody has named that site. A member then stays at the one that its folder shows, if any.
     pub is_site_assumed: bool,
-    /// Starts a new ring with so many replicas, unless the data folder belongs to one.
-    pub found_with_replicas: Option<u8>,
     /// The number of replicas that was asked for. The log says so if the ring has another.
     pub expected_replicas: Option<u8>,
     pub tuning: Tuning,
@@ -72,7 +70,7 @@ impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.addresses.check(!self.has_run_before())?;
         match &self.role {
-            _ if self.names_a_ring() || self.has_run_before() => Ok(()),
+            _ if !self.addresses.seeds.is_empty() || self.has_run_before() => Ok(()),
             Role::Member { .. } => Err(Error::NoRing),
             Role::Gateway { .. } => Err(Error::NoSeeds),
         }
@@ -93,10 +91,6 @@ impl Settings {
         self.role.data()
     }
 
-    pub(crate) fn names_a_ring(&self) -> bool {
-        self.found_with_replicas.is_some() || !self.addresses.seeds.is_empty()
-    }
-
     pub(crate) fn wall_clock(&self) -> Timestamp {
         let wall = Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let overrides = self.drill_file.as_deref().and_then(|file| Overrides::read(file).ok());
@@ -106,7 +100,7 @@ impl Settings {
     }
 }
 
-/// Whether a node has ever run in this data folder.
+/// Whether a node has ever run in this data folder, or a ring was founded in it.
 pub fn has_data(folder: &Path) -> bool {
     Folder::exists(folder)
 }

@@ -4,12 +4,15 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 
-use nix::sys::signal::{SIGINT, SIGTERM, SIGXFSZ, SigSet, raise};
+use nix::sys::signal::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ, SigSet, raise};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// These are set by the handlers themselves, since the thread that would take a signal may be the one that restarts the node.
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 static TERMINATED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// The exit code of a node that was told to leave, and whose folder the ring may still need.
+pub const NOT_HANDED_OVER: u8 = 6;
 
 pub struct Signals {
     pub interrupt: Signal,
@@ -37,11 +40,21 @@ impl Signals {
 pub fn pass_on() {
     _ = heeded().thread_block();
     if INTERRUPTED.load(SeqCst) {
-        signal_hook::low_level::exit(0);
+        exit_at_once();
     }
     if TERMINATED.load(SeqCst) {
         _ = raise(SIGTERM);
     }
+}
+
+/// Ends a node that keeps its place after SIGINT. Whoever has sent SIGTERM before must not take that for a handover.
+pub fn exit_at_once() -> ! {
+    signal_hook::low_level::exit(if TERMINATED.load(SeqCst) { NOT_HANDED_OVER.into() } else { 0 })
+}
+
+/// To be called before there is a second thread. Every thread inherits this, and so does a restart in place.
+pub fn ignore_hangups() -> io::Result<()> {
+    Ok(SigSet::from(SIGHUP).thread_block()?)
 }
 
 fn heeded() -> SigSet {

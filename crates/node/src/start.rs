@@ -61,7 +61,7 @@ pub async fn start(
         client_address: advertised.client,
         location: settings.location.clone(),
         is_gateway: settings.is_gateway(),
-        found_with_replicas: settings.found_with_replicas,
+        found_with_replicas: None,
         seeds: seeds.current(),
         tuning: settings.tuning.clone(),
     };
@@ -72,11 +72,8 @@ pub async fn start(
             let store = open_store(data, Sizes::for_memory(budget))?;
             let left_behind = store.former_peers().map_err(|error| Error::Data(data.into(), error))?;
             if store.is_blank()
-                && let Some(WayBack { ring, peers }) =
-                    find_way_back(&store, left_behind, settings, surroundings)?
+                && let Some(WayBack { ring, peers }) = find_way_back(left_behind, settings, surroundings)?
             {
-                // The founder's settings may still say --found, which would now start a second ring.
-                config.found_with_replicas = None;
                 seeds.add(peers);
                 (config.seeds, former_ring) = (seeds.current(), ring);
             }
@@ -85,8 +82,7 @@ pub async fn start(
             }
             cache = Some(store.cache_limit());
             tokio::spawn(keep_scrubbing(store.scrubber(), settings.scrub_rate));
-            let is_joining = store.is_blank() && config.found_with_replicas.is_none();
-            (Some(store.syncer()), is_joining, Storage::of_member(store, data))
+            (Some(store.syncer()), store.is_blank(), Storage::of_member(store, data))
         }
         Role::Gateway { .. } => (None, false, Storage::of_gateway(gateway.clone())),
     };
@@ -95,7 +91,8 @@ pub async fn start(
     let peers = ConnectionGate::new(peers, Port::Peers, trust.clone());
     let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
     let meters = Arc::new(Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone()));
-    let (driver, node) = Driver::start(config, former_ring, settings, storage, transport, meters)?;
+    let (driver, node) =
+        Driver::start(config, former_ring, settings, surroundings, storage, transport, meters)?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
     let clients = ConnectionGate::new(clients, Port::Clients, trust.clone());
@@ -174,7 +171,6 @@ async fn keep_tidy(node: Handle, syncer: Option<Syncer>, release_memory: fn()) {
 fn recall_site(config: &mut Config, surroundings: &Surroundings, store: &DiskStore) {
     match surroundings.last_site().map(Into::into).or_else(|| Some(location_in_views(store)?.site)) {
         Some(site) => config.location.site = site,
-        None if config.found_with_replicas.is_some() => {}
         None => tracing::warn!(
             "no site was given; if other nodes name theirs, this one makes a new site, {:?}",
             config.location.site
@@ -182,7 +178,7 @@ fn recall_site(config: &mut Config, surroundings: &Surroundings, store: &DiskSto
     }
 }
 
-fn open_store(data: &Path, sizes: Sizes) -> Result<DiskStore, Error> {
+pub(crate) fn open_store(data: &Path, sizes: Sizes) -> Result<DiskStore, Error> {
     Folder::claim(data)
         .and_then(|folder| DiskStore::open_with(folder.restarting_with(restart::in_place), sizes))
         .map_err(|error| Error::Data(data.into(), error))

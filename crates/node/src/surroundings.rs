@@ -33,10 +33,13 @@ pub(crate) struct Known {
     pub peers: Vec<SocketAddr>,
     #[serde(deserialize_with = "unless_ended")]
     pub site: Option<String>,
+    /// When the store's files were created, if the ring was founded in this folder.
+    #[serde(deserialize_with = "unless_ended")]
+    pub birth_at_founding: Option<u64>,
 }
 
-/// The file of disk format 12 ends before this field.
-fn unless_ended<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<String>, D::Error> {
+/// The file of an earlier release may end before this field.
+fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or_default())
 }
 

@@ -7,14 +7,12 @@ use std::time::Duration;
 use tokio::time::sleep;
 use torc_protocol::identity::RingId;
 use torc_protocol::report::Report;
-use torc_storage::DiskStore;
 
 use crate::driver::Handle;
 use crate::{Error, Settings, Surroundings};
 
 const PEERS: usize = 16;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE_WITHOUT_RING: Duration = Duration::from_millis(100);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct WayBack {
@@ -23,9 +21,8 @@ pub struct WayBack {
     pub peers: Vec<SocketAddr>,
 }
 
-/// For a node with a blank `store`. Gives nothing if it is to found or join as its settings say.
+/// For a node with a blank store. Gives nothing if it is to join as its settings say.
 pub fn find_way_back(
-    store: &DiskStore,
     left_behind: Vec<SocketAddr>,
     settings: &Settings,
     surroundings: &Surroundings,
@@ -37,14 +34,8 @@ pub fn find_way_back(
     } else if !settings.addresses.seeds.is_empty() {
         Ok(None)
     } else if !left_behind.is_empty() {
-        tracing::info!(
-            "joins the ring that this folder's node once left; an empty folder can found a new one"
-        );
+        tracing::info!("joins the ring that this folder's node once left; an empty folder can enter another");
         Ok(Some(WayBack { ring: None, peers: left_behind }))
-    } else if store.replaces_damaged() {
-        Err(Error::FoundAfterDamage)
-    } else if settings.names_a_ring() {
-        Ok(None)
     } else {
         Err(Error::NoRing)
     }
@@ -58,20 +49,22 @@ pub fn of(report: &Report) -> Vec<SocketAddr> {
 }
 
 /// Notes new peers whenever that would double the live ones, so a calm ring writes nothing.
+pub fn note(ring: RingId, report: &Report, surroundings: &Surroundings) {
+    let mut known = surroundings.known.lock();
+    let live = || report.contacts.iter().filter(|contact| !contact.suspected);
+    let still_live = live().filter(|contact| known.peers.contains(&contact.peer.address)).count();
+    if known.ring != Some(ring) || 2 * still_live < live().count().min(PEERS) {
+        (known.ring, known.peers) = (Some(ring), of(report));
+    }
+}
+
+/// The driver makes the first note, as soon as the node belongs to a ring. This keeps it up to date.
 pub async fn keep(node: Handle, surroundings: Arc<Surroundings>) {
     let mut pause = FIRST_PAUSE;
     while let Some(snapshot) = node.inspect().await {
-        let report = &snapshot.report;
-        if let Some(ring) = report.ring_config.and_then(|config| config.ring) {
-            let mut known = surroundings.known.lock();
-            let live = || report.contacts.iter().filter(|contact| !contact.suspected);
-            let still_live = live().filter(|contact| known.peers.contains(&contact.peer.address)).count();
-            if known.ring != Some(ring) || 2 * still_live < live().count().min(PEERS) {
-                (known.ring, known.peers) = (Some(ring), of(report));
-            }
+        if let Some(ring) = snapshot.report.ring_config.and_then(|config| config.ring) {
+            note(ring, &snapshot.report, &surroundings);
             pause = LONGEST_PAUSE.min(pause * 2);
-        } else {
-            pause = LONGEST_PAUSE_WITHOUT_RING.min(pause * 17 / 16);
         }
         drop(snapshot);
         surroundings.save_in_background().await;

@@ -120,6 +120,11 @@ impl Folder {
         path.join(FORMAT_FILE).exists()
     }
 
+    /// Whether to [`claim`](Self::claim) it would raise its format.
+    pub fn is_of_earlier_release(path: &Path) -> bool {
+        fs::read(path.join(FORMAT_FILE)).is_ok_and(|text| check_format(&text).is_ok_and(|it| it < FORMAT))
+    }
+
     /// Takes `path` for this process, creating it if need be. A refused folder is left as it was.
     pub fn claim(path: &Path) -> Result<Self, OpenError> {
         DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path)?;

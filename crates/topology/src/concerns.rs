@@ -195,8 +195,8 @@ fn foreign_seeds(topology: &Topology) -> Option<Concern> {
         return None;
     }
     let text = format!(
-        "The seed at {} belongs to another ring, which new nodes and gateways may take for this one. If it was started \
-         with --found by mistake, empty its folder and have it join.",
+        "The seed at {} belongs to another ring, which new nodes and gateways may take for this one. If that ring was \
+         founded by mistake, empty the seed's folder and have it join.",
         name_some(seeds.iter().map(ToString::to_string).collect(), NODES_NAMED)
     );
     Some(Concern { severity: Notice, text })

@@ -1,4 +1,4 @@
-//! `--config FILE` of `torc node` and `torc gateway`: a TOML file whose settings are the command's flags, without the dashes.
+//! `--config FILE` of `torc found`, `torc node` and `torc gateway`: a TOML file whose settings are the command's flags, without the dashes.
 //!
 //! They join the command line before it is parsed, so that every flag is a setting, checked the same way.
 
@@ -15,7 +15,7 @@ use toml::{Table, Value};
 /// The command line, with the file's settings for those flags that it does not have.
 pub fn complete(torc: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>> {
     let Ok(matches) = torc.clone().ignore_errors(true).try_get_matches_from(&line) else { return Ok(line) };
-    if let Some((name @ ("node" | "gateway"), given)) = matches.subcommand()
+    if let Some((name @ ("found" | "node" | "gateway"), given)) = matches.subcommand()
         && let Some(node) = torc.find_subcommand(name)
         && let Some(file) = given.get_one::<PathBuf>("config")
     {

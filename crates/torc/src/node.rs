@@ -1,15 +1,16 @@
-//! `torc node` and `torc gateway`: turns flags into a node's settings, and runs it.
+//! `torc node`, `torc gateway` and `torc found`: turns flags into a node's settings, and runs it or prepares its folder.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
-use nix::unistd::{gethostname, getppid};
-use torc_node::{Addresses, Ending, Role, Settings, Surroundings};
+use nix::unistd::{geteuid, gethostname, getppid, setgid, setgroups, setuid};
+use torc_node::{Addresses, Ending, NOT_HANDED_OVER, Role, Settings, Surroundings};
 use torc_protocol::config::Tuning;
 use torc_protocol::identity::Location;
 use torc_tls::{Address, Invitation};
@@ -25,19 +26,17 @@ const YEAR_MS: i64 = YEAR_SECS as i64 * 1000;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "SIGTERM hands this node's ranges over, wipes its data and exits. SIGINT exits within a second and keeps its place."
+    after_help = "SIGTERM hands this node's ranges over, wipes its data and exits with 0. If that fails, it keeps its data and exits \
+    with 6. SIGINT exits within a second and keeps its place."
 )]
 pub struct Args {
     /// The folder for this node's data
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    // Gains a ring where there is none. It is off because a node that founds in place of joining makes a
-    // second ring. Turn it on for the first node only. The gain was not measured. See journal/ring-time.md,
-    // on what the founder fixes.
-    /// Start a new ring, unless the data folder already belongs to one
-    #[arg(long, conflicts_with = "join")]
+    /// Only there to be refused with advice
+    #[arg(long, hide = true)]
     found: bool,
-    /// With --found: the copies of each key, 3, 5 or 7 [default: 5]
+    /// The copies of each key, 3, 5 or 7, which `torc found` fixes for good [default: 5]
     #[arg(long, value_name = "N", value_parser = flags::replicas)]
     replicas: Option<u8>,
     /// How long a whole site may be away before its replicas are made again elsewhere
@@ -191,15 +190,41 @@ pub fn run(args: Args) -> Result<()> {
     as_a_service(&args.common, || run_until_it_ends(&args))
 }
 
+pub fn found(args: Args) -> Result<()> {
+    let settings = args.settings()?;
+    become_owner_of(&args.data)
+        .with_context(|| format!("cannot act as the owner of {}", args.data.display()))?;
+    let replicas = args.replicas.unwrap_or(flags::DEFAULT_REPLICAS);
+    torc_node::found(&settings, replicas)?;
+    eprintln!(
+        "{} is the first folder of a new ring with {replicas} replicas. Start its node, and have {} more join it.",
+        args.data.display(),
+        replicas - 1
+    );
+    Ok(())
+}
+
+/// The service's account could not open the files that root makes in its folder.
+fn become_owner_of(folder: &Path) -> nix::Result<()> {
+    let Some(folder) = folder.metadata().ok().filter(|it| geteuid().is_root() && it.uid() != 0) else {
+        return Ok(());
+    };
+    setgroups(&[])?;
+    setgid(folder.gid().into())?;
+    setuid(folder.uid().into())
+}
+
 pub fn run_gateway(GatewayArgs { data, common }: GatewayArgs) -> Result<()> {
     as_a_service(&common, || {
-        torc_node::run(common.settings(Role::Gateway { data }, false)?)?;
+        torc_node::run(common.settings(Role::Gateway { data })?)?;
         tracing::info!("stopped");
-        Ok(())
+        Ok(|| signal_hook::low_level::exit(0))
     })
 }
 
-fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<()>) -> Result<()> {
+/// `run` says how the process is to end once the log is written.
+fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<fn() -> !>) -> Result<()> {
+    torc_node::ignore_hangups()?;
     if let Some(parent) = args.die_with_parent {
         set_pdeathsig(Signal::SIGKILL)?;
         ensure!(getppid().as_raw() == parent, "the process that started this node has already ended");
@@ -208,7 +233,7 @@ fn as_a_service(args: &CommonArgs, run: impl FnOnce() -> Result<()>) -> Result<(
     let outcome = run();
     log.flush();
     // The store may still be closing.
-    outcome.map(|()| signal_hook::low_level::exit(0))
+    outcome?()
 }
 
 /// A disk that hangs, or has no room at all, would hold the stop up for good. A node loses nothing by ending abruptly.
@@ -219,7 +244,7 @@ fn end_soon_after_sigint() -> std::io::Result<()> {
         std::thread::sleep(LONGEST_STOP);
         log_interruption();
         std::thread::sleep(TIME_FOR_LAST_WORDS);
-        signal_hook::low_level::exit(0)
+        torc_node::exit_at_once()
     };
     std::thread::Builder::new().name("sigint".into()).spawn::<_, ()>(wait).map(drop)
 }
@@ -229,29 +254,39 @@ fn log_interruption() {
     ONCE.call_once(|| tracing::info!("stopped; this node keeps its place in the ring"));
 }
 
-fn run_until_it_ends(args: &Args) -> Result<()> {
+fn run_until_it_ends(args: &Args) -> Result<fn() -> !> {
     let settings = args.settings()?;
     end_soon_after_sigint()?;
-    match torc_node::run(settings)? {
-        Ending::Interrupted => log_interruption(),
+    Ok(match torc_node::run(settings)? {
+        Ending::Interrupted => {
+            log_interruption();
+            torc_node::exit_at_once
+        }
         Ending::HandedOver => {
-            tracing::info!("left the ring; others hold all that this node held, and its copy is wiped")
+            tracing::info!("left the ring; others hold all that this node held, and its copy is wiped");
+            || signal_hook::low_level::exit(0)
         }
         Ending::NobodyToTakeOver => {
-            tracing::warn!("stopped, but nobody could take over: keep the data folder")
+            tracing::warn!(
+                "stopped, but nobody could take over: keep the data folder, and start the node again"
+            );
+            || signal_hook::low_level::exit(NOT_HANDED_OVER.into())
         }
-    }
-    Ok(())
+    })
 }
 
 impl Args {
     fn settings(&self) -> Result<Settings> {
-        let common = self.common.settings(Role::Member { data: self.data.clone() }, self.found)?;
+        ensure!(
+            !self.found,
+            "--found, or `found` in a settings file, is no longer a setting, so take it out. If there is no ring yet, run \
+             `torc found` once with the other settings, and then start the node"
+        );
+        let common = self.common.settings(Role::Member { data: self.data.clone() })?;
         let sizes = self
             .segment_kib
             .map_or_else(|| common.tuning.clone(), |kib| with_segments_of(kib * KIB, &common.tuning));
         Ok(Settings {
-            found_with_replicas: self.found.then_some(self.replicas.unwrap_or(flags::DEFAULT_REPLICAS)),
             expected_replicas: self.replicas,
             tuning: Tuning {
                 site_grace: Duration::from_secs(self.site_grace_secs),
@@ -283,7 +318,7 @@ impl CommonArgs {
         Ok(site.cloned())
     }
 
-    fn settings(&self, role: Role, founds: bool) -> Result<Settings> {
+    fn settings(&self, role: Role) -> Result<Settings> {
         let read = |file| Surroundings::recall(role.data()).with_invitation(file, Ok);
         let invitation = self.invitation.as_deref().map(read).transpose()?;
         let site = self.named_site(invitation.as_ref(), &role)?;
@@ -294,7 +329,6 @@ impl CommonArgs {
         let mut seeds = self.join.clone();
         if let Some(invitation) = invitation
             && seeds.is_empty()
-            && !founds
         {
             seeds = invitation.seeds;
             seeds.retain(|seed| *seed != self.listen.into() && Some(seed) != self.advertise.as_ref());
@@ -312,7 +346,6 @@ impl CommonArgs {
             addresses,
             location: Location { site: site.as_deref().unwrap_or(DEFAULT_SITE).into(), host: host.into() },
             is_site_assumed: site.is_none(),
-            found_with_replicas: None,
             expected_replicas: None,
             tuning: Tuning {
                 suspect_rate: self.suspect_rate,

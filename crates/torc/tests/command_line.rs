@@ -12,6 +12,7 @@ use nix::unistd::Pid;
 
 use crate::support::Ring;
 
+const FOUND: &str = "found --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 const NODE: &str = "node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 
 fn assert_refused(folder: &Path, line: &str, complaint: &str) {
@@ -30,21 +31,36 @@ fn wrong_flags() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = listener.local_addr().unwrap();
     for (line, complaint) in [
-        (NODE, "--found to start a new ring"),
-        (&format!("{NODE} --found --join 127.0.0.1:1"), "cannot be used with"),
-        (&format!("{NODE} --found --replicas 4"), "3, 5 or 7"),
+        (NODE, "run `torc found` once"),
+        (&format!("{NODE} --found"), "no longer a setting"),
+        (&format!("{NODE} --found --join 127.0.0.1:1"), "run `torc found` once"),
+        (&format!("{FOUND} --replicas 4"), "3, 5 or 7"),
         (&format!("{NODE} --site a\x1b[2J"), "control characters"),
         (&format!("{NODE} --host a\x1b[2J"), "control characters"),
-        (&format!("{NODE} --found --suspect-rate 1.5"), "from 0 to 1"),
+        (&format!("{FOUND} --suspect-rate 1.5"), "from 0 to 1"),
         (&format!("{NODE} --join 192.0.2.1:2380"), "--insecure"),
         (&format!("{NODE} --join [::1]:2380"), "IPv6"),
-        ("node --data data --listen 0.0.0.0:0 --client 127.0.0.1:0 --found --insecure", "cannot dial"),
-        (&format!("node --data data --listen 127.0.0.1:0 --client {taken} --found"), "cannot listen"),
-        (&format!("{NODE} --found --advertise 192.0.2.1:2380"), "--insecure"),
-        (&format!("{NODE} --found --advertise 0.0.0.0:2380"), "not an address that can be dialled"),
-        (&format!("{NODE} --found --advertise 127.0.0.1:0"), "not an address that can be dialled"),
-        (&format!("{NODE} --found --advertise localhost"), "HOST:PORT"),
-        (&format!("{NODE} --found --advertise-client localhost:0"), "not an address that can be dialled"),
+        (&format!("{FOUND} --advertise 192.0.2.1:2380"), "--insecure"),
+        (
+            "node --data data --listen 0.0.0.0:0 --client 127.0.0.1:0 --join 127.0.0.1:1 --insecure",
+            "cannot dial",
+        ),
+        ("found --data data --listen 0.0.0.0:0 --client 127.0.0.1:0 --insecure", "cannot dial"),
+        (
+            &format!("node --data data --listen 127.0.0.1:0 --client {taken} --join 127.0.0.1:1"),
+            "cannot listen",
+        ),
+        (&format!("{NODE} --join 127.0.0.1:1 --advertise 192.0.2.1:2380"), "--insecure"),
+        (
+            &format!("{NODE} --join 127.0.0.1:1 --advertise 0.0.0.0:2380"),
+            "not an address that can be dialled",
+        ),
+        (&format!("{NODE} --join 127.0.0.1:1 --advertise 127.0.0.1:0"), "not an address that can be dialled"),
+        (&format!("{NODE} --join 127.0.0.1:1 --advertise localhost"), "HOST:PORT"),
+        (
+            &format!("{NODE} --join 127.0.0.1:1 --advertise-client localhost:0"),
+            "not an address that can be dialled",
+        ),
         ("status --endpoint 127.0.0.1:1,127.0.0.1:2", "no torc node answers at 127.0.0.1:2"),
         ("status --endpoint 127.0.0.1:1,,127.0.0.1:2", "HOST:PORT"),
         ("up --nodes 4", "at least 5 nodes"),
@@ -68,14 +84,16 @@ async fn a_report_of_another_shape_is_taken_for_another_release() {
 
 #[test]
 fn unusable_data_folders() {
-    let dir = tempfile::tempdir().unwrap();
-    let line = "node --data . --listen 127.0.0.1:0 --client 127.0.0.1:0 --found";
-    fs::write(dir.path().join("notes.txt"), "").unwrap();
-    assert_refused(dir.path(), line, "something other than torc's data");
+    for command in ["found", "node --join 127.0.0.1:1"] {
+        let dir = tempfile::tempdir().unwrap();
+        let line = format!("{command} --data . --listen 127.0.0.1:0 --client 127.0.0.1:0");
+        fs::write(dir.path().join("notes.txt"), "").unwrap();
+        assert_refused(dir.path(), &line, "something other than torc's data");
 
-    let holder = fs::File::open(dir.path()).unwrap();
-    holder.lock().unwrap();
-    assert_refused(dir.path(), line, "another process is using it");
+        let holder = fs::File::open(dir.path()).unwrap();
+        holder.lock().unwrap();
+        assert_refused(dir.path(), &line, "another process is using it");
+    }
 }
 
 #[test]
@@ -88,14 +106,23 @@ fn up_starts_no_node_while_one_of_its_ports_is_taken() {
 /// A shutdown sends SIGTERM to every process, in any order.
 #[test]
 fn a_shutdown_that_reaches_up_after_its_nodes_makes_none_of_them_leave() {
+    assert_nodes_keep_their_places_after(Signal::SIGTERM);
+}
+
+#[test]
+fn a_hangup_stops_the_nodes_of_up_in_their_places() {
+    assert_nodes_keep_their_places_after(Signal::SIGHUP);
+}
+
+fn assert_nodes_keep_their_places_after(signal: Signal) {
     let ring = Ring::start(9);
     let launcher = ring.server.pid();
     let children = fs::read_to_string(format!("/proc/{launcher}/task/{launcher}/children")).unwrap();
     let nodes = Vec::from_iter(children.split_whitespace().map(|id| Pid::from_raw(id.parse().unwrap())));
     assert_eq!(nodes.len(), 9);
-    nodes.iter().for_each(|&node| kill(node, Signal::SIGTERM).unwrap());
+    nodes.iter().for_each(|&node| kill(node, signal).unwrap());
     sleep(Duration::from_secs(3));
-    kill(launcher, Signal::SIGTERM).unwrap();
+    kill(launcher, signal).unwrap();
     while nodes.iter().any(|&node| kill(node, None).is_ok()) {
         sleep(Duration::from_millis(100));
     }

@@ -25,7 +25,7 @@ pub use local_ring::LocalRing;
 pub use node::{Node, Overrides};
 pub use process::Process;
 pub use retry::retry;
-pub use ring::{Endpoints, Id, POLL, Ring, SITES, Settings};
+pub use ring::{Endpoints, Id, NOT_HANDED_OVER, POLL, Ring, SITES, Settings};
 pub use sandbox::Sandbox;
 pub use seat::Seat;
 pub use server::{Server, TIMEOUT, free_ports};

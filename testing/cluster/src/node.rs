@@ -75,23 +75,46 @@ impl Node {
         self.process.is_some()
     }
 
+    /// Prepares its empty disk as the first of a new ring, with the options of a [`start`](Self::start).
+    pub fn found(&self, torc: &Path, options: &[String]) -> Result<()> {
+        self.found_with_only(torc, &self.with_own(options))
+    }
+
+    /// With the options of a [`launch`](Self::launch).
+    pub fn found_with_only(&self, torc: &Path, options: &[String]) -> Result<()> {
+        let outcome = crate::tools::succeed(&mut self.command(torc, "found", options));
+        outcome.map(drop).with_context(|| {
+            format!(
+                "cannot found a ring at {self}; a binary without `torc found` needs scripts/wrap-old-torc"
+            )
+        })
+    }
+
     /// Also gives it its site, and the file of its [`Overrides`].
     pub fn start(&mut self, torc: &Path, options: &[String]) -> Result<()> {
+        self.launch(torc, &self.with_own(options))
+    }
+
+    fn with_own(&self, options: &[String]) -> Vec<String> {
         let own =
             [format!("--site={}", self.site_name()), format!("--drill-file={}", self.drill_file().display())];
-        self.launch(torc, &[options, &own].concat())
+        [options, &own].concat()
     }
 
     /// With nothing but its name, folder and addresses, and these options.
     pub fn launch(&mut self, torc: &Path, options: &[String]) -> Result<()> {
         ensure!(!self.is_running(), "{self} is running already");
-        let mut command = child_command(&self.launcher, self.program.as_deref().unwrap_or(torc));
-        command.arg(if self.is_gateway { "gateway" } else { "node" });
-        command.arg("--data").arg(&self.disk).args(options).arg(format!("--host={self}"));
-        command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
+        let mut command = self.command(torc, if self.is_gateway { "gateway" } else { "node" }, options);
         self.process = Some(Process::spawn(&mut command, &self.log())?);
         self.runs += 1;
         Ok(())
+    }
+
+    fn command(&self, torc: &Path, name: &str, options: &[String]) -> std::process::Command {
+        let mut command = child_command(&self.launcher, self.program.as_deref().unwrap_or(torc));
+        command.args([name, "--data"]).arg(&self.disk).args(options).arg(format!("--host={self}"));
+        command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
+        command
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {

@@ -24,6 +24,9 @@ pub const POLL: Duration = Duration::from_millis(250);
 /// A ring must look whole for this long, since news of a fault takes a moment to reach its status.
 const STEADY: Duration = Duration::from_secs(1);
 
+/// The exit code of a node that was told to leave, and has kept its data.
+pub const NOT_HANDED_OVER: i32 = 6;
+
 /// The client addresses of the nodes and gateways that have a process, however unwell.
 pub type Endpoints = Arc<Mutex<Vec<SocketAddr>>>;
 
@@ -203,7 +206,7 @@ impl Ring {
             .map(|other| self.nodes[*other].peer.to_string())
             .collect();
         let mut entry = if peers.is_empty() {
-            vec!["--found".to_owned(), format!("--replicas={}", self.settings.replicas)]
+            vec![format!("--replicas={}", self.settings.replicas)]
         } else {
             vec![format!("--join={}", peers.join(","))]
         };
@@ -218,7 +221,11 @@ impl Ring {
             flaws.push("--after-power-cut".to_owned());
         }
         self.set_overrides(&[id], Overrides::default())?;
-        self.nodes[id].start(&self.settings.torc, &[entry, flaws, self.settings.options.clone()].concat())?;
+        let options = [entry, flaws, self.settings.options.clone()].concat();
+        if peers.is_empty() && self.nodes.iter().all(|node| node.runs == 0) {
+            self.nodes[id].found(&self.settings.torc, &options)?;
+        }
+        self.nodes[id].start(&self.settings.torc, &options)?;
         self.publish_endpoints();
         Ok(())
     }
@@ -243,11 +250,17 @@ impl Ring {
         Ok(())
     }
 
-    /// Asks a node to stop, and waits until it has. After SIGTERM it must report success.
+    /// Asks a node to stop, and waits until it has. After SIGTERM it must report success, unless too few nodes remain.
     pub async fn stop(&mut self, id: Id, signal: Signal) -> Result<()> {
         self.signal(&[id], signal)?;
         let status = self.await_exit(id).await?;
-        ensure!(status.success() || signal != Signal::SIGTERM, "{} left with {status}", self.nodes[id]);
+        let is_stuck =
+            status.code() == Some(NOT_HANDED_OVER) && self.running().len() < self.settings.replicas;
+        ensure!(
+            status.success() || is_stuck || signal != Signal::SIGTERM,
+            "{} left with {status}",
+            self.nodes[id]
+        );
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::io::{Disk, SyncTicket};
 use crate::replica::Replicas;
-use crate::types::{Change, Gathering, Location, NodeId, RingConfig, Store, Table, decode};
+use crate::types::{Change, Gathering, Incarnation, Location, NodeId, RingConfig, Store, Table, decode};
 use crate::wire::View;
 
 const KEY: &[u8] = b"identity";
@@ -66,6 +66,13 @@ impl Identity {
     pub(super) fn save(&self, disk: &mut Disk) -> SyncTicket {
         disk.write(vec![Change::put(Table::Meta, KEY, self)])
     }
+}
+
+/// Makes a blank store that of a new ring's founder, in one write. The caller has to sync it.
+pub fn found(store: Box<dyn Store + Send>, replicas: u8, seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut disk = Disk::new(store, None, Incarnation(rng.u64(1..)));
+    Identity::load_or_create(&mut disk, &mut rng, Some(replicas));
 }
 
 /// Where the views on a node's disk say that it is, or else that it was when it last had a seat.

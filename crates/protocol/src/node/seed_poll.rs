@@ -70,6 +70,10 @@ impl SeedPoll {
         if is_heard_out && chosen.agrees_with(theirs) { Verdict::Join } else { Verdict::Wait }
     }
 
+    pub fn knows_ring_that_has_begun(&self) -> bool {
+        self.answers.values().flatten().any(|answer| answer.ring.is_some())
+    }
+
     pub fn silent(&self) -> impl Iterator<Item = SocketAddr> {
         self.answers.iter().filter(|(_, answer)| answer.is_none()).map(|(&seed, _)| seed)
     }

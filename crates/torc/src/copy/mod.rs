@@ -30,7 +30,7 @@ mod sample;
 pub mod scratch;
 mod selection;
 mod series;
-mod signals;
+pub mod signals;
 mod spreading;
 mod steady_file;
 mod store;

@@ -188,8 +188,9 @@ fn earlier_settings(file: &Path) -> Result<toml::Table> {
 }
 
 /// What an earlier join or a person has set, and this join does not. Addresses belong together, so none of them is kept.
+/// Nor is `found`, which earlier releases took and this one refuses.
 fn settings_to_keep(mut earlier: toml::Table, new: &toml::Table) -> toml::Table {
-    earlier.retain(|name, _| !new.contains_key(name) && name != "advertise-client");
+    earlier.retain(|name, _| !new.contains_key(name) && !["advertise-client", "found"].contains(&name));
     earlier
 }
 

@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::caller::Caller;
+use crate::copy::signals::stop_signal;
 use crate::flags;
 use layout::Layout;
 use process::NodeProcess;
@@ -21,7 +22,9 @@ const SEEDS: usize = 5;
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-#[command(after_help = "Ctrl-C or SIGTERM stops every node. The same folder starts the same ring again.")]
+#[command(
+    after_help = "Ctrl-C, SIGTERM or SIGHUP stops every node. The same folder starts the same ring again."
+)]
 pub struct Args {
     /// How many nodes to run; more than before adds nodes [default: as before, or 9]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
@@ -63,14 +66,12 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let _claim = layout.claim()?;
     layout.check_ports()?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let stop = stop_signal()?;
 
     let mut nodes = Vec::new();
     let outcome = tokio::select! {
         outcome = supervise(&args, &layout, &mut nodes) => outcome,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        _ = stop => Ok(()),
     };
     process::stop_all(nodes).await;
     outcome.and(layout.withdraw())
@@ -81,9 +82,15 @@ async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -
     let mut child_ended = signal(SignalKind::child())?;
     let admin = certificates::issue(&args.data, layout, args.tls, args.shared_name.as_ref())?;
     eprintln!("Starting {} nodes in {}", layout.nodes, args.data.display());
+    // The ring may have served although an earlier run never got to say so.
+    let is_new = !layout.founded && !layout.places().skip(1).any(|place| torc_node::has_data(&place.data));
     for (index, place) in layout.places().enumerate() {
-        nodes.push(NodeProcess::spawn(place, &node_flags(args, layout, index))?);
-        if !layout.founded {
+        let flags = node_flags(args, layout, index, is_new);
+        if is_new && index == 0 {
+            process::found(&place, &flags).await?;
+        }
+        nodes.push(NodeProcess::spawn(place, &flags)?);
+        if !layout.founded && index == 0 {
             wait_until_it_listens(&mut nodes[0]).await?;
         }
     }
@@ -104,25 +111,23 @@ async fn supervise(args: &Args, layout: &Layout, nodes: &mut Vec<NodeProcess>) -
     bail!("every node has ended")
 }
 
-fn node_flags(args: &Args, layout: &Layout, index: usize) -> Vec<String> {
+fn node_flags(args: &Args, layout: &Layout, index: usize, is_new: bool) -> Vec<String> {
     let mut flags = vec![format!("--suspect-rate={}", args.suspect_rate)];
     flags.extend_from_slice(&args.node_options);
-    if index == 0 && !layout.founded {
-        flags.extend(["--found".into(), format!("--replicas={}", args.replicas)]);
+    if is_new && index == 0 {
+        flags.push(format!("--replicas={}", args.replicas));
     } else {
         let others = layout.places().enumerate().filter(|(other, _)| *other != index);
         flags.extend(
-            others
-                .take(if layout.founded { SEEDS } else { 1 })
-                .map(|(_, seed)| format!("--join={}", seed.peer)),
+            others.take(if is_new { 1 } else { SEEDS }).map(|(_, seed)| format!("--join={}", seed.peer)),
         );
     }
     flags
 }
 
-/// A node makes its folder only once it has its ports. Until then, whoever answers there may be of another ring.
+/// A node opens its folder only once it has its ports. Until then, whoever answers there may be of another ring.
 async fn wait_until_it_listens(node: &mut NodeProcess) -> Result<()> {
-    while !torc_node::has_data(&node.place.data) {
+    while !node.has_opened_its_folder() {
         if let Some(news) = node.obituary() {
             bail!(news);
         }

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{env, process};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -24,21 +24,15 @@ impl NodeProcess {
     pub fn spawn(place: Place, flags: &[String]) -> Result<Self> {
         let log = File::options().create(true).append(true).open(&place.log);
         let log = log.with_context(|| format!("cannot write {}", place.log.display()))?;
-        let child = Command::new(env::current_exe()?)
-            .args(["node", "--data"])
-            .arg(&place.data)
-            .args(["--listen", &place.peer.to_string(), "--client", &place.client.to_string()])
-            .args(["--site", place.site, "--host", &place.name])
-            .args(["--die-with-parent", &process::id().to_string()])
-            .args(flags)
-            .args(place.invitation.exists().then(|| format!("--invitation={}", place.invitation.display())))
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(log)
-            .process_group(0)
-            .spawn()
-            .with_context(|| format!("cannot start {}", place.name))?;
+        let child = command("node", &place, flags)?.stderr(log).spawn();
+        let child = child.with_context(|| format!("cannot start {}", place.name))?;
         Ok(Self { place, child })
+    }
+
+    pub fn has_opened_its_folder(&self) -> bool {
+        let (Some(id), Ok(folder)) = (self.child.id(), self.place.data.canonicalize()) else { return false };
+        let mut files = fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+        files.any(|file| fs::read_link(file.path()).is_ok_and(|path| path == folder))
     }
 
     /// If the node has ended: how, and the last thing that it said.
@@ -49,6 +43,31 @@ impl NodeProcess {
         let last_words = said.lines().last().unwrap_or_default();
         Some(format!("{name} has ended ({status}). The last line of {}:\n  {last_words}", log.display()))
     }
+}
+
+/// An earlier run that was cut short may have done this already. The node says so if its folder is of no use.
+pub async fn found(place: &Place, flags: &[String]) -> Result<()> {
+    let was_tried = torc_node::has_data(&place.data);
+    let output = command("found", place, flags)?.kill_on_drop(true).output().await?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success() || was_tried, "cannot found the ring: {}", said.trim());
+    Ok(())
+}
+
+fn command(name: &str, place: &Place, flags: &[String]) -> Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    command
+        .args([name, "--data"])
+        .arg(&place.data)
+        .args(["--listen", &place.peer.to_string(), "--client", &place.client.to_string()])
+        .args(["--site", place.site, "--host", &place.name])
+        .args(["--die-with-parent", &process::id().to_string()])
+        .args(flags)
+        .args(place.invitation.exists().then(|| format!("--invitation={}", place.invitation.display())))
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .process_group(0);
+    Ok(command)
 }
 
 /// Uses SIGINT, after which every node keeps its place.

@@ -64,9 +64,12 @@ pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps
         let node = fleet[number].client;
         let listener = TcpListener::bind((node.ip(), 0)).await.unwrap();
         proxies.push(listener.local_addr().unwrap());
-        let entry = if number == 0 { "--found".to_owned() } else { format!("--join={}", fleet[0].peer) };
+        let entry = (number > 0).then(|| format!("--join={}", fleet[0].peer));
+        if number == 0 {
+            fleet[0].found(&[]);
+        }
         fleet[number].advertised_client = Some(proxies[number]);
-        let line = Vec::from_iter([entry].into_iter().chain(options.iter().map(ToString::to_string)));
+        let line = Vec::from_iter(entry.into_iter().chain(options.iter().map(ToString::to_string)));
         fleet[number].start(&line);
         let taps = taps.clone();
         tokio::spawn(async move {

@@ -29,7 +29,7 @@ async fn a_folder_in_use_is_refused_and_its_node_carries_on() {
     let mut fleet = Fleet::found(5).await;
     let (receipts, id) = (Receipts::collect(&fleet).await, id_of(&fleet, 0));
 
-    let flags = "node --listen 127.0.0.1:0 --client 127.0.0.1:0 --found --data";
+    let flags = "node --listen 127.0.0.1:0 --client 127.0.0.1:0 --data";
     let intruder = torc().args(flags.split(' ')).arg(&fleet[0].data).output().unwrap();
     assert_eq!(intruder.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&intruder.stderr).contains("another process is using it"));
@@ -68,7 +68,28 @@ async fn a_node_with_a_damaged_disk_comes_back_as_a_new_one() {
 
 #[tokio::test]
 async fn a_founder_whose_store_is_set_aside_finds_its_ring_without_seeds() {
-    comes_back_as_a_new_node(|fleet| fleet[0].start(&["--found".into()])).await;
+    comes_back_as_a_new_node(|fleet| fleet[0].start(&[])).await;
+}
+
+#[tokio::test]
+async fn a_new_member_knows_the_way_back_before_its_first_vote() {
+    let mut fleet = Fleet::without_nodes(&[]);
+    (0..4).for_each(|_| fleet.add());
+    let newest = fleet.prepare();
+    fleet[newest].preload = Some(super::compile("slow_notes", "-D_GNU_SOURCE", fleet.folder()));
+    fleet.start(newest);
+    fleet.await_whole().await;
+    // Every majority now needs it.
+    fleet.kill([0, 1]).await;
+    let receipts = Receipts::collect(&fleet).await;
+
+    fleet.kill([newest]).await;
+    fs::remove_dir_all(fleet[newest].data.join("store")).unwrap();
+    fleet[newest].preload = None;
+    fleet[newest].start(&[]);
+    (0..2).for_each(|number| fleet.start(number));
+    fleet.await_whole().await;
+    receipts.assert_honoured(&fleet).await;
 }
 
 async fn comes_back_as_a_new_node(start: fn(&mut Fleet)) {

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use torc_cluster::NOT_HANDED_OVER;
 use torc_storage::{DiskStore, Folder};
 
 use crate::support::fleet::{Fleet, Node, eventually};
@@ -103,7 +104,7 @@ async fn a_node_with_data_waits_for_a_name_that_it_has_never_resolved() {
     fs::write(&hosts, "").unwrap();
     start_victim(&mut fleet);
     fleet[VICTIM].await_log("cannot look up own.test").await;
-    assert!(fleet[VICTIM].stop(Signal::SIGTERM).await.success());
+    assert_eq!(fleet[VICTIM].stop(Signal::SIGTERM).await.code(), Some(NOT_HANDED_OVER));
     start_victim(&mut fleet);
     let failures = || fleet[VICTIM].log().matches("cannot look up own.test").count();
     eventually(async || (failures() == 2).then_some(()).ok_or("it has not tried again".into())).await;
@@ -141,11 +142,12 @@ async fn a_restart_for_damage_does_not_forget_sigterm() {
     start_victim(&mut fleet);
     let node = &mut fleet[VICTIM];
     await_run(node, 2).await;
-    // The scrub is due, and the signal pending, when the node wakes.
+    // The scrub is due, and the signals pending, when the node wakes.
     node.signal(Signal::SIGSTOP);
     damage_values(node);
     tokio::time::sleep(Duration::from_secs(5)).await;
+    node.signal(Signal::SIGHUP);
     node.signal(Signal::SIGTERM);
     node.signal(Signal::SIGCONT);
-    assert!(node.ended().await.success());
+    assert_eq!(node.ended().await.code(), Some(NOT_HANDED_OVER), "a ring of five has no spare");
 }

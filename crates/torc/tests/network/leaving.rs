@@ -5,6 +5,7 @@ use std::path::Path;
 
 use nix::sys::signal::Signal;
 use serde_json::json;
+use torc_cluster::NOT_HANDED_OVER;
 
 use crate::network::{await_node_at, run};
 use crate::support::client::{Client, Transport, put};
@@ -40,7 +41,7 @@ async fn a_founder_that_has_left_keeps_no_data_is_not_missed_and_can_join_again(
     assert!(data.join("notes.txt").exists());
     assert_eq!(fleet.status()["silent"], json!([]));
 
-    fleet[0].start(&["--found".into()]);
+    fleet[0].start(&[]);
     fleet.await_whole().await;
     assert_ne!(await_node_at(&fleet, fleet[0].peer).await["id"], id);
 
@@ -62,7 +63,9 @@ async fn a_whole_ring_that_is_terminated_under_load_loses_nothing() {
             tokio::time::sleep(std::time::Duration::from_millis(150)).await;
         }
         for node in &mut fleet.nodes {
-            assert!(node.ended().await.success());
+            let code = node.ended().await.code();
+            let has_left = node.log().lines().last().unwrap().contains("left the ring");
+            assert_eq!(code, Some(if has_left { 0 } else { NOT_HANDED_OVER }));
         }
         writers.shutdown().await;
         (0..9).for_each(|number| fleet.start(number));

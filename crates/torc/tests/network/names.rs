@@ -72,7 +72,7 @@ fn a_name_cannot_smuggle_plain_text_beyond_loopback() {
     let folder = tempfile::tempdir().unwrap();
     let hosts = folder.path().join("hosts");
     fs::write(&hosts, "192.0.2.1 far.test\n").unwrap();
-    for entry in ["--join far.test:2380", "--found --advertise far.test:2380"] {
+    for entry in ["--join far.test:2380", "--join 127.0.0.1:1 --advertise far.test:2380"] {
         let line = format!("node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0 {entry}");
         let (succeeded, said) = run(torc_with_hosts(&hosts).args(line.split(' ')).current_dir(&folder));
         assert!(!succeeded && said.contains("--insecure"), "{said}");

@@ -215,8 +215,9 @@ async fn expiry_cuts_a_connection_and_a_bad_invitation_is_explained() {
 
     fleet.authority("invite expired --site default --valid-for 0s");
     for (file, complaint) in [("expired.invitation", "has expired"), ("brief.crt", "not an invitation")] {
-        let line =
-            format!("node --data new --listen 127.0.0.1:0 --client 127.0.0.1:0 --found --invitation {file}");
+        let line = format!(
+            "node --data new --listen 127.0.0.1:0 --client 127.0.0.1:0 --join 127.0.0.1:1 --invitation {file}"
+        );
         let output = torc().current_dir(fleet.folder()).args(line.split(' ')).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
         assert!(!fleet.folder().join("new").exists());

@@ -128,12 +128,16 @@ impl Fleet {
         let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
         let invitation =
             self.has_tls().then(|| format!("--invitation={}", self[number].invitation.display()));
+        let is_founder = joins.is_empty() && self[number].runs == 0;
         let entry = match invitation {
-            _ if joins.is_empty() => invitation.into_iter().chain(["--found".to_owned()]).collect(),
             Some(invitation) => vec![invitation],
             None => joins,
         };
-        self.nodes[number].start(&[&entry[..], &self.options, options].concat());
+        let options = [&entry[..], &self.options, options].concat();
+        if is_founder {
+            self[number].found(&options);
+        }
+        self.nodes[number].start(&options);
     }
 
     /// `kill -9`, of all at once.
@@ -267,6 +271,10 @@ impl Node {
             .expect("every reason is listed")
             .parse()
             .unwrap()
+    }
+
+    pub fn found(&self, options: &[String]) {
+        self.machine.found_with_only(Path::new(TORC), options).unwrap();
     }
 
     pub fn start(&mut self, options: &[String]) {

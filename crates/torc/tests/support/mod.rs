@@ -13,7 +13,7 @@ use std::process::Command;
 use torc_cluster::{LocalRing, Server, child_command};
 pub use torc_cluster::{TIMEOUT, free_ports};
 
-const TORC: &str = env!("CARGO_BIN_EXE_torc");
+pub const TORC: &str = env!("CARGO_BIN_EXE_torc");
 
 /// A local ring, as `torc up` runs it.
 pub struct Ring(LocalRing);

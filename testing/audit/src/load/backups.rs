@@ -33,7 +33,9 @@ impl Vault {
     pub async fn start(recorder: &Arc<Recorder>, torc: &Torc, folder: &Path) -> Result<Self> {
         let mut nodes = Vec::from_iter((0..3).map(|site| Node::new(SECOND_RING + site, site.into(), folder)));
         let founder = nodes[0].peer;
-        nodes[0].start(&torc.0, &["--found".into(), "--replicas=3".into()])?;
+        let options = ["--replicas=3".into()];
+        nodes[0].found(&torc.0, &options)?;
+        nodes[0].start(&torc.0, &options)?;
         nodes[1..].iter_mut().try_for_each(|node| node.start(&torc.0, &[format!("--join={founder}")]))?;
         let vault = Self {
             recorder: recorder.clone(),

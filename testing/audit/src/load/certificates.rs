@@ -60,8 +60,11 @@ impl Trial {
         }
         for (number, node) in nodes.iter_mut().enumerate() {
             let invitation = format!("--invitation={}/n{number}.invitation", folder.display());
-            let options = [invitation, "--found".into(), "--replicas=3".into()];
-            node.start(&torc.0, if number == 0 { &options } else { &options[..1] })?;
+            let options = [invitation, "--replicas=3".into()];
+            if number == 0 {
+                node.found(&torc.0, &options)?;
+            }
+            node.start(&torc.0, &options)?;
         }
         Ok(nodes)
     }

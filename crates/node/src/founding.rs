@@ -1,0 +1,47 @@
+//! Prepares a folder as the first of a new ring. A node that starts never does this, since it cannot tell an empty
+//! folder that is new from one that has lost a ring's data.
+
+use std::io;
+use std::path::Path;
+
+use torc_storage::{Folder, Sizes};
+
+use crate::driver::birth;
+use crate::start::open_store;
+use crate::{Error, Settings, Surroundings, memory};
+
+/// Only its last write makes the folder a founder's, so after a crash it either has succeeded or can be repeated.
+pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
+    let data = settings.data().expect("only a member founds");
+    settings.addresses.check(true)?;
+    let in_use = || Error::NotEmpty(data.into());
+    let surroundings = Surroundings::recall(Some(data));
+    // Opening the store could change it, so what shows without that is looked at first.
+    if surroundings.known.lock().ring.is_some() || Folder::is_of_earlier_release(data) {
+        return Err(in_use());
+    }
+    let store = open_store(data, Sizes::for_memory(memory::budget(settings.memory)))?;
+    let has_left = || store.former_peers().map_or(true, |peers| !peers.is_empty());
+    if !store.is_blank() || store.replaces_damaged() || has_left() {
+        return Err(in_use());
+    }
+    let mut known = surroundings.known.lock();
+    (known.site, known.birth_at_founding) = (Some(settings.location.site.to_string()), birth_of(data));
+    drop(known);
+    surroundings.save();
+
+    let syncer = store.syncer();
+    torc_protocol::found(Box::new(store), replicas, getrandom::u64().map_err(io::Error::other)?);
+    syncer.sync();
+    Ok(())
+}
+
+/// Whether these are other files than [`found`] has prepared. The originals may have begun the ring since.
+pub(crate) fn is_copy(data: &Path, surroundings: &Surroundings) -> bool {
+    surroundings.known.lock().birth_at_founding.is_some_and(|birth| birth_of(data) != Some(birth))
+}
+
+/// Any file system's word will do, since to be taken for a copy costs a founder no data.
+fn birth_of(data: &Path) -> Option<u64> {
+    birth::of(data.join(birth::LASTING_FILE).metadata())
+}

@@ -53,7 +53,9 @@ pub enum Invalid {
     RequestId,
     #[error("torc: torc-stale-read must be true or false")]
     StaleRead,
-    #[error("torc: unchanged_since must be positive, and excludes prev_kv and all other operations")]
+    #[error(
+        "torc: unchanged_since must be positive, and in a delete it excludes prev_kv and all other operations"
+    )]
     UnchangedSince,
     #[error("etcdserver: request is too large")]
     RequestTooLarge,

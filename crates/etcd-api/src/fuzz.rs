@@ -72,6 +72,7 @@ fn txn_of(request: BoxedStrategy<Request>) -> impl Strategy<Value = pb::TxnReque
         compare,
         success,
         failure,
+        unchanged_since: 0,
     })
 }
 

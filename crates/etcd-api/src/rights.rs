@@ -55,6 +55,7 @@ impl Rights {
             }
             Operation::Delete { range } | Operation::DropRange { range, .. } => self.may_write(range),
             Operation::Load(file) => self.may_write(&file.range()),
+            Operation::UnchangedSince(_) => true,
             Operation::Nested(nested) => self.allow(nested),
             Operation::ReadAndPinFirst(..) | Operation::Record { .. } => false,
         };

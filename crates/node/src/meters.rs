@@ -164,6 +164,7 @@ impl Kind {
         let kinds = transaction.then.iter().chain(&transaction.otherwise).map(|operation| match operation {
             Operation::Read(read) if read.range.only_key().is_some() => Kind::Read,
             Operation::Read(_) | Operation::ReadAndPinFirst(..) => Kind::Scan,
+            Operation::UnchangedSince(_) => Kind::Read,
             Operation::Nested(inner) => Kind::of(inner),
             Operation::Put { .. }
             | Operation::Update { .. }

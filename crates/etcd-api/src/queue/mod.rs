@@ -237,6 +237,7 @@ pub fn only_if(compare: pb::Compare, request: Request) -> pb::TxnRequest {
         compare: vec![compare],
         success: vec![pb::RequestOp { request: Some(request) }],
         failure: Vec::new(),
+        unchanged_since: 0,
     }
 }
 

@@ -33,7 +33,7 @@ impl Call for pb::TxnRequest {
         }
         if let Some(file) = load::file_in(self) {
             let conditions = self.compare.iter().map(compare::condition).collect::<Result<_, _>>()?;
-            return Ok(Transaction { conditions, ..load::operation(file)?.into() });
+            return guarded(self, Transaction { conditions, ..load::operation(file)?.into() });
         }
         let transaction = translate(self, &|_| Vec::new())?;
         overlap::check(&self.success)?;
@@ -132,11 +132,16 @@ fn asks_for_front(txn: &pb::TxnRequest) -> bool {
 }
 
 fn translate(txn: &pb::TxnRequest, pinnable: Pinnable) -> Result<Transaction, Invalid> {
-    Ok(Transaction {
-        conditions: txn.compare.iter().map(compare::condition).collect::<Result<_, _>>()?,
-        then: plan(&txn.success, pinnable)?,
-        otherwise: plan(&txn.failure, pinnable)?,
-    })
+    let conditions = txn.compare.iter().map(compare::condition).collect::<Result<_, _>>()?;
+    let (then, otherwise) = (plan(&txn.success, pinnable)?, plan(&txn.failure, pinnable)?);
+    guarded(txn, Transaction { conditions, then, otherwise })
+}
+
+/// The guard comes last, so that no response takes its effect.
+fn guarded(txn: &pb::TxnRequest, mut transaction: Transaction) -> Result<Transaction, Invalid> {
+    let since = u64::try_from(txn.unchanged_since).map_err(|_| Invalid::UnchangedSince)?;
+    transaction.then.extend((since > 0).then_some(Operation::UnchangedSince(Timestamp(since))));
+    Ok(transaction)
 }
 
 fn plan(steps: &[pb::RequestOp], pinnable: Pinnable) -> Result<Vec<Operation>, Invalid> {

@@ -61,10 +61,15 @@ impl Participant {
         if write.file.is_some() {
             return (io.disk.space() >= Space::Low).then_some(Reply::NoRoom);
         }
-        let objects = write.since < replica.watermarks.tombstone_gc_ts
-            || self.range_tombstones.within(&write.range, write.since, Timestamp::MAX).next().is_some()
+        let objects = self.may_have_lost_keys(replica, &write.range, write.since)
             || !self.has_room_for_drops(&replica.range);
         objects.then_some(Reply::HistoryCollected)
+    }
+
+    /// Whether keys in `range` may have been deleted after `since` without leaving a tombstone of their own.
+    pub(super) fn may_have_lost_keys(&self, replica: &Replica, range: &KeyRange, since: Timestamp) -> bool {
+        since < replica.watermarks.tombstone_gc_ts
+            || self.range_tombstones.within(range, since, Timestamp::MAX).next().is_some()
     }
 
     pub(super) fn apply_range(

@@ -19,7 +19,7 @@ use super::state::Replica;
 use crate::io::Io;
 use crate::types::keys::successor;
 use crate::types::{Bug, Direction, End, Heads, Key, KeyRange, Store, Timestamp, Tuning};
-use crate::wire::{Observation, Row, TxnPart, Version};
+use crate::wire::{Observation, Prepare, Row, TxnPart, Version};
 
 /// One step passes the deleted rows of this many pages, and as many that were read.
 const PAGES_PER_STEP: usize = 2;
@@ -30,31 +30,31 @@ impl Participant {
         &mut self,
         io: &Io,
         replica: &Replica,
-        reads: &'a [Observation],
+        prepare: &'a Prepare,
         validated: &mut Validated,
     ) -> Poll<Option<&'a Observation>> {
+        let reads = if prepare.is_blind { &[] } else { &prepare.part.reads[..] };
         let present = self.range_tombstones.mask(io.disk.store(), Timestamp::MAX);
         let mut step = Step::new(&io.tuning);
         for (index, range) in validated.clone().rest(reads) {
             let (read, mut is_all_seen, mut still_alive) = (&reads[index], true, 0);
+            let since = prepare.guard_of(read).unwrap_or(Timestamp::MAX);
             let range = step.shorten(range, read);
-            self.tombstone_runs.scan(
-                &Heads(&present),
-                &range,
-                Direction::Ascending,
-                Timestamp::MAX,
-                |key, record| {
-                    let here = parse(record).0;
-                    if !here.is_live() {
-                        return step.pass(&range, key);
-                    }
-                    match version_seen(io, read, key) {
-                        Some(seen) if seen.at >= here.at => still_alive += usize::from(seen.is_live()),
-                        _ => is_all_seen = false,
-                    }
-                    if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-                },
-            );
+            self.tombstone_runs.scan(&Heads(&present), &range, Direction::Ascending, since, |key, record| {
+                let here = parse(record).0;
+                if here.at > since {
+                    is_all_seen = false;
+                    return ControlFlow::Break(());
+                }
+                if !here.is_live() {
+                    return step.pass(&range, key);
+                }
+                match version_seen(io, read, key) {
+                    Some(seen) if seen.at >= here.at => still_alive += usize::from(seen.is_live()),
+                    _ => is_all_seen = false,
+                }
+                if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
             let walked = KeyRange { end: step.ended_before.clone().map_or(range.end, End::Before), ..range };
             let mut seen_alive =
                 walked.slice_of(&read.rows, |row| &row.key).iter().filter(|row| row.version.is_live());
@@ -69,6 +69,7 @@ impl Participant {
                 !is_all_seen || still_alive < seen_alive.clone().count() && seen_alive.any(is_superseded);
             // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
             if has_changed
+                || since < Timestamp::MAX && self.may_have_lost_keys(replica, &walked, since)
                 || validated.oldest_missing.is_some_and(|at| at <= replica.watermarks.tombstone_gc_ts)
             {
                 return Poll::Ready(Some(read));

@@ -42,7 +42,7 @@ pub(super) fn footprint(transaction: &Transaction) -> usize {
             2 * of_key(key) + value.as_ref().map_or(0, |value| value.len())
         }
         Operation::Load(file) => RANGE_BYTES + file.bytes().len(),
-        Operation::Nested(_) => size_of::<Operation>(),
+        Operation::Nested(_) | Operation::UnchangedSince(_) => size_of::<Operation>(),
     });
     conditions.chain(operations).sum()
 }

@@ -274,6 +274,7 @@ mod tests {
             reservation: None,
             stamper: None,
             makes_room: false,
+            unchanged_since: None,
             voting: None,
         })
     }

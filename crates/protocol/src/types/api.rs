@@ -89,7 +89,7 @@ impl Transaction {
 
     /// The file that it loads, if that is all it does.
     pub fn bulk_file(&self) -> Option<&BulkFile> {
-        if let [Operation::Load(file)] = &self.then[..] { Some(file) } else { None }
+        if let [Operation::Load(file), ..] = &self.then[..] { Some(file) } else { None }
     }
 
     /// Roughly what it touches.
@@ -101,6 +101,7 @@ impl Transaction {
                 vec![KeyRange::single(key)]
             }
             Operation::Load(file) => vec![file.range()],
+            Operation::UnchangedSince(_) => Vec::new(),
             Operation::Nested(transaction) | Operation::Record { transaction, .. } => {
                 transaction.ranges().collect()
             }
@@ -119,6 +120,7 @@ impl Transaction {
                 Some(key.clone())
             }
             Operation::Load(file) => Some(file.range().start),
+            Operation::UnchangedSince(_) => None,
             Operation::Nested(transaction) | Operation::Record { transaction, .. } => {
                 transaction.fronts().next()
             }
@@ -128,7 +130,7 @@ impl Transaction {
     /// A write counts even in a branch that would not run.
     pub fn may_write(&self) -> bool {
         self.then.iter().chain(&self.otherwise).any(|operation| match operation {
-            Operation::Read(_) => false,
+            Operation::Read(_) | Operation::UnchangedSince(_) => false,
             Operation::Nested(nested) => nested.may_write(),
             Operation::ReadAndPinFirst(..)
             | Operation::Put { .. }
@@ -241,7 +243,7 @@ pub enum Operation {
         range: KeyRange,
         since: Timestamp,
     },
-    /// Creates all the keys of a file. It must be the only operation of `then`, and adds the condition that no key exists in
+    /// Creates all the keys of a file. It must be the first operation of `then` and its only write, and adds the condition that no key exists in
     /// the file's range. No other operation may touch that range.
     Load(BulkFile),
     Nested(Transaction),
@@ -252,6 +254,9 @@ pub enum Operation {
         label: Value,
         transaction: Transaction,
     },
+    /// Has the commit refused if a client's key that the transaction names may have been written or deleted after this timestamp.
+    /// Unlike a condition that a key is absent, that can never become true again.
+    UnchangedSince(Timestamp),
 }
 
 /// Which entry of a read is to be pinned: the first to have been created of those within both ranges of revisions, if its key is

@@ -15,7 +15,7 @@ use torc_etcd_api::pb::{self, request_op::Request};
 use torc_protocol::keys::{Key, KeyRange};
 
 use super::changes::is_unchanged;
-use super::names::{Guard, Names};
+use super::names::Names;
 use super::pager::{is_too_large, present_pages, request_for};
 use super::selection::quote;
 use super::store::Store;
@@ -84,7 +84,7 @@ impl<'a> Dropper<'a> {
         let since = page.header.unwrap_or_default().revision;
         let emptied = [Page { range: range.clone(), pairs: Vec::new() }];
         let has_run = async || effects::has_had(self.ring, &emptied, &first.key, since).await;
-        match self.names.run(&drop_of(&range, first, since), Guard::StaysFalse, has_run).await {
+        match self.names.run(&drop_of(&range, first, since), has_run).await {
             Ok(answer) if answer.succeeded => return Ok(Vec::new()),
             Ok(_) => {}
             Err(failure) if failure.code() == Code::FailedPrecondition || is_too_large(&failure) => {}
@@ -111,7 +111,7 @@ fn drop_of(range: &KeyRange, first: &pb::KeyValue, unchanged_since: i64) -> pb::
     pb::TxnRequest {
         compare: vec![is_unchanged(&first.key, first.mod_revision)],
         success: vec![pb::RequestOp { request: Some(Request::RequestDeleteRange(delete)) }],
-        failure: Vec::new(),
+        ..Default::default()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Names for a command's writes, so that no copy of one runs a second time, or after the command has ended.
+//! Names for a command's writes, so that a repeat gets the first answer, and no copy runs after the command has ended.
 //!
 //! The names belong to a lease, which the command revokes when it ends. If the lease is lost, its receipts go with it.
 
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use torc_etcd_api::pb;
 
-use super::store::{Name, Store, WhenRefused, is_lease_gone, is_refused};
+use super::store::{Name, Store, WhenRefused, has_changed, is_lease_gone, is_refused};
 
 /// It is short, since a command that is killed cannot revoke its lease.
 const FIRST_TTL: Duration = Duration::from_secs(2);
@@ -28,14 +28,6 @@ const RENEWALS_AT_ONCE: usize = 32;
 const REFUSAL_HOLDS_FOR: Duration = Duration::from_secs(10);
 /// The ring may be the reason why the command is ending.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// What becomes of a write's compares once it has run.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Guard {
-    StaysFalse,
-    /// As that of a key's absence may.
-    MayReturn,
-}
 
 pub struct Names<'a> {
     ring: &'a Store,
@@ -94,27 +86,21 @@ impl<'a> Names<'a> {
         }
     }
 
-    /// Runs `txn` at most once. `has_run` is asked if an attempt without an answer has left no receipt.
+    /// Runs `txn`, whose guard must never hold again once it has run. `has_run` is asked if an attempt without an answer has left
+    /// no receipt.
     ///
     /// A name needs room and the leases' segments, and keys must be deleted from a ring that lacks either. So there a write goes
-    /// without, if its guard allows.
+    /// without.
     pub async fn run(
         &self,
         txn: &pb::TxnRequest,
-        guard: Guard,
         has_run: impl AsyncFn() -> Result<bool, Status>,
     ) -> Result<pb::TxnResponse, Status> {
-        let when_refused = if guard == Guard::StaysFalse { WhenRefused::Fail } else { WhenRefused::Wait };
-        let success = pb::TxnResponse { succeeded: true, ..Default::default() };
         let (in_doubt, mut lacks_receipt) = (Cell::new(false), false);
         let outcome = loop {
-            match self.run_named(txn, when_refused, &in_doubt).await {
-                Err(failure) if is_lease_gone(&failure) => match guard {
-                    Guard::StaysFalse => lacks_receipt |= in_doubt.get(),
-                    Guard::MayReturn if in_doubt.take() && has_run().await? => return Ok(success),
-                    Guard::MayReturn => {}
-                },
-                Err(failure) if guard == Guard::StaysFalse && is_refused(&failure) => {
+            match self.run_named(txn, &in_doubt).await {
+                Err(failure) if is_lease_gone(&failure) => lacks_receipt |= in_doubt.get(),
+                Err(failure) if is_refused(&failure) => {
                     let outcome = self.run_unnamed(txn, &in_doubt).await;
                     lacks_receipt |= in_doubt.get();
                     break outcome;
@@ -122,8 +108,11 @@ impl<'a> Names<'a> {
                 outcome => break outcome,
             }
         };
-        let has_failed = outcome.as_ref().is_ok_and(|answer| !answer.succeeded);
-        if has_failed && lacks_receipt && has_run().await? { Ok(success) } else { outcome }
+        let has_failed = outcome.as_ref().map_or_else(has_changed, |answer| !answer.succeeded);
+        if has_failed && lacks_receipt && has_run().await? {
+            return Ok(pb::TxnResponse { succeeded: true, ..Default::default() });
+        }
+        outcome
     }
 
     async fn run_unnamed(
@@ -143,13 +132,13 @@ impl<'a> Names<'a> {
     async fn run_named(
         &self,
         txn: &pb::TxnRequest,
-        when_refused: WhenRefused,
         in_doubt: &Cell<bool>,
     ) -> Result<pb::TxnResponse, Status> {
-        let lease = self.lease(when_refused).await?;
+        let lease = self.lease().await?;
         let sequence = self.next_number();
         let label = self.free_labels.borrow_mut().pop().unwrap_or(sequence);
-        let outcome = self.ring.txn(txn, Some(Name { lease, label, sequence }), when_refused, in_doubt).await;
+        let outcome =
+            self.ring.txn(txn, Some(Name { lease, label, sequence }), WhenRefused::Fail, in_doubt).await;
         match &outcome {
             Ok(_) => self.free_labels.borrow_mut().push(label),
             Err(failure) if is_lease_gone(failure) && self.lease.get() == Some(lease) => {
@@ -165,18 +154,14 @@ impl<'a> Names<'a> {
         self.sequence.replace(self.sequence.get() + 1)
     }
 
-    async fn lease(&self, when_refused: WhenRefused) -> Result<i64, Status> {
+    async fn lease(&self) -> Result<i64, Status> {
         let asked = Instant::now();
         let mut last_refusal = self.granting.lock().await;
         match (self.lease.get(), &*last_refusal) {
             (Some(lease), _) => Ok(lease),
-            (None, Some((at, failure)))
-                if when_refused == WhenRefused::Fail && *at + REFUSAL_HOLDS_FOR > asked =>
-            {
-                Err(failure.clone())
-            }
+            (None, Some((at, failure))) if *at + REFUSAL_HOLDS_FOR > asked => Err(failure.clone()),
             (None, _) => {
-                let outcome = self.ring.grant(self.ttl.get(), when_refused).await;
+                let outcome = self.ring.grant(self.ttl.get()).await;
                 self.lease.set(outcome.clone().ok());
                 *last_refusal = outcome.clone().err().map(|failure| (Instant::now(), failure));
                 outcome

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status};
 use torc_etcd_api::{REQUEST_ID, pb};
-use torc_protocol::api::HOLD_LASTS;
+use torc_protocol::api::{HOLD_LASTS, Refusal};
 use torc_protocol::keys::KeyRange;
 use torc_tls::Forbidden;
 use torc_topology::Topology;
@@ -168,7 +168,7 @@ impl Store {
     }
 
     /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
-    pub async fn grant(&self, ttl: Duration, when_refused: WhenRefused) -> Result<i64, Status> {
+    pub async fn grant(&self, ttl: Duration) -> Result<i64, Status> {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
         self.persist(async |node, patience| {
             // A refusal comes only at the deadline, and has to arrive before the attempt is given up.
@@ -179,7 +179,7 @@ impl Store {
                 .map(Response::into_inner)
             {
                 Ok(answer) => self.check_ring(node, answer.header).await.map(|()| Ok(answer.id)),
-                Err(failure) => when_refused.sort(failure),
+                Err(failure) => WhenRefused::Fail.sort(failure),
             }
         })
         .await?
@@ -420,6 +420,11 @@ pub fn is_refused(failure: &Status) -> bool {
 
 fn has_not_run(failure: &Status) -> bool {
     is_refused(failure) || matches!(failure.code(), Code::ResourceExhausted | Code::FailedPrecondition)
+}
+
+/// Whether a write was refused for its `unchanged_since`.
+pub fn has_changed(failure: &Status) -> bool {
+    failure.message().contains(&Refusal::RangeChanged.to_string())
 }
 
 pub fn is_lease_gone(failure: &Status) -> bool {

@@ -37,7 +37,7 @@ fn if_written_at(revision: i64, write: Request) -> pb::TxnRequest {
         target_union: Some(TargetUnion::ModRevision(revision)),
         ..Default::default()
     };
-    pb::TxnRequest { compare: vec![guard], success: branch([write]), failure: Vec::new() }
+    pb::TxnRequest { compare: vec![guard], success: branch([write]), failure: Vec::new(), unchanged_since: 0 }
 }
 
 #[tokio::test]

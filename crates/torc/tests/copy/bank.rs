@@ -67,5 +67,5 @@ async fn transfer(kv: &mut KvClient<tonic::transport::Channel>) -> Option<()> {
         account(any_name(), balance(&payer.value) - amount),
         account(payee.key, balance(&payee.value) + amount),
     ]);
-    kv.txn(pb::TxnRequest { compare, success, failure: Vec::new() }).await.ok().map(drop)
+    kv.txn(pb::TxnRequest { compare, success, failure: Vec::new(), unchanged_since: 0 }).await.ok().map(drop)
 }

@@ -3,16 +3,18 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use etcd_client::Client;
+use etcd_client::{Client, DeleteOptions};
 use nix::sys::signal::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::signal::unix::SignalKind;
 use tokio::time::sleep;
+use torc_etcd_api::pb;
 
 use crate::copy::plumbing::signal;
 use crate::copy::taps::{await_parked, tapped_ring};
-use crate::copy::{command, contents, run};
+use crate::copy::{command, contents, lines, run};
+use crate::support::client::{self, Request, Transport};
 use crate::support::fleet::{Fleet, eventually};
 
 const TIME_TO_RUN: Duration = Duration::from_secs(2);
@@ -38,6 +40,77 @@ async fn an_addition_that_arrives_after_its_command_was_killed_does_nothing() {
     late.write_all(&copy).await.unwrap();
     sleep(TIME_TO_RUN).await;
     assert_eq!(contents(fleet.endpoint(), 0).await.get(&b"a"[..]), None);
+}
+
+/// Keeps every lease alive, so that only its guard can stop a late write.
+async fn renew_leases(mut client: Client) {
+    loop {
+        for lease in client.leases().await.iter().flat_map(|all| all.leases()) {
+            _ = client.lease_keep_alive(lease.id()).await;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// A few keys go as a batch, and many as a file.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_late_write_of_a_killed_command_brings_no_deleted_key_back() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let node = fleet.endpoint();
+    let mut client = Client::connect([node.to_string()], None).await.unwrap();
+    tokio::spawn(renew_leases(client.clone()));
+    let file = &fleet.folder().join("lines").display().to_string();
+    for (keys, write, is_dropped) in
+        [(3, "k/000001", false), (3, "k/000001", true), (300, "torc bulk", false), (300, "torc bulk", true)]
+    {
+        std::fs::write(file, lines(0..keys, 1)).unwrap();
+        let attempt = {
+            let mut taps = taps.lock().unwrap();
+            (taps.parks, taps.lingers) = (Some(write), Some(TIME_TO_RUN));
+            taps.parked + 1
+        };
+        let mut import = command(proxy, &["import", file]).stdout(Stdio::null()).spawn().unwrap();
+        await_parked(&taps, attempt).await;
+        import.kill().await.unwrap();
+
+        let revision = client.put("k/000001", "", None).await.unwrap().header().unwrap().revision();
+        let unchanged_since = if is_dropped { revision } else { 0 };
+        let delete = pb::DeleteRangeRequest {
+            key: "k/".into(),
+            range_end: "k0".into(),
+            prev_kv: false,
+            unchanged_since,
+        };
+        client::Client::new(node).call(Transport::Grpc, &Request::RequestDeleteRange(delete)).await.unwrap();
+        taps.lock().unwrap().released = attempt;
+        sleep(TIME_TO_RUN).await;
+        assert_eq!(contents(node, 0).await.len(), 0, "{keys} keys, {is_dropped}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_command_adds_a_key_that_has_come_and_gone() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let mut client = Client::connect([fleet.endpoint().to_string()], None).await.unwrap();
+    let file = &fleet.folder().join("lines").display().to_string();
+    for (keys, write) in [(3, "k/000001"), (300, "torc bulk")] {
+        std::fs::write(file, lines(0..keys, 1)).unwrap();
+        let attempt = {
+            let mut taps = taps.lock().unwrap();
+            (taps.parks, taps.released) = (Some(write), taps.parked);
+            taps.parked + 1
+        };
+        let line = ["import", file];
+        let (said, ()) = tokio::join!(run(proxy, &line), async {
+            await_parked(&taps, attempt).await;
+            client.put("k/000001", "", None).await.unwrap();
+            client.delete("k/000001", None).await.unwrap();
+            taps.lock().unwrap().released = usize::MAX;
+        });
+        said.unwrap();
+        let deleted = client.delete("k/", Some(DeleteOptions::new().with_prefix())).await.unwrap();
+        assert_eq!(deleted.deleted(), keys as i64);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

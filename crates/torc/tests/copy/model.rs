@@ -128,6 +128,7 @@ async fn commit_once(clients: &[Client], guard: &Bytes, guard_revision: i64, wri
         compare: vec![unchanged],
         success: branch(writes.clone().into_iter().map(write)),
         failure: branch([read_guard]),
+        unchanged_since: 0,
     });
     let began = Instant::now();
     loop {

@@ -52,6 +52,7 @@ impl Generator {
             compare: self.up_to(2, |this| this.compare(revisions)),
             success: branch(self.up_to(4, |this| this.step(revisions, depth))),
             failure: branch(self.up_to(2, |this| this.step(revisions, depth))),
+            unchanged_since: 0,
         }
     }
 

@@ -15,6 +15,7 @@ pub fn nest(flat: pb::TxnRequest) -> pb::TxnRequest {
         compare: vec![compare],
         success: vec![wrap(inner)],
         failure: failure.clone(),
+        unchanged_since: 0,
     })
 }
 

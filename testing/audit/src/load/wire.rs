@@ -146,8 +146,12 @@ impl Line<'_> {
                 let branch =
                     |ops: &[Op]| ops.iter().map(|op| pb::RequestOp { request: Some(asked(op)) }).collect();
                 let compare = txn.guards.iter().map(compare).collect();
-                let request =
-                    pb::TxnRequest { compare, success: branch(&txn.success), failure: branch(&txn.failure) };
+                let request = pb::TxnRequest {
+                    compare,
+                    success: branch(&txn.success),
+                    failure: branch(&txn.failure),
+                    unchanged_since: 0,
+                };
                 let request = if txn.is_nested { nesting::nest(request) } else { request };
                 let told: pb::TxnResponse = self.ask("/etcdserverpb.KV/Txn", request).await?;
                 let mut answers = Vec::new();

@@ -33,7 +33,12 @@ pub fn request(change: Change) -> pb::TxnRequest {
             result: CompareResult::Less.into(),
             ..Default::default()
         };
-        let nested = pb::TxnRequest { compare: vec![never], success: Vec::new(), failure: success };
+        let nested = pb::TxnRequest {
+            compare: vec![never],
+            success: Vec::new(),
+            failure: success,
+            unchanged_since: 0,
+        };
         success = vec![pb::RequestOp { request: Some(Request::RequestTxn(nested)) }];
     }
     pb::TxnRequest { success, ..Default::default() }

@@ -108,8 +108,12 @@ async fn run_once(mut kv: KvClient<Channel>, request: NamedRequest) -> Result<Re
     let read = Asked::RequestRange(pb::RangeRequest { key: gate.into(), ..Default::default() });
     let put = Asked::RequestPut(pb::PutRequest { key: witness.into(), ..Default::default() });
     let [read, put] = [read, put].map(|request| pb::RequestOp { request: Some(request) });
-    let txn =
-        pb::TxnRequest { compare: vec![is_open], success: vec![read.clone(), put], failure: vec![read] };
+    let txn = pb::TxnRequest {
+        compare: vec![is_open],
+        success: vec![read.clone(), put],
+        failure: vec![read],
+        unchanged_since: 0,
+    };
     let response = kv.txn(with_name(txn, Some(format!("{lease}/{label}/{sequence}")))).await?.into_inner();
     let gate = match response.responses.first().and_then(|first| first.response.as_ref()) {
         Some(Told::ResponseRange(page)) => page.kvs.first().map(entry),

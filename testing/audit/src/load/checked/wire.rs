@@ -79,6 +79,7 @@ impl Wire {
             compare: request.compares.iter().map(|compare| self.compare(compare)).collect(),
             success: branch(&request.success),
             failure: branch(&request.failure),
+            unchanged_since: 0,
         }
     }
 

@@ -9,4 +9,4 @@
 **Why it is open.** The promises' largest cases need 160 MiB and about 40 MiB. A replica holds a commit in memory and gets it in one packet, so on a link of 100 Mbit/s the first would take over a minute to reach five replicas, against promises 5 and 45.
 The lists could name keys by a digest, but a lease could then not find its keys. A key could count as deleted from when its lease is closed, but every read of a leased key would then need the leases' range, against promise 86. None of these was built.
 
-**The tests** are `thousands_of_long_keys_go_together` and `the_largest_request_can_give_its_keys_another_lease`, which are expected to fail.
+**The test** of the second is `the_largest_request_can_give_its_keys_another_lease`, which is expected to fail. The first is now [refused](long-keys-of-a-lease.md).

@@ -5,8 +5,8 @@ use axum::http::HeaderMap;
 use tonic::Status;
 use torc_leases::LONGEST_TTL;
 use torc_protocol::api::{
-    MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_OPERATIONS, MAX_RANGES_TIMES_OPERATIONS,
-    MAX_REQUEST_BYTES, MAX_VALUE_BYTES, MIN_OPERATION_BYTES, Refusal,
+    LEASE_EXCESS_BYTES, LEASE_FREE_BYTES, MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_OPERATIONS,
+    MAX_RANGES_TIMES_OPERATIONS, MAX_REQUEST_BYTES, MAX_VALUE_BYTES, MIN_OPERATION_BYTES, Refusal,
 };
 use torc_protocol::bulk_file::BadFile;
 use torc_protocol::refusals::RefusalReason;
@@ -120,6 +120,12 @@ pub fn refused_for(refusal: Refusal, cause: Option<Cause>) -> Status {
             return advise(Status::failed_precondition(format!("torc: {refusal}")), cause, Retry::Never);
         }
         Refusal::RangeChanged => return in_vain(Status::failed_precondition(format!("torc: {refusal}"))),
+        Refusal::LeaseFull => {
+            let cause = format!(
+                "a lease's keys may have {LEASE_EXCESS_BYTES} bytes beyond the first {LEASE_FREE_BYTES} of each"
+            );
+            return advise(Status::invalid_argument(format!("torc: {refusal}")), &cause, Retry::Never);
+        }
         Refusal::TooLarge => {
             let [answer, commit, outcome] =
                 [MAX_ANSWER_BYTES, MAX_COMMIT_BYTES, MAX_VALUE_BYTES].map(|it| it >> 20);

@@ -1,7 +1,10 @@
 //! Lists as many of a closed lease's rows as one transaction is to delete.
 
-use torc_protocol::api::{Detail, Entry, Page, Read, Refusal};
+use torc_protocol::api::{
+    Detail, Entry, LEASE_EXCESS_BYTES, LEASE_FREE_BYTES, LEASE_KEYS, LeaseId, Page, Read, Refusal,
+};
 use torc_protocol::keys::{KeyRange, successor};
+use torc_protocol::reserved::ATTACHMENTS;
 
 use crate::call::Call;
 use crate::host::Host;
@@ -15,6 +18,12 @@ const ROW_BYTES: usize = 24;
 /// The first page tells how long the keys are, and so how many more to ask for.
 const FIRST_PAGE: usize = 256;
 const LONGEST_PAGE: usize = 2500;
+
+// Every lease that its puts have admitted must fit.
+const _: () = {
+    let free_row = ATTACHMENTS.len() + size_of::<LeaseId>() + LEASE_FREE_BYTES + ROW_BYTES;
+    assert!(LEASE_KEYS * free_row + LEASE_EXCESS_BYTES <= BYTES_OF_ALL);
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Batch {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torc_protocol::api::{Answer, LeaseId, Refusal, Transaction, Upkeep};
+use torc_protocol::api::{Answer, LEASE_KEYS, LeaseId, Refusal, Transaction, Upkeep};
 use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
@@ -107,7 +107,7 @@ impl Default for Settings {
         Self {
             grace: Duration::from_secs(60),
             scans_per_checkpoint: 32,
-            keys_per_commit: 10_000,
+            keys_per_commit: LEASE_KEYS,
             rows_per_page: 1024,
         }
     }

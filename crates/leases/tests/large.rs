@@ -123,6 +123,7 @@ impl Host for SlowRing {
     }
 }
 
+/// No put can make such a lease, but an earlier version may have stored one.
 #[test]
 fn a_lease_with_thousands_of_long_keys_ends() {
     assert!(SlowRing::with_keys(5000, 4000).end_lease() > 1);
@@ -148,13 +149,6 @@ fn a_closed_lease_is_listed_for_those_who_may_read_one_of_its_keys() {
         let (leases, _) = call.list(&[keys.clone(), keys.clone()]).now_or_never().unwrap().unwrap();
         assert_eq!(leases.iter().filter(|lease| lease.is_owned_by(slice::from_ref(&keys))).count(), listed);
     }
-}
-
-/// An open bug: they exceed what one commit may carry.
-#[test]
-#[should_panic(expected = "the keys go in several transactions")]
-fn thousands_of_long_keys_go_together() {
-    assert!(SlowRing::with_keys(5000, 4000).end_lease() == 1, "the keys go in several transactions");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod draft;
 mod evaluate;
 mod footprint;
 mod given_up;
+mod long_keys;
 mod packed_values;
 mod past_readings;
 mod permit;

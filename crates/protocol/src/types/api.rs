@@ -21,6 +21,11 @@ pub const MAX_OPERATIONS: usize = MAX_REQUEST_BYTES / MIN_OPERATION_BYTES;
 pub const MAX_RANGES_TIMES_OPERATIONS: usize = 1 << 20;
 /// What a commit may carry in all. A replica holds it in memory, and gets it in one packet.
 pub const MAX_COMMIT_BYTES: usize = 24 << 20;
+/// A lease ends in one commit if it has no more keys than this.
+pub const LEASE_KEYS: usize = 10_000;
+/// To that end, the bytes by which a lease's keys are each longer than the first of these may come to the second.
+pub const LEASE_FREE_BYTES: usize = 192;
+pub const LEASE_EXCESS_BYTES: usize = 3840 << 10;
 /// A request that would have to hold more than this in memory is refused, never cut short.
 pub const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// How long a timestamp stays readable after the last [`Node::hold`](crate::Node::hold) on it.
@@ -414,4 +419,8 @@ pub enum Refusal {
         "the range has been written since that revision, or that is too long ago to tell, or too many ranges near it were deleted lately"
     )]
     RangeChanged,
+    #[error(
+        "the lease has too many long keys to end in one transaction, so use another; nothing was changed"
+    )]
+    LeaseFull,
 }

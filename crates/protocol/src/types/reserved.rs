@@ -117,6 +117,11 @@ impl LeaseId {
         self.row_in(RECEIPTS, name)
     }
 
+    /// The row that counts its long keys. It goes with the receipts when the lease ends, and no request has an empty name.
+    pub(crate) fn excess(self) -> Key {
+        self.receipt(&[])
+    }
+
     pub fn receipts(self) -> KeyRange {
         prefix_range(&self.receipt(&[]))
     }

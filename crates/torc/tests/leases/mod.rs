@@ -3,6 +3,7 @@
 mod compaction;
 mod lifetimes;
 mod locks;
+mod long_keys;
 mod named;
 mod withdrawals;
 

@@ -36,15 +36,15 @@ async fn the_largest_request_can_give_its_keys_another_lease() {
     let (fleet, client) = serving_ring().await;
     let mut leases = connect(fleet.endpoint()).await;
     let puts = |lease, numbers: Range<u32>| {
-        let key = |number| format!("{number:04000}").into();
+        let key = |number| format!("{number:0150}").into();
         txn(numbers
             .map(|it| Request::RequestPut(pb::PutRequest { key: key(it), lease, ..Default::default() })))
     };
     let first = leases.lease_grant(600, None).await.unwrap().id();
-    for start in (0..2000).step_by(500) {
-        write(&client, puts(first, start..start + 500)).await;
+    for start in (0..45_000).step_by(5000) {
+        write(&client, puts(first, start..start + 5000)).await;
     }
     let second = leases.lease_grant(600, None).await.unwrap().id();
-    let reply = settle(&client, &puts(second, 0..2000), Code::InvalidArgument).await;
+    let reply = settle(&client, &puts(second, 0..45_000), Code::InvalidArgument).await;
     assert!(reply.is_ok(), "a request of under 8 MiB is too large");
 }

@@ -189,7 +189,13 @@ impl Args {
     }
 
     pub(crate) fn endpoints(&self) -> Endpoints {
-        self.endpoints_file.clone().map_or_else(|| Endpoints::Fixed(self.endpoints.clone()), Endpoints::File)
+        self.endpoints_file
+            .clone()
+            .map_or_else(|| Endpoints::Fixed(self.endpoints.clone()), |path| self.endpoints_in(path))
+    }
+
+    pub(crate) fn endpoints_in(&self, path: PathBuf) -> Endpoints {
+        Endpoints::File { path, has_tls: self.certificates.cert.is_some() }
     }
 
     /// What this process offers a second, `elapsed` after the warm-up or else during it.

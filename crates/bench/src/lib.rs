@@ -93,8 +93,12 @@ fn measure(args: &Args, csv: Option<impl Write>, misses: Option<impl Write>) -> 
         csv.map(|file| tally.write_csv(file)).transpose().context("cannot write the CSV file")?;
         misses.map(|file| tally.write_misses(file)).transpose().context("cannot write the misses")?;
         // No file means that no node was disturbed.
-        let set_apart =
-            args.output.set_apart.as_deref().filter(|path| path.exists()).map(client::read_addresses);
+        let set_apart = args
+            .output
+            .set_apart
+            .as_deref()
+            .filter(|path| path.exists())
+            .map(|path| client::read_addresses(path, true));
         let mut figures = tally.traffic(&set_apart.transpose()?.unwrap_or_default(), cpu);
         let mut measured = oracle.known_commits();
         measured

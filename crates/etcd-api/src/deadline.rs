@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::{HeaderMap, HeaderName};
 use tonic::Status;
 
+use crate::error::Invalid;
 use crate::service::Reply;
 
 static HEADER: HeaderName = HeaderName::from_static("grpc-timeout");
@@ -12,6 +13,15 @@ static HEADER: HeaderName = HeaderName::from_static("grpc-timeout");
 const WITHOUT_DEADLINE: Duration = Duration::from_secs(10);
 const LONGEST: Duration = Duration::from_secs(300);
 const LONGEST_MARGIN: Duration = Duration::from_millis(100);
+
+/// Every call must pass this first. A caller whose limit was ignored might hang up before it hears the outcome.
+pub fn check(headers: &HeaderMap) -> Result<(), Invalid> {
+    if headers.contains_key(&HEADER) && time_limit(headers).is_none() {
+        Err(Invalid::Timeout)
+    } else {
+        Ok(())
+    }
+}
 
 /// A little less than the caller will wait, so that it still hears whether a failure had any effect.
 pub fn timeout(headers: &HeaderMap) -> Duration {
@@ -41,17 +51,22 @@ fn parse(header: &str) -> Option<Duration> {
         "n" => Duration::from_nanos(1),
         _ => return None,
     };
-    unit.checked_mul(amount.parse().ok()?)
+    // Some clients send more digits than gRPC allows.
+    let nanoseconds = unit.as_nanos() * u128::from(amount.parse::<u64>().ok()?);
+    Some(Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn headers_with(header: &str) -> HeaderMap {
+        HeaderMap::from_iter([(HEADER.clone(), header.parse().unwrap())])
+    }
+
     fn timeout_for(header: &str) -> Duration {
-        let mut headers = HeaderMap::new();
-        headers.insert("grpc-timeout", header.parse().unwrap());
-        timeout(&headers)
+        assert_eq!(check(&headers_with(header)), Ok(()));
+        timeout(&headers_with(header))
     }
 
     #[test]
@@ -60,12 +75,13 @@ mod tests {
         assert_eq!(timeout_for("5000000u"), Duration::from_millis(4900));
         assert_eq!(timeout_for("0n"), Duration::ZERO);
         assert_eq!(timeout_for("99999999H"), LONGEST);
+        assert_eq!(timeout_for("5000000000n"), Duration::from_millis(4900));
     }
 
     #[test]
-    fn ignores_a_malformed_header() {
-        for header in ["", "S", "5", "-5S", "5 days", "99999999999999999999S"] {
-            assert_eq!(timeout_for(header), WITHOUT_DEADLINE, "{header:?}");
+    fn refuses_a_malformed_header() {
+        for header in ["", "S", "5", "5s", "0.5S", "-5S", "5 days", "99999999999999999999S"] {
+            assert_eq!(check(&headers_with(header)), Err(Invalid::Timeout), "{header:?}");
         }
     }
 }

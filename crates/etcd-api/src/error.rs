@@ -53,6 +53,8 @@ pub enum Invalid {
     RequestId,
     #[error("torc: torc-stale-read must be true or false")]
     StaleRead,
+    #[error("torc: grpc-timeout must be a whole number and one of the units H, M, S, m, u and n, such as 5S")]
+    Timeout,
     #[error(
         "torc: unchanged_since must be positive, and in a delete it excludes prev_kv and all other operations"
     )]

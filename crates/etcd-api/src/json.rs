@@ -256,6 +256,7 @@ where
         move |State(backend), Extension(account): Extension<Account>, headers: HeaderMap, body: Body| async move {
             let reply = async {
                 let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| Invalid::RequestTooLarge)?;
+                deadline::check(&headers)?;
                 let mut charge = account.charge_nothing();
                 let parts = parts_of_json(&body);
                 make_room(parts, &mut charge)?;
@@ -300,6 +301,9 @@ where
             let Ok(body) = to_bytes(body, MAX_STREAMED_BODY_BYTES).await else {
                 return failure(&Invalid::RequestTooLarge.into());
             };
+            if let Err(invalid) = deadline::check(&headers) {
+                return failure(&invalid.into());
+            }
             if let Some(status) = parse_each::<In>(body.clone()).find_map(Result::err) {
                 return failure(&status);
             }

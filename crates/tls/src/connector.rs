@@ -72,6 +72,17 @@ impl Flags {
     }
 }
 
+/// Whether an endpoint, as a person has written it, asks for TLS.
+pub fn is_https(endpoint: &str) -> bool {
+    endpoint.split_once("://").is_some_and(|(scheme, _)| scheme.eq_ignore_ascii_case("https"))
+}
+
+/// For a command without certificates, which would speak plain text to this endpoint.
+pub fn refuse_https(endpoint: &str) -> Result<()> {
+    ensure!(!is_https(endpoint), "{endpoint} asks for TLS, which needs --cacert, --cert and --key");
+    Ok(())
+}
+
 /// Plain text by default. It sets no time limits; callers do.
 #[derive(Clone, Default)]
 pub struct Connector {

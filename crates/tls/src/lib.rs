@@ -28,7 +28,7 @@ mod visit;
 pub use address::Address;
 pub use authority::Authority;
 pub use certificate::{Certificate, Name, Role};
-pub use connector::{Connector, Flags};
+pub use connector::{Connector, Flags, is_https, refuse_https};
 pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;
 pub use prefixes::Prefixes;

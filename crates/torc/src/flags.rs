@@ -3,6 +3,7 @@
 use std::os::unix::ffi::OsStringExt;
 
 use bytes::Bytes;
+use clap::ArgMatches;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use torc_protocol::api::MAX_KEY_BYTES;
 use torc_tls::Address;
@@ -21,9 +22,26 @@ pub struct Entrance {
     pub certificates: torc_tls::Flags,
 }
 
-/// Takes what `etcdctl` takes. The certificates decide about TLS, so a scheme means nothing.
+/// Fails if a command that takes certificates has none, but has an `https://` endpoint. Its parsed addresses no longer show that.
+pub fn refuse_plain_text(line: &ArgMatches) -> anyhow::Result<()> {
+    if let Some((_, subcommand)) = line.subcommand() {
+        return refuse_plain_text(subcommand);
+    }
+    if line.try_contains_id("cert").is_ok_and(|is_given| !is_given) {
+        let lists =
+            ["endpoint", "endpoints", "via"].into_iter().filter_map(|id| line.try_get_raw(id).ok()?);
+        lists.flatten().try_for_each(|endpoint| torc_tls::refuse_https(&endpoint.to_string_lossy()))?;
+    }
+    Ok(())
+}
+
+/// Takes what `etcdctl` takes. With certificates a command uses TLS, whatever the scheme.
 pub fn endpoint(text: &str) -> Result<String, &'static str> {
-    let address = text.split_once("://").map_or(text, |(_, address)| address).trim_end_matches('/');
+    let (scheme, address) = text.split_once("://").unwrap_or(("http", text));
+    if !scheme.eq_ignore_ascii_case("http") && !torc_tls::is_https(text) {
+        return Err("its scheme must be http or https");
+    }
+    let address = address.trim_end_matches('/');
     let address = address.parse::<Address>().map(|address| address.to_string());
     address.map_err(
         |_| "it must be HOST:PORT with a node's client port, such as db.example.org:2379 or [::1]:2379",

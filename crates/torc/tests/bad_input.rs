@@ -19,6 +19,7 @@ async fn bad_requests_are_refused_without_effect() {
     send_malformed_json(&client).await;
     expect_advice(&client, ring.endpoints[0]).await;
     send_malformed_grpc(&client).await;
+    send_malformed_timeouts(&client, ring.endpoints[0]).await;
 
     for &endpoint in &ring.endpoints {
         let stored = Client::new(endpoint).call(Transport::Grpc, &Request::RequestRange(everything())).await;
@@ -140,4 +141,17 @@ fn puts(count: usize, value_bytes: usize) -> Request {
 fn assert_refused(reply: Reply, code: Code, text: &str) {
     let failure = reply.expect_err("the request is refused");
     assert!(failure.code == code && failure.message.contains(text), "{failure:?} is not {code:?}, {text:?}");
+}
+
+async fn send_malformed_timeouts(client: &Client, node: std::net::SocketAddr) {
+    let mut request = tonic::Request::new(pb::PutRequest { key: "a".into(), ..Default::default() });
+    request.metadata_mut().insert("grpc-timeout", "5s".parse().unwrap());
+    let status = pb::kv_client::KvClient::new(client.channel.clone()).put(request).await.unwrap_err();
+    assert!(status.code() == Code::InvalidArgument && status.message().contains("grpc-timeout"), "{status}");
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for call in ["kv/put", "watch"] {
+        let request = http.post(format!("http://{node}/v3/{call}")).header("grpc-timeout", "5s");
+        assert_eq!(request.body(r#"{"key": "YQ=="}"#).send().await.unwrap().status(), 400, "{call}");
+    }
 }

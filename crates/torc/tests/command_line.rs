@@ -30,6 +30,8 @@ fn wrong_flags() {
     let dir = tempfile::tempdir().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = listener.local_addr().unwrap();
+    let endpoints = dir.path().join("endpoints");
+    fs::write(&endpoints, "https://127.0.0.1:1\n").unwrap();
     for (line, complaint) in [
         (NODE, "run `torc found` once"),
         (&format!("{NODE} --found"), "no longer a setting"),
@@ -63,6 +65,14 @@ fn wrong_flags() {
         ),
         ("status --endpoint 127.0.0.1:1,127.0.0.1:2", "no torc node answers at 127.0.0.1:2"),
         ("status --endpoint 127.0.0.1:1,,127.0.0.1:2", "HOST:PORT"),
+        ("status --endpoint 127.0.0.1:1,https://127.0.0.1:2", "asks for TLS"),
+        ("import lines --endpoints HTTPS://127.0.0.1:1", "asks for TLS"),
+        ("backup file --endpoint https://127.0.0.1:1", "asks for TLS"),
+        ("safe-to-stop --endpoint 127.0.0.1:1 --via https://127.0.0.1:2", "asks for TLS"),
+        ("bench --endpoints https://127.0.0.1:1", "asks for TLS"),
+        (&format!("bench --endpoints-file {}", endpoints.display()), "asks for TLS"),
+        ("import --from HTTPS://127.0.0.1:1 --endpoint 127.0.0.1:2", "needs --from-cacert"),
+        ("status --endpoint grpcs://127.0.0.1:1", "http or https"),
         ("up --nodes 4", "at least 5 nodes"),
         ("status --endpoint 127.0.0.1:1", "no torc node answers"),
         ("status --endpoint http://localhost:1/", "no torc node answers at localhost:1:"),

@@ -31,7 +31,7 @@ impl Display for Address {
 
 pub enum Endpoints {
     Fixed(Vec<Address>),
-    File(PathBuf),
+    File { path: PathBuf, has_tls: bool },
 }
 
 impl Endpoints {
@@ -39,17 +39,21 @@ impl Endpoints {
     pub fn list(&self) -> Result<Vec<Address>> {
         let addresses = match self {
             Self::Fixed(addresses) => addresses.clone(),
-            Self::File(path) => read_addresses(path)?,
+            Self::File { path, has_tls } => read_addresses(path, *has_tls)?,
         };
         ensure!(!addresses.is_empty(), "there are no endpoints");
         Ok(addresses)
     }
 }
 
-pub fn read_addresses(path: &Path) -> Result<Vec<Address>> {
+pub fn read_addresses(path: &Path, allows_https: bool) -> Result<Vec<Address>> {
     torc_tls::files::read(path, |text| {
         let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(before, _comment)| before));
-        lines.flat_map(str::split_whitespace).map(str::parse).collect()
+        let words = lines.flat_map(str::split_whitespace);
+        if !allows_https {
+            words.clone().try_for_each(torc_tls::refuse_https)?;
+        }
+        words.map(str::parse).collect()
     })
     .context("cannot read the endpoints")
 }

@@ -8,7 +8,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Progress;
 use crate::Args;
-use crate::client::{CpuMeter, Endpoints, own_cpu_time};
+use crate::client::{CpuMeter, own_cpu_time};
 use crate::report::{Cpu, Tally};
 
 const SAMPLE_CPU_EVERY: Duration = Duration::from_secs(2);
@@ -20,7 +20,8 @@ const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 pub async fn observe(args: &Args, tally: &Tally, finished: oneshot::Receiver<()>) -> Result<Cpu> {
     let progress = Progress::new("traffic", (args.warm_up + args.duration).as_millis() as u64);
     let show = || progress.show((tally.start - args.warm_up).elapsed().as_millis() as u64, tally.status());
-    let metered = [args.endpoints()].into_iter().chain(args.cpu_of.clone().map(Endpoints::File));
+    let metered =
+        [args.endpoints()].into_iter().chain(args.cpu_of.clone().map(|path| args.endpoints_in(path)));
     let mut servers = CpuMeter::new(metered.collect(), args.certificates.connector()?);
     let mut client_at_start = own_cpu_time();
     tokio::select! {

@@ -4,13 +4,14 @@ use std::fs;
 use std::path::PathBuf;
 use std::pin::pin;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::TryStreamExt;
 use indicatif::HumanCount;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use torc_bench::Progress;
 use torc_bulk::Sizes;
 use torc_protocol::keys::KeyRange;
+use torc_tls::is_https;
 
 use super::import_lines::{self, ADVICE};
 use super::loader::{self, Loader, Mode};
@@ -18,12 +19,13 @@ use super::pager::{Glance, glance, pages_at};
 use super::part::Part;
 use super::selection::{EVERY_KEY, Selection};
 use super::store::Store;
-use super::{Page, Pair};
+use super::{Page, Pair, count_keys};
+use crate::flags;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A file of JSON lines like {"key":"a","value":"b"}, in any order, or - for the standard input
-    #[arg(required_unless_present = "from", conflicts_with_all = ["Source", "skip_leased"])]
+    #[arg(required_unless_present = "from", conflicts_with_all = ["Source", "skip_leased", "keep_leased"])]
     file: Option<PathBuf>,
     // Finds a bad line before the job is shared out. It is off because it imports nothing. See
     // journal/presplitting.md.
@@ -40,12 +42,15 @@ pub struct Args {
     #[command(flatten)]
     source: Source,
     // Keeps etcd's locks and sessions from becoming keys that never expire. It is off so that an import drops
-    // nothing unasked. Turn it on if the source's leased keys are of that kind. The gain was not measured. No
-    // journal entry is about imports of such keys; journal/restores-and-leased-keys.md is about restores of
-    // them.
-    /// Leave out the keys that have a lease, which would never expire in the ring
+    // nothing unasked. Turn it on if the source's leased keys are of that kind. See journal/misread-input.md.
+    /// Leave out the keys that have a lease. If etcd has any, you must give this or --keep-leased
     #[arg(long)]
     skip_leased: bool,
+    // Keeps data that has a lease. It is off because a copied lock would be held for good. Turn it on if the
+    // source's leased keys may stay. See journal/misread-input.md.
+    /// Copy the keys that have a lease without it, so that they never expire
+    #[arg(long, conflicts_with = "skip_leased")]
+    keep_leased: bool,
     // Resumes an import that broke off. It is off so that two sets of data are not mixed by mistake. Turn it
     // on to resume, or to fill a ring that is in use. The gain was not measured. See journal/backup.md.
     /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
@@ -75,13 +80,13 @@ struct Source {
 impl Source {
     fn connect(&self) -> Result<Store> {
         let reach = |member: &String| {
-            let address = member.split_once("://").map_or(&member[..], |(_, address)| address);
+            let address = flags::endpoint(member).map_err(|why| anyhow!("{member}: {why}"))?;
             let endpoint = match self.tls()? {
                 Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
-                None if member.starts_with("https:") => bail!("{member} needs --from-cacert"),
+                None if is_https(member) => bail!("{member} needs --from-cacert"),
                 None => Endpoint::from_shared(format!("http://{address}"))?,
             };
-            Ok((address.to_owned(), endpoint.connect_lazy()))
+            Ok((address, endpoint.connect_lazy()))
         };
         self.from.iter().map(reach).collect::<Result<_>>().map(Store::of_etcd)
     }
@@ -111,6 +116,12 @@ pub async fn run(args: Args) -> Result<()> {
     println!("Copying etcd as of its revision {revision}.");
     let checked = check(&etcd, &wanted, revision, args.skip_leased, Progress::new("check", keys)).await;
     let (sizes, leased) = checked.context("nothing was written")?;
+    ensure!(
+        leased == 0 || args.skip_leased || args.keep_leased,
+        "etcd has {} with a lease, which cannot be copied, so nothing was written; \
+         --skip-leased leaves them out, and --keep-leased makes them permanent, even if they are locks",
+        count_keys(leased)
+    );
 
     let pages = pages_at(&etcd, wanted.clone(), revision).map_ok(|mut page| {
         page.pairs.retain(|entry| entry.lease == 0 || !args.skip_leased);

@@ -9,11 +9,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::Pair;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<Cow<'a, str>>,
@@ -23,6 +25,37 @@ struct Line<'a> {
     value: Option<Cow<'a, str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
+    // The rest only give away a line that means something else than it would be taken for.
+    #[serde(skip_serializing)]
+    kvs: Option<IgnoredAny>,
+    #[serde(skip_serializing, alias = "modRevision", alias = "ModRevision")]
+    mod_revision: Option<IgnoredAny>,
+    #[serde(skip_serializing, alias = "createRevision", alias = "CreateRevision")]
+    create_revision: Option<IgnoredAny>,
+    #[serde(skip_serializing, alias = "Lease")]
+    lease: Option<Value>,
+    #[serde(skip_serializing, alias = "TTL")]
+    ttl: Option<Value>,
+}
+
+impl Line<'_> {
+    /// Text can look like base64, and etcd leaves out an empty value as it does for `--keys-only`. So its JSON cannot be read for sure.
+    fn refuse_other_meanings(&self) -> Result<()> {
+        ensure!(self.kvs.is_none(), "it is an answer of etcd's API; convert the file with {CONVERSION}");
+        let has_revision = self.mod_revision.is_some() || self.create_revision.is_some();
+        ensure!(
+            !has_revision || self.key.is_none() && self.value.is_none(),
+            "it has a revision, like etcd's JSON, in which \"key\" and \"value\" are base64; if they are, \
+             rename them to \"key_base64\" and \"value_base64\", and if they are text, remove the revisions"
+        );
+        for (name, field) in [("lease", &self.lease), ("ttl", &self.ttl)] {
+            ensure!(
+                field.as_ref().is_none_or(|it| *it == 0 || *it == "0" || *it == ""),
+                "it has a \"{name}\", but an imported key never expires; remove the line, or that field to keep the key for good"
+            );
+        }
+        Ok(())
+    }
 }
 
 pub fn write_line(mut out: impl Write, pair: &Pair) -> io::Result<()> {
@@ -31,11 +64,11 @@ pub fn write_line(mut out: impl Write, pair: &Pair) -> io::Result<()> {
             Ok(text) => (Some(text.into()), None),
             Err(_) => (None, Some(BASE64_STANDARD.encode(bytes))),
         });
-    serde_json::to_writer(&mut out, &Line { key, key_base64, value, value_base64 })?;
+    serde_json::to_writer(&mut out, &Line { key, key_base64, value, value_base64, ..Line::default() })?;
     out.write_all(b"\n")
 }
 
-/// Gives nothing for a blank line. Other fields are ignored.
+/// Gives nothing for a blank line. Unknown fields are ignored.
 pub fn parse_line(line: &[u8]) -> Result<Option<Pair>> {
     // Files that were joined may each have begun with a byte order mark.
     let line = str::from_utf8(line)
@@ -47,16 +80,19 @@ pub fn parse_line(line: &[u8]) -> Result<Option<Pair>> {
         return Ok(None);
     }
     ensure!(line.trim_start().starts_with('{'), "each line must be one object, such as {EXAMPLE}");
-    let Line { key, key_base64, value, value_base64 } = serde_json::from_str(line).map_err(|error| {
+    let line: Line = serde_json::from_str(line).map_err(|error| {
         let complaint = error.to_string().replace(" at line 1 column ", " at column ");
         anyhow!("{complaint}; each line must be like {EXAMPLE}")
     })?;
+    line.refuse_other_meanings()?;
+    let Line { key, key_base64, value, value_base64, .. } = line;
     let pair = Pair { key: field("key", key, key_base64)?, value: field("value", value, value_base64)? };
     pair.check()?;
     Ok(Some(pair))
 }
 
 const EXAMPLE: &str = r#"{"key":"a","value":"b"}"#;
+const CONVERSION: &str = r#"jq -c '.kvs[] | {key_base64: .key, value_base64: (.value // ""), lease}'"#;
 
 fn field(name: &str, text: Option<Cow<str>>, base64: Option<String>) -> Result<Bytes> {
     match (text, base64) {
@@ -89,6 +125,19 @@ mod tests {
     }
 
     #[test]
+    fn fields_that_change_no_meaning_are_ignored() {
+        for line in [
+            r#"{"key":"a","value":"b","version":3,"lease":0,"ttl":null}"#,
+            r#"{"key_base64":"YQ==","value_base64":"Yg==","mod_revision":"2","lease":"0"}"#,
+        ] {
+            assert_eq!(
+                parse_line(line.as_bytes()).unwrap(),
+                Some(Pair { key: "a".into(), value: "b".into() })
+            );
+        }
+    }
+
+    #[test]
     fn a_line_that_could_be_misread_is_refused() {
         for (line, complaint) in [
             (r#"["a", null, "b", null]"#, "one object"),
@@ -102,6 +151,15 @@ mod tests {
             (r#"{"key":"a","value":"\ud800"}"#, "column"),
             (r#"{"key":"a","value":""}{"key":"b","value":""}"#, "trailing"),
             (r#"{"key":"a","value":"cut o"#, "EOF"),
+            (r#"{"header":{"revision":2},"kvs":[{"key":"YQ==","value":"Yg=="}],"count":1}"#, "jq -c"),
+            (
+                r#"{"key":"YQ==","create_revision":2,"mod_revision":2,"version":1,"value":"Yg=="}"#,
+                "etcd's JSON",
+            ),
+            (r#"{"key":"YQ==","modRevision":"2"}"#, "etcd's JSON"),
+            (r#"{"key_base64":"YQ==","value":"Yg==","create_revision":"2"}"#, "etcd's JSON"),
+            (r#"{"key":"a","value":"b","lease":7587869753155676165}"#, "never expires"),
+            (r#"{"key":"a","value":"b","ttl":"30s"}"#, "never expires"),
         ] {
             let said = parse_line(line.as_bytes()).unwrap_err().to_string();
             assert!(said.contains(complaint), "{line}: {said}");

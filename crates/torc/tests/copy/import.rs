@@ -31,7 +31,13 @@ async fn imports_one_revision_of_a_busy_etcd_with_its_own_certificates() {
     tokio::spawn(bank::keep_transferring(etcd.endpoint));
 
     let from = ["import", "--from", &url, "--from-cacert", &cert, "--from-cert", &cert, "--from-key", &key];
+    let said = run(ring.endpoints[0], &from).await.unwrap_err();
+    assert!(said.contains("1 key with a lease") && contents(ring.endpoints[1], 0).await.is_empty(), "{said}");
     let said = run(ring.endpoints[0], &[&from[..], &["--skip-leased"]].concat()).await.unwrap();
     assert!(said.contains("were left out; there were 1."), "{said}");
     bank::assert_balanced(&contents(ring.endpoints[1], 0).await);
+
+    let lock = ["--keep-leased", "--prefix=/lock"];
+    run(ring.endpoints[0], &[&from[..], &lock].concat()).await.unwrap();
+    assert!(contents(ring.endpoints[1], 0).await.contains_key(&b"/lock"[..]));
 }

@@ -22,6 +22,9 @@ assert pages == [rows[:50], rows[50:100], rows[100:], []]
 with ThreadPoolExecutor(8) as pool:
     assert all(pool.map(lambda amount: commit([], [add(b"edits/", amount)]), range(200)))
 assert total(b"edits/") == sum(range(200))
+counters = [b"views", b"views/today", b"views2", b"view"]
+assert all(commit([], [add(counter, 1)]) for counter in counters * 3)
+assert [total(counter) for counter in counters] == [3] * 4
 
 values, polled = [b"change %d" % number for number in range(60)], []
 with ThreadPoolExecutor(4) as pool:

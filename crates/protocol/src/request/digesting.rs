@@ -64,6 +64,10 @@ impl Digesting {
         if !has_all && !is_over {
             return Poll::Pending;
         }
+        // Suspects are not waited for, so the call ends before it would doubt a view whose members have all gone.
+        if self.call.as_ref().is_some_and(|call| call.answers().count() < call.view().majority()) {
+            cx.peers.views.look_up(cx.io.now, &self.query.range.start);
+        }
         self.stage = match (&self.stage, &self.call) {
             (Stage::Gathering, Some(call)) => Stage::Repairing(lacked_by_some(call)),
             (Stage::Repairing(_), Some(_)) => Stage::Comparing,

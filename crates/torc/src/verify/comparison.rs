@@ -19,6 +19,10 @@ const PAUSE: Duration = Duration::from_millis(250);
 const MOST_LISTED: usize = 10_000;
 /// How often a repair goes through a range whose members or borders keep changing.
 const MOST_WALKS: usize = 3;
+/// A node does not wait for a member that it suspects, perhaps wrongly. So a member is left out only after so many absences in a row.
+const MOST_ABSENCES: usize = 4;
+/// How often the patience begins anew for a newer revision, which the replicas first have to resolve.
+const MOST_FRESH_STARTS: usize = 2;
 
 #[derive(Default)]
 pub struct Findings {
@@ -48,6 +52,10 @@ pub struct Comparison<'a> {
     pub endpoint: Cell<usize>,
     /// All segments are compared at this revision for as long as its history is kept, and then at a newer one.
     pub at: Cell<Option<Timestamp>>,
+    /// Whether some replica has collected the history of an earlier `at`. Each later one is then held, since a replica may take longer
+    /// to resolve a revision than a short history keeps it.
+    pub needs_holds: Cell<bool>,
+    pub held: Cell<Option<Timestamp>>,
     pub patience: Duration,
     pub repairs: bool,
     /// The revision at which a repair began, which names its round.
@@ -60,6 +68,8 @@ struct Walk {
     span: KeyRange,
     /// A member that has used up the patience once is not waited for again.
     laggards: BTreeSet<Peer>,
+    /// How many answers in a row each member has been absent from.
+    absences: BTreeMap<Peer, usize>,
     /// The members that a repair has compared in only some of a segment's keys.
     latecomers: BTreeSet<Peer>,
     is_first: bool,
@@ -68,8 +78,8 @@ struct Walk {
 
 impl Comparison<'_> {
     pub async fn compare(&self, span: KeyRange) -> Result<()> {
-        let (laggards, latecomers) = Default::default();
-        let mut walk = Walk { span, laggards, latecomers, is_first: true, has_differences: false };
+        let (laggards, absences, latecomers) = Default::default();
+        let mut walk = Walk { span, laggards, absences, latecomers, is_first: true, has_differences: false };
         for _ in 0..MOST_WALKS {
             let (range, mut rest) = (walk.span.clone(), walk.span.clone());
             while !rest.is_empty() {
@@ -103,7 +113,7 @@ impl Comparison<'_> {
         let mut before_repair = Vec::new();
         loop {
             let Some(Digests { at, members, segment, latecomers }) =
-                self.ask_majority(&mut query, &mut walk.laggards).await?
+                self.ask_majority(&mut query, walk).await?
             else {
                 return Ok(None);
             };
@@ -149,13 +159,18 @@ impl Comparison<'_> {
     async fn ask_majority(
         &self,
         query: &mut DigestQuery,
-        laggards: &mut BTreeSet<Peer>,
+        Walk { laggards, absences, .. }: &mut Walk,
     ) -> Result<Option<Digests>> {
-        let deadline = Instant::now() + self.patience;
+        let (mut deadline, mut fresh_starts) = (Instant::now() + self.patience, 0..MOST_FRESH_STARTS);
         loop {
+            if query.at.is_some_and(|at| Some(at) != self.at.get()) && fresh_starts.next().is_some() {
+                deadline = Instant::now() + self.patience;
+            }
             (query.at, query.round) = (self.at.get(), self.round.get());
             let failures = self.endpoint.get();
-            let answer = self.caller.digests(self.endpoints[failures % self.endpoints.len()], query).await;
+            let endpoint = self.endpoints[failures % self.endpoints.len()];
+            self.hold_if_needed(endpoint).await;
+            let answer = self.caller.digests(endpoint, query).await;
             let is_late = Instant::now() >= deadline;
             match answer {
                 Err(error) if is_late || error.is::<Forbidden>() => {
@@ -172,10 +187,16 @@ impl Comparison<'_> {
                     let is_collected = those(NoDigest::Collected).next().is_some();
                     if self.at.get() == query.at {
                         self.at.set(Some(digests.at).filter(|_| !is_collected));
+                        self.needs_holds.update(|needs| needs || is_collected);
                     }
+                    let is_late = is_late && (!is_collected || fresh_starts.is_empty());
                     laggards.extend(those(NoDigest::Unresolved).filter(|_| is_late));
-                    let is_settled =
-                        !is_collected && those(NoDigest::Unresolved).all(|peer| laggards.contains(&peer));
+                    *absences = those(NoDigest::Absent)
+                        .map(|peer| (peer, absences.get(&peer).map_or(1, |count| count + 1)))
+                        .collect();
+                    let is_settled = !is_collected
+                        && absences.values().all(|&count| count >= MOST_ABSENCES)
+                        && those(NoDigest::Unresolved).all(|peer| laggards.contains(&peer));
                     let has_majority = 2 * digests.members.iter().filter(|(_, it)| it.is_ok()).count()
                         > digests.members.len();
                     if is_late || has_majority && is_settled {
@@ -184,6 +205,16 @@ impl Comparison<'_> {
                 }
             }
             sleep(PAUSE).await;
+        }
+    }
+
+    /// The hold is not renewed, so the nodes keep no more than the default history. If it fails, the next look tries again.
+    async fn hold_if_needed(&self, endpoint: &str) {
+        if let Some(at) = self.at.get().filter(|_| self.needs_holds.get())
+            && self.held.replace(Some(at)) != Some(at)
+            && self.caller.tell(endpoint, &format!("/hold/{}", at.0)).await.is_err()
+        {
+            self.held.set(None);
         }
     }
 }

@@ -61,6 +61,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         endpoints: topology.endpoint.iter().chain(&args.entrance.endpoint).collect(),
         endpoint: Cell::new(0),
         at: Cell::new(None),
+        needs_holds: Cell::new(false),
+        held: Cell::new(None),
         patience: Duration::from_secs(args.wait_secs.into()),
         repairs: args.repair,
         round: Cell::new(None),

@@ -253,6 +253,40 @@ async fn verify_finds_no_difference_in_a_ring_that_is_being_written_and_split() 
     }
 }
 
+/// No client makes the first node look its cached views up again, and none of their members is left to tell it.
+#[tokio::test]
+async fn verify_finds_the_segments_whose_members_have_all_been_replaced() {
+    const NODES: usize = 12;
+    let mut fleet = loaded(&["--segment-kib=64"]).await;
+    (5..NODES).for_each(|_| fleet.add());
+    fleet.await_rest().await;
+    let entrance = format!("--endpoint={}", fleet[0].client);
+    let verify = || torc().args(["verify", &entrance]).output().unwrap();
+    assert!(verify().status.success());
+    for number in 1..NODES {
+        fleet.add();
+        fleet.await_meeting().await;
+        assert!(fleet[number].stop(Signal::SIGTERM).await.success());
+        fleet.await_whole().await;
+    }
+    let output = verify();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// A difference on a member that is left out would go unseen.
+#[tokio::test]
+async fn verify_leaves_out_no_member_for_a_wrong_suspicion() {
+    let fleet = loaded(&["--segment-kib=64", "--suspect-rate=0.05"]).await;
+    fleet.await_whole().await;
+    for _ in 0..15 {
+        let result: Value = serde_json::from_slice(&verify(&fleet, &["--json"]).stdout).unwrap();
+        assert!(
+            result["agree"] == true && result["nodes_left_out"] == Value::Array(Vec::new()),
+            "{result:#}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn verify_needs_an_admin() {
     let fleet = Fleet::found_with_tls(5).await;

@@ -38,7 +38,7 @@ const TROUBLES: [Trouble; 6] = [
     },
     Trouble {
         name: "disk_nearly_full",
-        warning: "less than a twentieth of the disk is free, and a full disk stops this node",
+        warning: "less than a twentieth of the disk is free, and a full node takes no more data",
         grace_period: Duration::ZERO,
         is_present: |report| report.vitals.disk.is_some_and(|disk| disk.is_nearly_full()),
     },

@@ -63,6 +63,9 @@ impl Syncer {
 
     /// Each sync does this too. It lets an idle store notice that another program has taken its room.
     pub fn measure_room(&self) {
+        if self.0.tables.reserve.quota().is_near() {
+            self.0.or_stop("measure", self.0.tables.probe_quota());
+        }
         if let Some(active) = self.0.active.try_lock() {
             self.0.or_stop("measure", self.0.tables.measure(active.wal.end()));
         }
@@ -365,7 +368,7 @@ impl Disk {
         let (reserve, mut failures) = (&self.tables.reserve, 0);
         loop {
             match write() {
-                Err(error) if error.is_lack_of_room() => failures += 1,
+                Err(error) if reserve.is_lacking_for(&error) => failures += 1,
                 result => return result,
             }
             if failures > 2 {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use rocksdb::properties::{ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName};
+use rocksdb::properties::{
+    ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, NUM_RUNNING_COMPACTIONS, PropName,
+};
 use rocksdb::{
     Cache, ColumnFamily, CompactOptions, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind,
     FlushOptions, IngestExternalFileOptions, LiveFile, Range, ReadOptions, ReadTier, WriteBatch,
@@ -199,6 +201,10 @@ impl Engine {
 
     pub fn pending_compaction_bytes(&self) -> u64 {
         self.sum_over_tables(ESTIMATE_PENDING_COMPACTION_BYTES)
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.db.property_int_value(NUM_RUNNING_COMPACTIONS).is_ok_and(|count| count > Some(0))
     }
 
     pub fn table_bytes(&self) -> u64 {

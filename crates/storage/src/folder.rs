@@ -80,10 +80,18 @@ impl OpenError {
 
     pub(crate) fn is_lack_of_room(&self) -> bool {
         match self {
-            Self::Io(error) => {
-                matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-            }
+            _ if self.is_over_quota() => true,
+            Self::Io(error) => error.kind() == io::ErrorKind::StorageFull,
             Self::Engine(error) => error.as_ref().contains("No space left on device"),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn is_over_quota(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == io::ErrorKind::QuotaExceeded,
+            // The C libraries begin this text differently.
+            Self::Engine(error) => error.as_ref().to_lowercase().contains("quota exceeded"),
             _ => false,
         }
     }

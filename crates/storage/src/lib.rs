@@ -23,6 +23,7 @@ mod meter;
 mod options;
 mod overlay;
 mod parity;
+mod quota;
 mod reclaim;
 mod recovery;
 mod replay;

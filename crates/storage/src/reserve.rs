@@ -4,9 +4,10 @@
 //! part that a store needs to open, to serve reads and to delete is held in a file, the ballast. That shrinks by just
 //! what each write lacks, and grows back when there is room.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use torc_protocol::room::{Room, Space};
 use torc_wal::{Contents, DirectFile, Lsn, Writer, files};
 
 use crate::folder::OpenError;
+use crate::quota::Quota;
 use crate::wal_reserve::{self, WalReserve};
 
 pub const BALLAST_FILE: &str = "RESERVE";
@@ -132,10 +134,12 @@ impl Measurement {
     }
 }
 
-pub struct Reserve(Mutex<Ballast>);
+pub struct Reserve(Mutex<Ballast>, Arc<Quota>);
 
 struct Ballast {
-    file: File,
+    store: File,
+    path: PathBuf,
+    quota: Arc<Quota>,
     length: u64,
     /// The free space that work in progress is counting on.
     lent: u64,
@@ -157,11 +161,35 @@ impl Drop for Loan<'_> {
 
 impl Reserve {
     pub fn open(store: &Path) -> io::Result<Self> {
-        let file = File::options().write(true).create(true).truncate(false).open(store.join(BALLAST_FILE))?;
-        let (length, for_wal) = (file.metadata()?.len(), WalReserve::open(store));
-        Ok(Self(
-            Ballast { length, file, lent: 0, for_wal, failed_probes: None, has_lacked_inodes: false }.into(),
-        ))
+        let (path, quota) = (store.join(BALLAST_FILE), Arc::new(Quota::open(store)?));
+        let ballast = Ballast {
+            store: File::open(store)?,
+            length: length_of(&path),
+            path,
+            quota: quota.clone(),
+            lent: 0,
+            for_wal: WalReserve::open(store),
+            failed_probes: None,
+            has_lacked_inodes: false,
+        };
+        Ok(Self(ballast.into(), quota))
+    }
+
+    pub fn quota(&self) -> &Quota {
+        &self.1
+    }
+
+    /// Whether some work is counting on free space.
+    pub fn has_lent(&self) -> bool {
+        self.0.lock().lent > 0
+    }
+
+    /// Whether a write has failed for want of room. A quota that has refused it counts as used up from now on.
+    pub fn is_lacking_for(&self, error: &OpenError) -> bool {
+        if error.is_over_quota() {
+            _ = self.1.note_exceeded();
+        }
+        error.is_lack_of_room()
     }
 
     /// The most that can be lent.
@@ -279,17 +307,18 @@ impl Reserve {
 
 impl Ballast {
     fn free_and_total(&self) -> io::Result<(u64, u64)> {
-        let system = fstatvfs(&self.file)?;
-        // Some file systems do not say how large they are.
-        if system.blocks() == 0 {
-            return Ok((u64::MAX / 2, u64::MAX));
-        }
-        Ok((system.blocks_available() * system.fragment_size(), system.blocks() * system.fragment_size()))
+        let system = fstatvfs(&self.store)?;
+        let of_disk = match system.blocks() {
+            // Some file systems do not say how large they are.
+            0 => (u64::MAX / 2, u64::MAX),
+            blocks => (system.blocks_available() * system.fragment_size(), blocks * system.fragment_size()),
+        };
+        Ok(self.quota.free_and_total()?.map_or(of_disk, |of_quota| of_quota.min(of_disk)))
     }
 
     /// Some file systems count none, and some make them from free blocks, which the ballast can supply.
     fn lacks_inodes(&self) -> io::Result<bool> {
-        let system = fstatvfs(&self.file)?;
+        let system = fstatvfs(&self.store)?;
         let has_blocks = system.blocks_available() * system.fragment_size() >= STEP;
         Ok(system.files() > 0 && system.files_available() < INODES_FOR_WORK && has_blocks)
     }
@@ -299,19 +328,38 @@ impl Ballast {
     }
 
     fn grow_by(&mut self, bytes: u64) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
+        let grown = file.and_then(|file| Ok(posix_fallocate(&file, self.length as i64, bytes as i64)?));
         // Another program may have been quicker, and then the file has grown by less.
-        let _ = posix_fallocate(&self.file, self.length as i64, bytes as i64);
-        self.length = self.file.metadata()?.len();
-        Ok(())
+        self.length = length_of(&self.path);
+        match grown {
+            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => self.quota.note_exceeded(),
+            _ => Ok(()),
+        }
     }
 
     fn shrink_by(&mut self, bytes: u64) -> io::Result<()> {
-        if bytes > 0 && self.length > 0 {
-            self.length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
-            self.file.set_len(self.length)?;
+        if bytes == 0 || self.length == 0 {
+            return Ok(());
         }
-        Ok(())
+        // At its quota btrfs shortens no file, but still deletes one. The next measurement takes back what is not needed.
+        let shrunk = if self.quota.is_near() {
+            fs::remove_file(&self.path)
+        } else {
+            let length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
+            File::options().write(true).open(&self.path).and_then(|file| file.set_len(length))
+        };
+        self.length = length_of(&self.path);
+        match shrunk {
+            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => self.quota.note_exceeded(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            shrunk => shrunk,
+        }
     }
+}
+
+fn length_of(file: &Path) -> u64 {
+    fs::metadata(file).map_or(0, |file| file.len())
 }
 
 #[cfg(test)]

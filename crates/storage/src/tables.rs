@@ -138,6 +138,13 @@ impl Tables {
         Ok(measurement)
     }
 
+    /// A probe that is likely to use the quota up waits until RocksDB writes nothing, since that cannot repeat a write.
+    pub fn probe_quota(&self) -> io::Result<()> {
+        let quota = self.reserve.quota();
+        let would_disturb = quota.is_near() && (self.reserve.has_lent() || self.engine().is_compacting());
+        if would_disturb { Ok(()) } else { quota.probe_if_due() }
+    }
+
     /// Mends what the work finds damaged, and does it again.
     pub fn mending<T>(&self, mut work: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
         let mut result = work();
@@ -239,6 +246,7 @@ impl Tables {
         // Compression may make it fit in less, which is worth one try.
         let mut least = if self.engine().is_writable() { 0 } else { needed };
         loop {
+            self.probe_quota()?;
             let (emptying, moved) = self.emptying(needed);
             let available = self.reserve.available()?;
             if available >= least
@@ -253,7 +261,7 @@ impl Tables {
                 self.is_purging.store(false, Ordering::Relaxed);
                 match outcome {
                     // The next try gets the room back that this one's files have taken.
-                    Err(error) if error.is_lack_of_room() => {
+                    Err(error) if self.reserve.is_lacking_for(&error) => {
                         least = (needed + self.reserve.available()?).saturating_sub(available).min(needed)
                     }
                     done => break done.map(|()| self.protect_files_briefly())?,

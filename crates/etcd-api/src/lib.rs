@@ -27,6 +27,7 @@ mod memory;
 mod named;
 #[cfg(test)]
 mod outages;
+mod outflow;
 pub mod pb;
 mod queue;
 #[cfg(test)]

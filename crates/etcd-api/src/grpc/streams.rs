@@ -89,7 +89,7 @@ pub(super) async fn send_responses<Out: Message>(
             None => break Status::ok(""),
         };
         match account.charge_nothing().until_sent(encoded) {
-            Ok(charged) => send_as_read(&mut outgoing, charged).await?,
+            Ok(charged) => send_as_read(account, &mut outgoing, charged).await?,
             Err(full) => break full.into(),
         }
     };
@@ -99,9 +99,14 @@ pub(super) async fn send_responses<Out: Message>(
 }
 
 /// Hands the bytes over only as the client makes room for them.
-pub async fn send_as_read(outgoing: &mut SendStream<Bytes>, mut bytes: Bytes) -> Result<(), h2::Error> {
+pub async fn send_as_read(
+    account: &Account,
+    outgoing: &mut SendStream<Bytes>,
+    mut bytes: Bytes,
+) -> Result<(), h2::Error> {
     while !bytes.is_empty() {
         outgoing.reserve_capacity(bytes.len());
+        let _wait = (outgoing.capacity() == 0).then(|| account.await_window());
         while outgoing.capacity() == 0 {
             poll_fn(|context| outgoing.poll_capacity(context)).await.ok_or(Reason::STREAM_CLOSED)??;
         }

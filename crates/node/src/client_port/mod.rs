@@ -167,8 +167,13 @@ impl<B: Backend> Client<B> {
         timeout(OPENING_TIMEOUT, stream.read_exact(&mut opening)).await??;
         let is_for_backup = AtomicBool::new(false);
         let (reader, writer) = tokio::io::split(Yielding::new(stream, &is_for_backup));
-        let reader = Counted(Cursor::new(opening).chain(reader), usage.received_bytes.clone());
-        let writer = Counted(writer, usage.sent_bytes.clone());
+        let reader = Counted(Cursor::new(opening).chain(reader), |bytes| {
+            _ = usage.received_bytes.inc_by(bytes as u64)
+        });
+        let writer = Counted(writer, |bytes| {
+            usage.sent_bytes.inc_by(bytes as u64);
+            self.account.note_sent(bytes);
+        });
         if opening == HTTP2_OPENING {
             let mut becoming_unfit = pin!(becoming_unfit);
             // A gRPC client would take a finished handshake for a sign that it may send its calls here.

@@ -132,16 +132,16 @@ async fn route(
     };
     loop {
         tokio::select! {
-                   reset = poll_fn(|context| outgoing.poll_reset(context)) => return Err(reset?.into()),
-                   piece = pieces.next() => match piece {
-                       Some(Ok(bytes)) => grpc::send_as_read(&mut outgoing, bytes).await?,
-                       Some(Err(_)) => {
-        outgoing.send_reset(h2::Reason::INTERNAL_ERROR);
-        return Ok(());
+            reset = poll_fn(|context| outgoing.poll_reset(context)) => return Err(reset?.into()),
+            piece = pieces.next() => match piece {
+                Some(Ok(bytes)) => grpc::send_as_read(&client.account, &mut outgoing, bytes).await?,
+                Some(Err(_)) => {
+                    outgoing.send_reset(h2::Reason::INTERNAL_ERROR);
+                    return Ok(());
+                }
+                None => return outgoing.send_data(Bytes::new(), true),
+            },
         }
-        None => return outgoing.send_data(Bytes::new(), true),
-                   },
-               }
     }
 }
 

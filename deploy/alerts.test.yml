@@ -45,3 +45,29 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 50m
         exp_samples: [{ labels: "{}", value: 18 }]
+
+  # A ring without any backup, and one in which a single node has not read of it.
+  - interval: 1m
+    input_series:
+      - { series: 'torc_last_backup_age_seconds{instance="a"}', values: -1x40 60x40 }
+      - { series: 'torc_last_backup_age_seconds{instance="b"}', values: -1x80 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TorcBackupIsOld", alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="TorcBackupIsOld"})
+        eval_time: 80m
+        exp_samples: []
+
+  # Repairs of five minutes follow each other at two nodes of one site.
+  - interval: 5m
+    input_series:
+      - { series: 'torc_segments_needing_site{instance="a"}', values: 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'torc_segments_needing_site{instance="b"}', values: 0 1 0 1 0 1 0 1 0 1 }
+      - { series: 'torc_node_info{instance="a", site="north", folded_site="north"}', values: 1x9 }
+      - { series: 'torc_node_info{instance="b", site="north", folded_site="north"}', values: 1x9 }
+      - { series: 'torc_node_info{instance="c", site="east", folded_site="east"}', values: 1x9 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TorcSiteCannotBeLost"})
+        eval_time: 42m
+        exp_samples: []

@@ -92,14 +92,14 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The site {{ $labels.site }} has used {{ $value | humanizePercentage }} of its space." }
 
-      # A ring at one site makes no claim to survive it.
+      # A ring at one site makes no claim to survive it. The brief repairs of a large ring do not count.
       - alert: TorcSiteCannotBeLost
         expr: |
-          sum by (site) (torc_segments_needing_site * on (instance) group_left (site) torc_node_info) > 0
+          sum by (site) (min_over_time(torc_segments_needing_site[10m]) * on (instance) group_left (site) torc_node_info) > 0
             and on () count(count by (folded_site) (torc_node_info)) > 1
-        for: 30m
+        for: 20m
         labels: { severity: ticket }
-        annotations: { summary: "Some keys have most of their replicas at the site {{ $labels.site }}." }
+        annotations: { summary: "Some keys would have no majority without the site {{ $labels.site }}." }
 
       - alert: TorcSiteSpeltTwoWays
         expr: count by (folded_site) (count by (folded_site, site) (torc_node_info)) > 1
@@ -118,6 +118,12 @@ groups:
         expr: max(torc_last_backup_age_seconds) > 36 * 3600
         labels: { severity: ticket }
         annotations: { summary: "The last backup is {{ $value | humanizeDuration }} old." }
+
+      - alert: TorcBackupIsOld
+        expr: max(torc_last_backup_age_seconds) < 0
+        for: 30m
+        labels: { severity: ticket, backup: none }
+        annotations: { summary: No node knows of any backup of all keys. }
 
       - alert: TorcCertificateExpiring
         expr: torc_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -52,6 +52,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
         async { Ok(()) }
     }
 
+    /// Whether writes are being refused for want of room, which etcd calls the alarm `NOSPACE`.
+    fn lacks_space(&self) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
     /// Where watches report that their ranges are quiet, if the node keeps notes of that.
     fn quiet_ranges(&self) -> Option<&QuietRanges> {
         None

@@ -80,7 +80,7 @@ pub fn routes<B: Backend>(backend: B) -> Router {
             endpoint(async |node: B, call, timeout| Service(&node).compact(call, timeout).await),
         )
         .route("/watch", streaming_endpoint(watch::<B>))
-        .route("/maintenance/alarm", endpoint(async |node: B, call, _| Service(&node).alarm(call)))
+        .route("/maintenance/alarm", endpoint(async |node: B, call, _| Service(&node).alarm(call).await))
         .route(
             "/maintenance/status",
             endpoint(async |node: B, call, timeout| Service(&node).status(call, timeout).await),

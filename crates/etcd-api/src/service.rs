@@ -22,6 +22,7 @@ use crate::host::OnRuntime;
 use crate::load::check_rows;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
+use crate::pb::alarm_request::AlarmAction;
 use crate::queue::{Adoptions, Lookups, execute_in_turn, pin_fronts, queue_joined_by};
 use crate::stale::relax;
 use crate::timing::ServerTiming;
@@ -208,11 +209,16 @@ impl<B: Backend> Service<'_, B> {
         Ok(pb::CompactionResponse { header: Some(self.header(revision)) })
     }
 
-    pub fn alarm(self, request: pb::AlarmRequest) -> Reply<pb::AlarmResponse> {
-        if request.action() == pb::alarm_request::AlarmAction::Activate {
-            return Err(unimplemented("Maintenance/Alarm with ACTIVATE"));
-        }
-        Ok(pb::AlarmResponse { header: Some(self.header(Timestamp::default())) })
+    /// The only alarm is `NOSPACE`. It ends by itself with its cause, so clearing it changes nothing.
+    pub async fn alarm(self, request: pb::AlarmRequest) -> Reply<pb::AlarmResponse> {
+        let is_raised = match request.action() {
+            AlarmAction::Activate => return Err(unimplemented("Maintenance/Alarm with ACTIVATE")),
+            AlarmAction::Get => request.alarm() != pb::AlarmType::Corrupt && self.0.lacks_space().await,
+            AlarmAction::Deactivate => false,
+        };
+        let header = self.header(Timestamp::default());
+        let alarm = pb::AlarmMember { member_id: header.member_id, alarm: pb::AlarmType::Nospace.into() };
+        Ok(pb::AlarmResponse { header: Some(header), alarms: Vec::from_iter(is_raised.then_some(alarm)) })
     }
 
     pub async fn status(self, _: pb::StatusRequest, timeout: Duration) -> Reply<pb::StatusResponse> {
@@ -220,6 +226,8 @@ impl<B: Backend> Service<'_, B> {
         let header = self.header(probed.unwrap_or_default());
         // An etcd is never quite empty, and tools divide by this.
         let stored_bytes = self.0.overview().await.stored_bytes.max(1).cast_signed();
+        let alarm =
+            self.0.lacks_space().await.then(|| format!("memberID:{} alarm:NOSPACE ", header.member_id));
         Ok(pb::StatusResponse {
             header: Some(header),
             version: ETCD_VERSION.to_owned(),
@@ -228,7 +236,7 @@ impl<B: Backend> Service<'_, B> {
             // Tools take "no leader" to mean "cannot serve", and every node that serves takes writes.
             leader: if probed.is_ok() { header.member_id } else { 0 },
             raft_term: header.raft_term,
-            errors: probed.err().iter().map(Refusal::to_string).collect(),
+            errors: probed.err().iter().map(Refusal::to_string).chain(alarm).collect(),
             ..Default::default()
         })
     }

@@ -7,7 +7,9 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use torc_etcd_api::Backend;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
+use torc_protocol::identity::Peer;
 use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::report::{Report, SeatReport};
 use torc_protocol::reserved::escape;
 
 use crate::driver::Handle;
@@ -17,6 +19,8 @@ const AFTER_SHEDDING: Duration = Duration::from_millis(20);
 /// If the usual key takes this long, a few other segments are tried beside it.
 const TRY_OTHERS_AFTER: Duration = Duration::from_millis(300);
 const OTHER_SEGMENTS: usize = 8;
+/// A refused write is the only sign of full replicas elsewhere, and counts for this long.
+const NO_SPACE_LASTS: Duration = Duration::from_secs(10);
 pub const ANY_KEY: &[u8] = b"health";
 
 /// Healthy means that peers can connect, as far as is known, that the node is not sick, and that a real read has just
@@ -35,6 +39,21 @@ pub async fn check_health(node: &Handle) -> Result<(), String> {
         serves = &mut others => if serves { Ok(()) } else { usual.await },
     };
     outcome.map_err(|refusal| refusal.to_string())
+}
+
+/// A full disk of the node's own is not enough for this, since a full minority refuses no write.
+pub async fn lacks_space(node: &Handle) -> bool {
+    let has_refused = node.meters.refused_for_space.lock().is_some_and(|at| at.elapsed() < NO_SPACE_LASTS);
+    has_refused || node.inspect().await.is_some_and(|snapshot| has_full_group(&snapshot.report))
+}
+
+fn has_full_group(report: &Report) -> bool {
+    let own = report.as_contact();
+    let full = Vec::from_iter(report.contacts.iter().chain([&own]).filter(|node| node.is_full));
+    let is_full = |(member, _): &&(Peer, _)| full.iter().any(|node| node.peer.id == member.id);
+    let is_mostly_full =
+        |seat: &SeatReport| 2 * seat.members.iter().filter(is_full).count() > seat.members.len();
+    report.seats.iter().any(is_mostly_full)
 }
 
 /// One range without a majority must not have a load balancer take every node away.

@@ -68,7 +68,7 @@ impl MemberChecks {
         checks.retain(|_, (_, at)| at.elapsed() < CHECK_LASTS);
         addresses.retain(|address| !checks.contains_key(address));
         let check = async |address: SocketAddr| {
-            let answer = timeout(CHECK_TIMEOUT, connector.get(address, "/health")).await;
+            let answer = timeout(CHECK_TIMEOUT, connector.get(address, "/readyz")).await;
             (address, (matches!(answer, Ok(Ok(_))), Instant::now()))
         };
         checks.extend(join_all(addresses.into_iter().map(check)).await);

@@ -33,6 +33,8 @@ pub struct Meters {
     pub holders: Holders,
     pub spared_leases: Spared,
     pub last_backup: Mutex<Option<Timestamp>>,
+    /// When a client's write was last refused for want of room.
+    pub refused_for_space: Mutex<Option<Instant>>,
     pub trust: Option<Arc<Trust>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
@@ -74,8 +76,7 @@ enum Outcome {
 /// A request in progress. It is counted when this is dropped.
 pub struct Stopwatch<'a> {
     kind: Kind,
-    meters: &'a KindMeters,
-    history: &'a ClientHistory,
+    meters: &'a Meters,
     started: Instant,
     outcome: Outcome,
 }
@@ -103,6 +104,7 @@ impl Meters {
             spared_leases: Spared::default(),
             holders: Holders::default(),
             last_backup: Mutex::default(),
+            refused_for_space: Mutex::default(),
             trust,
             budget: Budget::default(),
             syncs: Mutex::default(),
@@ -114,13 +116,7 @@ impl Meters {
 
     pub fn time_request(&self, transaction: &Transaction) -> Stopwatch<'_> {
         let kind = Kind::of(transaction);
-        Stopwatch {
-            kind,
-            meters: &self.by_kind[kind as usize],
-            history: &self.client_history,
-            started: Instant::now(),
-            outcome: Outcome::Abandoned,
-        }
+        Stopwatch { kind, meters: self, started: Instant::now(), outcome: Outcome::Abandoned }
     }
 
     pub fn time_sync(&self, sync: impl FnOnce()) {
@@ -184,6 +180,9 @@ impl Stopwatch<'_> {
     }
 
     pub fn stop(mut self, result: &Result<Answer, Refusal>) {
+        if self.kind == Kind::Write && matches!(result, Err(Refusal::NoRoom)) {
+            *self.meters.refused_for_space.lock() = Some(Instant::now());
+        }
         self.outcome = match result {
             Ok(_) => Outcome::Answered,
             Err(Refusal::Overloaded) => Outcome::Overloaded,
@@ -196,11 +195,16 @@ impl Stopwatch<'_> {
 
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
-        self.meters.outcomes[self.outcome as usize].inc();
+        let of_kind = &self.meters.by_kind[self.kind as usize];
+        of_kind.outcomes[self.outcome as usize].inc();
         let now = Instant::now();
         let seconds = (now - self.started).as_secs_f64();
-        self.meters.seconds.observe(seconds);
-        self.history.record(now, seconds, !matches!(self.outcome, Outcome::Answered | Outcome::Invalid));
+        of_kind.seconds.observe(seconds);
+        self.meters.client_history.record(
+            now,
+            seconds,
+            !matches!(self.outcome, Outcome::Answered | Outcome::Invalid),
+        );
     }
 }
 

@@ -99,6 +99,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(failed_check(topology))
         .chain(topology.damage())
         .chain(topology.long_hold())
+        .chain(topology.expiring_invitations())
         .chain(spared_leases(topology))
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())

@@ -11,6 +11,7 @@ mod failures;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 mod holds;
+mod invitations;
 mod moves;
 mod partition;
 mod recoveries;
@@ -36,7 +37,7 @@ pub use moves::Move;
 pub use partition::Silence;
 pub use recoveries::UNKNOWN_CLIENT_ADDRESS;
 pub use segments::{LostPast, Member, ReplicaStatus, Segment};
-pub use sites::Site;
+pub use sites::{Site, needs_own_site};
 pub use traffic::{TrafficSample, client_ops_per_second};
 
 const CALLS_AT_ONCE: usize = 128;

@@ -14,7 +14,7 @@ use torc_protocol::time::Timestamp;
 /// A node that is restarting, or behind a link that falters, is mostly back within so many seconds.
 pub(crate) const PASSING_SILENCE: u64 = 10;
 /// In so many seconds even a quiescent segment has sent two heartbeats.
-const MISSED_HEARTBEATS: u64 = 5;
+pub(crate) const MISSED_HEARTBEATS: u64 = 5;
 
 pub struct Segment {
     pub range: KeyRange,
@@ -152,6 +152,11 @@ impl Segment {
     /// Whether some of its voters run, and yet do not hear each other.
     pub fn is_divided(&self) -> bool {
         self.silent_secs >= MISSED_HEARTBEATS
+    }
+
+    /// Whether it would have no majority of voters without the members that are `lost`.
+    pub fn needs(&self, lost: impl Fn(&Member) -> bool) -> bool {
+        self.members.iter().filter(|member| member.status.votes() && !lost(member)).count() < self.majority()
     }
 
     pub fn serves(&self) -> bool {

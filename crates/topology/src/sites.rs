@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Serialize;
-use torc_protocol::identity::folded_site;
+use torc_protocol::identity::{Location, Peer, folded_site};
+use torc_protocol::report::{Report, SeatReport};
 
-use crate::{Concern, Segment, Severity, Topology};
+use crate::segments::MISSED_HEARTBEATS;
+use crate::{Concern, Member, Segment, Severity, Topology};
 
 /// Once a site has used this share of its space, repairs there begin to run out of places to go.
 const FULL_SHARE: f64 = 0.85;
@@ -19,7 +21,7 @@ pub struct Site {
     pub bytes: u64,
     /// What those nodes can still take, by their quotas and their disks.
     pub room: u64,
-    /// The segments that would have no majority without this site, and any that is spelt nearly like it.
+    /// The segments that would have no majority of voters without this site, and any that is spelt nearly like it.
     pub segments_that_need_it: usize,
 }
 
@@ -45,8 +47,20 @@ impl Topology {
 }
 
 fn needs(segment: &Segment, site: &str) -> bool {
-    let is_elsewhere = |name: &str| !folded_site(name).eq(folded_site(site));
-    segment.members.iter().filter(|member| is_elsewhere(&member.location.site)).count() < segment.majority()
+    segment.needs(|member: &Member| folded_site(&member.location.site).eq(folded_site(site)))
+}
+
+/// The same judgement from what one member knows. Its report counts the voters without naming them, so one that neither
+/// votes nor is silent is taken to be at another site.
+pub fn needs_own_site(node: &Report, seat: &SeatReport) -> bool {
+    let is_here =
+        |(_, (_, its)): &(_, &(_, Location))| folded_site(&its.site).eq(folded_site(&node.location.site));
+    let may_vote = |(arc, (peer, _)): &(usize, &(Peer, _))| match peer.id == node.peer.id {
+        true => seat.voting,
+        false => seat.silent_secs.get(*arc).is_none_or(|&secs| secs < MISSED_HEARTBEATS),
+    };
+    let voters_here = seat.members.iter().enumerate().filter(is_here).filter(may_vote).count();
+    seat.healthy.saturating_sub(voters_here) <= seat.members.len() / 2
 }
 
 pub(crate) fn concerns(topology: &Topology) -> Vec<Concern> {
@@ -54,11 +68,10 @@ pub(crate) fn concerns(topology: &Topology) -> Vec<Concern> {
     let mut spellings = BTreeMap::<String, Vec<&Site>>::new();
     sites.iter().for_each(|site| spellings.entry(folded_site(&site.name).collect()).or_default().push(site));
     let members = topology.segments.iter().flat_map(|segment| &segment.members);
+    let seated = members.map(|member| String::from_iter(folded_site(&member.location.site)));
+    let known = BTreeSet::from_iter(seated.chain(spellings.keys().cloned()));
     // A ring at one site makes no claim to survive it.
-    let has_several = spellings.len() > 1
-        || BTreeSet::from_iter(members.map(|member| String::from_iter(folded_site(&member.location.site))))
-            .len()
-            > 1;
+    let has_several = known.len() > 1;
 
     let mut concerns = Vec::new();
     let mut say = |severity, text| concerns.push(Concern { severity, text });
@@ -72,17 +85,16 @@ pub(crate) fn concerns(topology: &Topology) -> Vec<Concern> {
                 ),
             );
         }
-        let Site { name, segments_that_need_it: needed_by, .. } = alike[0];
-        if has_several && *needed_by > 0 {
-            let advice = if spellings.len() < 3 {
-                " It takes three sites to survive the loss of any one."
-            } else {
-                ""
-            };
+        let name = &alike[0].name;
+        // Those that have no majority even now are a worse concern.
+        let needed_by = topology.segments.iter().filter(|it| it.serves() && needs(it, name)).count();
+        if has_several && needed_by > 0 {
+            let advice =
+                if known.len() < 3 { " It takes three sites to survive the loss of any one." } else { "" };
             say(
                 Severity::Notice,
                 format!(
-                    "The ring could not lose the site {name:?}, which has most replicas of {needed_by} of the {} segments.{advice}",
+                    "The ring could not lose the site {name:?}, without which {needed_by} of the {} segments would have no majority.{advice}",
                     topology.segments.len()
                 ),
             );
@@ -111,8 +123,6 @@ pub(crate) fn concerns(topology: &Topology) -> Vec<Concern> {
 
 #[cfg(test)]
 mod tests {
-    use torc_protocol::report::Report;
-
     use super::*;
     use crate::fixtures::{node, seat, topology};
 
@@ -140,6 +150,34 @@ mod tests {
             "{said}"
         );
         assert_ne!(topology(ring_at(["north", "north", "west"])).verdict().severity, Severity::Well);
+    }
+
+    #[test]
+    fn a_member_that_is_down_or_catching_up_does_not_stand_in_for_a_site() {
+        let needed_by = |nodes: &[Report]| {
+            Vec::from_iter(topology(nodes).sites().iter().map(|site| site.segments_that_need_it))
+        };
+        let mut nodes = ring_at(["a", "b", "c"]);
+        assert_eq!(needed_by(&nodes), [0, 0, 0]);
+        assert_eq!(needed_by(&nodes[..2]), [1, 1]);
+        nodes[2].seats[0].voting = false;
+        assert_eq!(needed_by(&nodes), [1, 1, 0]);
+        assert!(said_of(nodes).starts_with(r#"The ring could not lose the site "a", without which 1 of"#));
+    }
+
+    #[test]
+    fn one_member_can_tell_that_its_site_is_needed() {
+        let is_needed = |sites, healthy, silent_secs: [u64; 3]| {
+            let [node, ..] = ring_at(sites);
+            needs_own_site(
+                &node,
+                &SeatReport { healthy, silent_secs: silent_secs.into(), ..node.seats[0].clone() },
+            )
+        };
+        assert!(!is_needed(["a", "b", "c"], 3, [0, 0, 0]));
+        assert!(is_needed(["a", "A", "c"], 3, [0, 0, 0]));
+        assert!(is_needed(["a", "b", "c"], 2, [0, 0, 20]));
+        assert!(is_needed(["a", "b", "c"], 2, [0, 0, 0]));
     }
 
     #[test]

@@ -56,7 +56,7 @@ impl Caller {
     }
 
     pub async fn check_health(&self, node: impl Display) -> Result<()> {
-        soon(self.0.get(node, "/health")).await.map(drop)
+        soon(self.0.get(node, "/health?exclude=NOSPACE")).await.map(drop)
     }
 
     /// Asks every node itself, so the picture is fresh and does not depend on what one node can reach.

@@ -94,6 +94,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "space": node.room.space,
             "spare_bytes": node.room.spare,
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
+            "invitation_seconds_left": node.vitals.invitation_secs,
         })
     };
     let gateway = |gateway: &Report| {
@@ -105,6 +106,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "release": gateway.release,
             "wire": gateway.speaks,
             "client_ops_per_second": client_ops_per_second(gateway),
+            "invitation_seconds_left": gateway.vitals.invitation_secs,
         })
     };
     let end_of =

@@ -1,4 +1,4 @@
-//! gRPC's health checks, which say what `/health` says.
+//! gRPC's health checks, which say what `/readyz` says.
 
 use std::time::Duration;
 

@@ -16,6 +16,7 @@ use torc_protocol::events::Events;
 use torc_protocol::identity::folded_site;
 use torc_protocol::report::{DiskSpace, Purpose, Report, SeatReport};
 use torc_protocol::time::Timestamp;
+use torc_topology::needs_own_site;
 
 use super::noted_revision::BACKED_UP;
 use crate::driver::{Handle, Snapshot};
@@ -209,11 +210,6 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     registry.register("node", "Who this node is", Info::new(labels));
 
     let seats = |test: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| test(seat)).count();
-    let needs_this_site = |seat: &&SeatReport| {
-        let here =
-            seat.members.iter().filter(|(_, its)| folded_site(&its.site).eq(folded_site(&location.site)));
-        2 * here.count() > seat.members.len()
-    };
     let suspected = report.contacts.iter().filter(|contact| contact.suspected).count();
     for (name, help, value) in [
         ("segments", "Segments that name this node", report.seats.len()),
@@ -231,8 +227,8 @@ fn describe_place(registry: &mut Registry, report: &Report) {
         ),
         (
             "segments_needing_site",
-            "Those that have most of their members at this node's site",
-            report.seats.iter().filter(needs_this_site).count(),
+            "Those that would have no majority of voters without this node's site",
+            report.seats.iter().filter(|seat| needs_own_site(report, seat)).count(),
         ),
         ("former_copies", "Copies kept for seats that this node has lost", report.former_copies.len()),
         ("segments_without_majority", "Those that cannot serve", seats(SeatReport::lacks_majority)),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
@@ -31,10 +31,23 @@ pub fn routes(node: Handle) -> Router {
         .with_state(node)
 }
 
-async fn health(State(node): State<Handle>, headers: HeaderMap) -> impl IntoResponse {
+/// As in etcd, `exclude=NOSPACE` overlooks that alarm, and `serializable=true` asks only about this node.
+async fn health(
+    State(node): State<Handle>,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+) -> impl IntoResponse {
     // `torc status` must not add to the clients' operations that it shows.
     let node = if headers.contains_key(torc_tls::FROM_COMMAND) { node.for_own_use() } else { node };
-    match node.health().await {
+    let has = |parameter| query.iter().flat_map(|query| query.split('&')).any(|it| it == parameter);
+    let health = if !has("exclude=NOSPACE") && node.lacks_space().await {
+        Err("ALARM NOSPACE".to_owned())
+    } else if has("serializable=true") {
+        node.inspect().await.map(drop).ok_or_else(|| STOPPING.1.to_owned())
+    } else {
+        node.health().await
+    };
+    match health {
         Ok(()) => (StatusCode::OK, Json(json!({ "health": "true" }))),
         Err(reason) => {
             (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "health": "false", "reason": reason })))

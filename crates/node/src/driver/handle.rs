@@ -22,7 +22,7 @@ use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
 use super::loads::FinishedLoad;
-use crate::health::check_health;
+use crate::health::{check_health, lacks_space};
 use crate::members::MemberChecks;
 use crate::meters::Meters;
 use crate::transport::{Traffic, Transport};
@@ -322,6 +322,10 @@ impl Backend for Handle {
 
     async fn health(&self) -> Result<(), String> {
         check_health(self).await
+    }
+
+    async fn lacks_space(&self) -> bool {
+        lacks_space(self).await
     }
 
     fn quiet_ranges(&self) -> Option<&QuietRanges> {

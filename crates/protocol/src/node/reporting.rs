@@ -47,6 +47,7 @@ impl Node {
             // A node that has died has never taken that back.
             keeps_restarting: descriptor.keeps_restarting && !ring.contacts.is_stale(descriptor),
             leaving: descriptor.leaving,
+            is_full: descriptor.is_full,
             location: descriptor.location.clone(),
         };
         let seated =

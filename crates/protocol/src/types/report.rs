@@ -149,6 +149,7 @@ impl Report {
             suspected: false,
             keeps_restarting: self.keeps_restarting,
             leaving: self.leaving,
+            is_full: self.is_full(),
             location: self.location.clone(),
         }
     }
@@ -168,6 +169,8 @@ pub struct ContactReport {
     /// Whether it was handing its segments over when this node last heard of it.
     #[serde(default)]
     pub leaving: bool,
+    #[serde(default)]
+    pub is_full: bool,
     #[serde(default)]
     pub location: Location,
 }
@@ -194,6 +197,9 @@ pub struct Vitals {
     /// How many leases this node keeps from ending, because their renewals are waiting somewhere.
     #[serde(default)]
     pub spared_leases: usize,
+    /// For how many more seconds its invitation is valid, if it has one.
+    #[serde(default)]
+    pub invitation_secs: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,5 +5,5 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: torc
     scheme: https
-    tls_config: { ca_file: ca.crt, cert_file: watcher.crt, key_file: watcher.key }
+    tls_config: { ca_file: ca.crt, cert_file: monitor.crt, key_file: monitor.key }
     file_sd_configs: [{ files: [nodes.json] }]

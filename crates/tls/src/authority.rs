@@ -114,6 +114,7 @@ impl Authority {
                 role != Role::Admin,
                 "an admin looks after the whole ring, and cannot be limited to prefixes"
             );
+            ensure!(role != Role::Monitor, "a monitor sees no keys, so it takes no prefixes");
             prefixes.check_size()?;
         }
         let terms =

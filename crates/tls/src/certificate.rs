@@ -21,6 +21,8 @@ const LIMITED: &str = " limited";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Role {
+    /// Sees metrics, the ring's page and `torc status`, but no key or value
+    Monitor,
     /// Reads keys, and sees the ring's page, reports and metrics
     ReadOnly,
     /// Writes keys as well

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::future::select_ok;
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -17,11 +17,14 @@ use torc_protocol::identity::Era;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 use torc_tls::{Connector, Flags, Forbidden, explain_refusal};
-use torc_topology::{Topology, UNKNOWN_CLIENT_ADDRESS};
+use torc_topology::{KEYLESS_REPORTS, Topology, UNKNOWN_CLIENT_ADDRESS};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A client port that has been silent for this long is probably behind a firewall.
 const RELAY_AFTER: Duration = Duration::from_secs(1);
+/// A node may have to wait for many silent ones while it collects the reports of a large ring.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const PORTS_AT_ONCE: usize = 128;
 
 #[derive(Clone)]
 pub struct Caller(pub Connector);
@@ -88,6 +91,36 @@ impl Caller {
         Ok(topology)
     }
 
+    /// For a monitor, which gets no node's own report. One node collects them all, and puts numbers in place of their keys.
+    pub async fn look_without_keys(&self, endpoints: &[String]) -> Result<Topology> {
+        let (mut chosen, mut failures) = (None, Vec::new());
+        for endpoint in endpoints {
+            let collect = async {
+                soon(self.0.get(endpoint, "/livez")).await?;
+                let json = timeout(COLLECTION_TIMEOUT, self.0.get(endpoint, KEYLESS_REPORTS)).await??;
+                anyhow::Ok(Topology {
+                    endpoint: Some(endpoint.clone()),
+                    ..Topology::from_keyless_reports(&json)?
+                })
+            };
+            match collect.await {
+                Ok(topology) if is_in_touch(topology.report_of_entrance()) => {
+                    chosen = Some(topology);
+                    break;
+                }
+                Ok(topology) => _ = chosen.get_or_insert(topology),
+                Err(failure) => failures.push(failure.context(format!("{endpoint} gives no reports"))),
+            }
+        }
+        let mut topology = chosen.ok_or_else(|| all_of(failures))?;
+        let if_out_of_reach = async |node: &Report| {
+            soon(self.0.get(node.client_address, "/livez")).await.is_err().then_some(node.peer.id)
+        };
+        let tries = stream::iter(&topology.nodes).map(if_out_of_reach).buffer_unordered(PORTS_AT_ONCE);
+        topology.relayed = tries.filter_map(async |node| node).collect().await;
+        Ok(topology)
+    }
+
     /// The first endpoint whose node is in touch with its ring, or else the first that answers at all.
     pub async fn choose_entrance<'a>(&self, endpoints: &'a [String]) -> Result<(&'a String, Report)> {
         let ask = async |endpoint: &'a String| (endpoint, self.report_at(endpoint).await);
@@ -96,9 +129,7 @@ impl Caller {
         let mut failures = Vec::new();
         while let Some((endpoint, answer)) = answers.next().await {
             match answer {
-                Ok(report) if report.contacts.iter().any(|contact| !contact.suspected) => {
-                    return Ok((endpoint, report));
-                }
+                Ok(report) if is_in_touch(&report) => return Ok((endpoint, report)),
                 Ok(report) => _ = fallback.get_or_insert((endpoint, report)),
                 Err(failure) => failures.push(failure),
             }
@@ -196,6 +227,10 @@ impl Caller {
         let answer = self.0.post(node, &path, "application/json", serde_json::to_vec(range)?);
         Ok(serde_json::from_slice(&timeout(2 * TIMEOUT, answer).await??)?)
     }
+}
+
+fn is_in_touch(report: &Report) -> bool {
+    report.contacts.iter().any(|contact| !contact.suspected)
 }
 
 /// None for a node that has not reached its ring yet.

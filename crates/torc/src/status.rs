@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::report::{ContactReport, CoverReport, Report, UnreachablePeer};
 use torc_protocol::time::Timestamp;
+use torc_tls::Forbidden;
 use torc_topology::{
     Member, Move, ReplicaStatus, Segment, Severity, Topology, Verdict, abridge, client_ops_per_second,
 };
@@ -46,7 +47,13 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let mut topology = caller.look(&args.entrance.endpoint, args.once).await?;
+    let mut topology = match caller.look(&args.entrance.endpoint, args.once).await {
+        // No key can be located among the numbers that a monitor gets for the borders.
+        Err(refusal) if refusal.is::<Forbidden>() && args.locate.is_none() => {
+            caller.look_without_keys(&args.entrance.endpoint).await?
+        }
+        topology => topology?,
+    };
     if topology.verdict().severity == Severity::Well {
         let check = || caller.check_health(topology.endpoint.as_deref().unwrap_or_default());
         // One failure may be a moment's.

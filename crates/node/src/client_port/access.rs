@@ -1,6 +1,6 @@
 //! What a certificate allows on the client port: which keys, and which routes.
 //!
-//! A route that is not named here is closed to a client with prefixes, and to all but admins if it changes anything.
+//! A route that is not named here is closed to monitors and to clients with prefixes, and to all but admins if it changes anything.
 //! So a new route is closed until somebody opens it.
 
 use std::net::Ipv4Addr;
@@ -17,6 +17,7 @@ use bytes::Bytes;
 use torc_etcd_api::{Rights, prefix_range};
 use torc_protocol::keys::KeyRange;
 use torc_tls::{Certificate, FROM_COMMAND, Role};
+use torc_topology::KEYLESS_REPORTS;
 
 use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
@@ -32,6 +33,8 @@ const OPEN_TO_ALL: [&str; 7] = [
     "/readyz",
     "/version",
 ];
+/// These show a monitor no key. The same goes for the files under `/page/`.
+const FOR_MONITORS: [&str; 5] = ["/metrics", "/last-backup", "/", "/ring", KEYLESS_REPORTS];
 /// Whoever may read keys may back them up.
 const FOR_BACKUPS: &[&str] =
     &["/hold/", "/given-up", "/eras", "/backed-up/", PAGES, BORDERS, PRESENT, CHANGES];
@@ -46,8 +49,9 @@ pub struct Access {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Routes {
     may_hold: bool,
-    /// The page and the reports show the borders of segments, which are made of keys.
-    may_see_the_ring: bool,
+    may_monitor: bool,
+    /// The reports show the borders of segments, which are made of keys.
+    pub may_see_borders: bool,
     pub may_administer: bool,
     pub is_encrypted: bool,
 }
@@ -63,13 +67,14 @@ impl Access {
             None => (vec![KeyRange::ALL], Vec::new()),
         };
         let rights = match role {
-            Role::Node => Rights::new(Vec::new(), Vec::new()),
+            Role::Node | Role::Monitor => Rights::new(Vec::new(), Vec::new()),
             Role::ReadOnly => Rights::new([full, read_only].concat(), Vec::new()),
             Role::ReadWrite | Role::Admin => Rights::new(read_only, full),
         };
         let routes = Routes {
-            may_hold: role != Role::Node,
-            may_see_the_ring: prefixes.is_none(),
+            may_hold: !matches!(role, Role::Node | Role::Monitor),
+            may_monitor: prefixes.is_none(),
+            may_see_borders: prefixes.is_none() && role != Role::Monitor,
             may_administer: role == Role::Admin,
             is_encrypted: certificate.is_some(),
         };
@@ -88,9 +93,16 @@ impl Routes {
         let (is_allowed, refusal) = if OPEN_TO_ALL.iter().any(|open| path.starts_with(open)) {
             return Ok(());
         } else if FOR_BACKUPS.iter().any(|route| path.starts_with(route)) {
-            (self.may_hold, "this needs a client's certificate, and an invitation is not one")
+            (
+                self.may_hold,
+                "this needs a client's certificate that may read keys, and an invitation is not one",
+            )
+        } else if only_looks
+            && (!self.may_monitor || FOR_MONITORS.contains(&path) || path.starts_with("/page/"))
+        {
+            (self.may_monitor, "a certificate that is limited to key prefixes may not look at the ring")
         } else if only_looks {
-            (self.may_see_the_ring, "a certificate that is limited to key prefixes may not look at the ring")
+            (self.may_see_borders, "this would show keys, which a monitor's certificate may not see")
         } else {
             (self.may_administer, "this needs an admin's certificate")
         };

@@ -29,13 +29,38 @@ mod as_root {
 
     impl SmallDisks {
         async fn found(nodes: usize) -> Self {
+            Self::found_on(nodes, |disk| {
+                run(&format!("mount -t tmpfs -o size=48m,nr_inodes=2000 none {}", disk.display()))
+            })
+            .await
+        }
+
+        /// `statvfs` shows each node a disk of 1 GiB, and nothing of the quota.
+        async fn found_under_quotas(nodes: usize) -> Self {
+            Self::found_on(nodes, |disk| {
+                let image = disk.with_extension("image");
+                File::create(&image).unwrap().set_len(1 << 30).unwrap();
+                let (image, disk) = (image.display(), disk.display());
+                run(&format!("mkfs.btrfs --quiet {image}"));
+                run(&format!("mount -o loop {image} {disk}"));
+                run(&format!("btrfs quota enable {disk}"));
+                run(&format!("btrfs qgroup limit 48M {disk}"));
+            })
+            .await
+        }
+
+        fn set_quotas(&self, limit: &str) {
+            self.disks.iter().for_each(|disk| run(&format!("btrfs qgroup limit {limit} {}", disk.display())));
+        }
+
+        async fn found_on(nodes: usize, mount: impl Fn(&Path)) -> Self {
             unshare(CloneFlags::CLONE_NEWNS).expect("this test needs root");
             run("mount --make-rprivate /");
             let mut ring = Self { fleet: Fleet::without_nodes(&["--history-secs=1"]), disks: Vec::new() };
             for number in 0..nodes {
                 let disk = ring.fleet.folder().join(format!("disk{number}"));
                 fs::create_dir(&disk).unwrap();
-                run(&format!("mount -t tmpfs -o size=48m,nr_inodes=2000 none {}", disk.display()));
+                mount(&disk);
                 ring.disks.push(disk.clone());
                 ring.fleet.prepare();
                 // The log lies beside the link, and not on the small disk.
@@ -119,6 +144,37 @@ mod as_root {
             }
         }
 
+        /// Whether the list of alarms, the errors of `Status` and `/health` each tell of a lack of space.
+        async fn signs_of_no_space(&self, number: usize) -> [bool; 3] {
+            let (http, node) = (reqwest::Client::new(), self.fleet[number].client);
+            let tells = async |request: reqwest::RequestBuilder| {
+                request.send().await.unwrap().text().await.unwrap().contains("NOSPACE")
+            };
+            [
+                tells(http.post(format!("http://{node}/v3/maintenance/alarm"))).await,
+                tells(http.post(format!("http://{node}/v3/maintenance/status"))).await,
+                tells(http.get(format!("http://{node}/health"))).await,
+            ]
+        }
+
+        async fn await_signs_of_no_space(&self, are_shown: bool) {
+            for number in 0..self.disks.len() {
+                eventually(async || {
+                    let signs = self.signs_of_no_space(number).await;
+                    (signs == [are_shown; 3]).then_some(()).ok_or(format!("node{number} shows {signs:?}"))
+                })
+                .await;
+            }
+        }
+
+        async fn await_http_status(&self, path: &str, expected: u16) {
+            eventually(async || {
+                let answer = reqwest::get(format!("http://{}{path}", self.fleet.endpoint())).await.unwrap();
+                (answer.status() == expected).then_some(()).ok_or(format!("{path} gives {answer:?}"))
+            })
+            .await
+        }
+
         async fn await_text(&self, text: &str) {
             eventually(async || {
                 let status = self.fleet.status().to_string();
@@ -198,6 +254,66 @@ mod as_root {
         }
         ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
         eventually(async || ring.call(&put("more", "value")).await).await;
+    }
+
+    #[tokio::test]
+    async fn alarms_and_health_tell_of_a_full_majority_as_in_etcd() {
+        let mut ring = SmallDisks::found(5).await;
+        (0..2).for_each(|number| ring.take_every_byte(number));
+        ring.await_text("Writes go on with fewer copies").await;
+        assert_eq!(ring.signs_of_no_space(0).await, [false; 3]);
+
+        ring.take_every_byte(2);
+        ring.await_signs_of_no_space(true).await;
+        for (path, status) in [
+            ("/health", 503),
+            ("/health?serializable=true", 503),
+            ("/health?exclude=CORRUPT&exclude=NOSPACE", 200),
+            ("/readyz", 200),
+        ] {
+            ring.await_http_status(path, status).await;
+        }
+        ring.disks[..3].iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
+        ring.await_signs_of_no_space(false).await;
+
+        ring.fleet.kill(0..3).await;
+        ring.await_http_status("/health", 503).await;
+        ring.await_http_status("/health?serializable=true", 200).await;
+    }
+
+    #[tokio::test]
+    async fn a_ring_that_fills_its_quotas_on_btrfs_serves_starts_and_notices_new_room() {
+        let mut ring = SmallDisks::found_under_quotas(5).await;
+        let batches = ring.fill(16 << 10).await;
+        assert!(batches >= 90, "full after {batches} batches");
+        assert_eq!(ring.rows_in(batches).await, 0, "a refused write has had an effect");
+        ring.fleet.kill(0..5).await;
+        (0..5).for_each(|number| ring.fleet.start(number));
+        ring.delete(key(0, 0), key(0, 1)).await;
+        assert_eq!((ring.rows_in(0).await, ring.rows_in(batches - 1).await), (15, 16));
+
+        ring.set_quotas("none");
+        ring.write_batches(2 * batches).await;
+        ring.fleet.await_whole().await;
+        assert!(ring.fleet.running().all(|node| !node.log().contains("stopping")));
+    }
+
+    /// Btrfs then refuses even to shorten or rename a file.
+    #[tokio::test]
+    async fn nodes_serve_and_open_when_another_program_has_used_their_quotas_up_on_btrfs() {
+        let mut ring = SmallDisks::found_under_quotas(5).await;
+        ring.write_batches(8).await;
+        (0..5).for_each(|number| ring.take_every_byte(number));
+        ring.fill(16 << 10).await;
+        for round in 0..3 {
+            ring.await_text("refuse all writes but deletes").await;
+            ring.delete(key(round, 0), key(round + 1, 0)).await;
+            ring.restart_all().await;
+            assert_eq!((ring.rows_in(round).await, ring.rows_in(7).await), (0, 16));
+        }
+        ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
+        eventually(async || ring.call(&put("more", "value")).await).await;
+        ring.fleet.await_whole().await;
     }
 
     /// That program gets whatever a node frees of its reserve.

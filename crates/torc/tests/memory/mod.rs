@@ -5,6 +5,7 @@ mod reads;
 mod streams;
 mod together;
 mod transactions;
+mod watchers;
 
 use std::fs;
 use std::net::SocketAddr;

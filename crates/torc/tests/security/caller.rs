@@ -28,6 +28,8 @@ use crate::support::fleet::Fleet;
 pub enum Right {
     /// Any certificate of the ring will do.
     Enter,
+    Monitor,
+    /// With the borders of its segments.
     SeeTheRing,
     /// This and the next are for the key `k`.
     Read,
@@ -53,13 +55,16 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     // Only a recent revision can be held, and a new ring's count the wall clock's microseconds.
     let hold = format!("POST /hold/{}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() - 30_000_000);
     let http = [
-        (SeeTheRing, "GET /", ""),
-        (SeeTheRing, "GET /page/main.js", ""),
-        (SeeTheRing, "GET /ring", ""),
+        (Monitor, "GET /", ""),
+        (Monitor, "GET /page/main.js", ""),
+        (Monitor, "GET /ring", ""),
+        (Monitor, "GET /ring/reports", ""),
+        (Monitor, "GET /last-backup", ""),
         (SeeTheRing, "GET /ring/route?key=k", ""),
         (Enter, "GET /health", ""),
-        (SeeTheRing, "GET /metrics", ""),
+        (Monitor, "GET /metrics", ""),
         (SeeTheRing, "GET /node", ""),
+        (SeeTheRing, &*format!("GET /node/{}", fleet[1].peer).leak(), ""),
         (Enter, "GET /version", ""),
         (Enter, "GET /revocations", ""),
         (Enter, "POST /revocations", &list),

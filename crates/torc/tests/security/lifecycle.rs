@@ -240,3 +240,21 @@ async fn a_revocation_gets_past_a_revoked_node_and_a_disk_that_fails_at_first() 
     let output = crate::support::torc().current_dir(fleet.folder()).args(line.split(' ')).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("the ring does not know yet"), "{output:?}");
 }
+
+#[tokio::test]
+async fn status_calls_for_a_person_before_the_invitations_expire_and_until_they_are_renewed() {
+    let fleet = Fleet::found_with_tls(5).await;
+    for (lifetime, is_expiring) in [("3days", true), ("1year", false)] {
+        let seed = fleet[0].peer;
+        fleet.authority(&format!(
+            "invite node0 node1 node2 --site default --join {seed} --valid-for {lifetime}"
+        ));
+        eventually(async || {
+            let status = fleet.status();
+            let is_said = status["concerns"].to_string().contains("expire soon, the first in 2 days");
+            let is_right = is_said == is_expiring && status["needs_person"] == is_expiring;
+            is_right.then_some(()).ok_or(format!("{status:#}"))
+        })
+        .await;
+    }
+}

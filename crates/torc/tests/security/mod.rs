@@ -7,6 +7,7 @@ mod followers;
 mod leaks;
 mod leases;
 mod lifecycle;
+mod monitors;
 mod prefixes;
 mod refusals;
 mod top;

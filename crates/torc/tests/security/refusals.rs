@@ -98,13 +98,15 @@ async fn each_role_has_its_rights_and_no_more() {
         ["read-only", "read-write", "admin"].map(|it| fleet.authority(&format!("certify {it} --role {it}")));
     fleet.authority("certify limited-writer --role read-write --prefix k");
     fleet.authority("certify limited-reader --role read-only --prefix k");
+    fleet.authority("certify monitor --role monitor");
     for (caller, held) in [
-        (Caller::client(&fleet, "admin"), &[Enter, SeeTheRing, Read, Write, Administer][..]),
-        (Caller::client(&fleet, "read-write"), &[Enter, SeeTheRing, Read, Write]),
-        (Caller::client(&fleet, "read-only"), &[Enter, SeeTheRing, Read]),
+        (Caller::client(&fleet, "admin"), &[Enter, Monitor, SeeTheRing, Read, Write, Administer][..]),
+        (Caller::client(&fleet, "read-write"), &[Enter, Monitor, SeeTheRing, Read, Write]),
+        (Caller::client(&fleet, "read-only"), &[Enter, Monitor, SeeTheRing, Read]),
+        (Caller::client(&fleet, "monitor"), &[Enter, Monitor]),
         (Caller::client(&fleet, "limited-writer"), &[Enter, Read, Write]),
         (Caller::client(&fleet, "limited-reader"), &[Enter, Read]),
-        (Caller::node(&fleet, &fleet[1].invitation), &[Enter, SeeTheRing]),
+        (Caller::node(&fleet, &fleet[1].invitation), &[Enter, Monitor, SeeTheRing]),
     ] {
         for (needed, route) in routes(&fleet) {
             let reception = eventually(async || match caller.visit(node, &route).await {

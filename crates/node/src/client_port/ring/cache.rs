@@ -3,7 +3,7 @@
 //! Nothing is asked while nobody watches. All watchers share one result, which is kept for a time that grows with the
 //! ring, so no number of them costs more than 100 reports a second.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +24,31 @@ pub struct Cached {
     pub topology: Topology,
     /// The topology as JSON for the page.
     pub picture: Bytes,
+    lifetime: Duration,
+    keyless: OnceLock<Keyless>,
+}
+
+/// What a monitor gets.
+#[derive(Clone)]
+pub struct Keyless {
+    pub reports: Bytes,
+    pub picture: Bytes,
+}
+
+impl Cached {
+    fn of(topology: Topology, lifetime: Duration) -> Self {
+        let picture = picture::of(&topology, lifetime).to_string().into();
+        Self { topology, picture, lifetime, keyless: OnceLock::new() }
+    }
+
+    /// The first call takes too long for the node's own thread.
+    fn keyless(&self) -> &Keyless {
+        self.keyless.get_or_init(|| {
+            let reports = self.topology.keyless_reports();
+            let topology = Topology::from_keyless_reports(&reports).expect("they have just been written");
+            Keyless { reports: reports.into(), picture: Self::of(topology, self.lifetime).picture }
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -47,6 +72,11 @@ impl TopologyCache {
         }
         self.recent.wait_for(Option::is_some).await.ok()?.clone()
     }
+
+    pub async fn keyless(self) -> Option<Keyless> {
+        let cached = self.recent().await?;
+        spawn_blocking(move || cached.keyless().clone()).await.ok()
+    }
 }
 
 async fn collect_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Sender<Option<Arc<Cached>>>) {
@@ -56,8 +86,7 @@ async fn collect_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Se
         let topology =
             Topology::take(own.report, |contact| relay::report_of(node.clone(), contact.peer.address)).await;
         let lifetime = SHORTEST_LIFETIME.max(LIFETIME_PER_REPORT * topology.reports as u32);
-        let draw = move || Cached { picture: picture::of(&topology, lifetime).to_string().into(), topology };
-        let Ok(cached) = spawn_blocking(draw).await else { return };
+        let Ok(cached) = spawn_blocking(move || Cached::of(topology, lifetime)).await else { return };
         publish.send_replace(Some(Arc::new(cached)));
         sleep(lifetime).await;
         // Those who asked during the collection have had their answer.

@@ -1,4 +1,4 @@
-//! The ring page, and the two questions that it asks. It needs nothing but this one node.
+//! The ring page, the two questions that it asks, and the reports for a monitor's `torc status`. It needs nothing but this one node.
 
 mod cache;
 mod nodes;
@@ -9,9 +9,12 @@ use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
 use percent_encoding::percent_decode_str;
+use torc_topology::KEYLESS_REPORTS;
 
+use super::access::Routes;
 use crate::driver::Handle;
 use cache::TopologyCache;
 
@@ -29,15 +32,28 @@ const FILES: [(&str, &str, &str); 8] = [
 const ONLY_OURS: &str = "default-src 'self'; img-src data:";
 
 pub fn routes(node: Handle) -> Router {
-    let questions = Router::new().route("/ring", get(ring)).route("/ring/route", get(route));
+    let questions = Router::new()
+        .route("/ring", get(ring))
+        .route("/ring/route", get(route))
+        .route(KEYLESS_REPORTS, get(reports));
     FILES.into_iter().fold(questions.with_state(TopologyCache::start(node)), |router, (path, kind, text)| {
         router.route(path, get(([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, ONLY_OURS)], text)))
     })
 }
 
-async fn ring(State(cache): State<TopologyCache>) -> Result<impl IntoResponse, StatusCode> {
-    let cached = cache.recent().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    Ok(([(CONTENT_TYPE, "application/json")], cached.picture.clone()))
+async fn ring(State(cache): State<TopologyCache>, Extension(caller): Extension<Routes>) -> impl IntoResponse {
+    as_json(match caller.may_see_borders {
+        true => cache.recent().await.map(|cached| cached.picture.clone()),
+        false => cache.keyless().await.map(|keyless| keyless.picture),
+    })
+}
+
+async fn reports(State(cache): State<TopologyCache>) -> impl IntoResponse {
+    as_json(cache.keyless().await.map(|keyless| keyless.reports))
+}
+
+fn as_json(json: Option<Bytes>) -> impl IntoResponse {
+    json.map(|json| ([(CONTENT_TYPE, "application/json")], json)).ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 /// `?key=` is followed by any bytes, percent-encoded.

@@ -1,0 +1,37 @@
+# Quotas that `statvfs` does not show
+
+A model testing 5a8072a8 put five nodes on btrfs subvolumes with a limit of 200 MiB each, and filled them. Five nodes exited in one run and three in
+the other, with `Disk quota exceeded`, and they exited again when restarted. That breaks promise 71. There were two causes. From RocksDB only the text
+"No space left on device" counted as a lack of room, and `statvfs` shows the whole disk, so no node ever counted itself full.
+
+## The options
+
+- **Only recognise the second error.** This was not built by itself, because of a trial on btrfs with a quota of 50 MiB, filled by a plain writer.
+  `ftruncate`, `rename` and making a file all failed with `EDQUOT`. Only `unlink` worked, and gave the file's 10 MiB back. The ballast was released by
+  shortening it, and the kept files of the WAL by renaming them, so neither would have helped. The store has to stay away from the limit.
+- **Ask for the quota.** That takes `quotactl` for users and groups, an ioctl that needs root for btrfs, and something else for each further file system. Not built.
+- **Hold the whole reserve in the ballast.** RocksDB's compactions borrow nothing from it, and would fail. Not built.
+- **Probe by allocating.** Every kind of quota refuses `fallocate`. This was chosen.
+
+## What a probe costs
+
+These are single timings of a Python copy of the loop, on a shared machine with little else running.
+
+| file system | asked for | got | time |
+|---|--:|--:|--:|
+| ext4 | 16 MiB | all | 2.2 ms |
+| ext4 | 512 MiB | all | 5.5 ms |
+| ext4 | 4.5 GiB | all | 125 ms, then 15 ms |
+| btrfs with a quota of 50 MiB | 500 MiB | 47.7 MiB | 7 to 9 ms |
+
+The syncs that followed took under a millisecond, although ext4 was mounted with `discard`. The first plan was to probe inside the measurement at each
+sync, once the store had grown enough. The 125 ms ruled that out, so probes run on the checkpoint's thread and on the one that measures every five
+seconds, and hold no lock that a sync needs. A start probes only 256 MiB. A store that does not grow, and has met no quota, never probes again.
+
+## What is left
+
+- A probe near the limit takes all that is left for some milliseconds. The store's own checkpoints and compactions are kept apart from it, but another
+  program under the same quota can have a write refused in that moment.
+- A quota that is lowered, or used up by others, shows only at the next refused write.
+- A quota that is lowered to less than the store takes without its ballast leaves no room for any write.
+- Only btrfs was tried. A user's quota on ext4 or XFS should behave alike.

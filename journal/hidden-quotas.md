@@ -28,8 +28,15 @@ The syncs that followed took under a millisecond, although ext4 was mounted with
 sync, once the store had grown enough. The 125 ms ruled that out, so probes run on the checkpoint's thread and on the one that measures every five
 seconds, and hold no lock that a sync needs. A start probes only 256 MiB. A store that does not grow, and has met no quota, never probes again.
 
+## Giving up the ballast
+
+Under a quota the ballast is deleted instead of shortened. The first version left it to the next measurement to grow it again. A test that kills the
+nodes and then takes every free byte showed that to be wrong: one node of five was killed without any ballast, and could not start. The remainder is now
+allocated at once, and the kept files of the WAL are deleted when it has run out.
+
 ## What is left
 
+- A program that keeps taking every byte of a btrfs quota gets the whole reserve. The node then waits for room, and cannot start without some.
 - A probe near the limit takes all that is left for some milliseconds. The store's own checkpoints and compactions are kept apart from it, but another
   program under the same quota can have a write refused in that moment.
 - A quota that is lowered, or used up by others, shows only at the next refused write.

@@ -339,21 +339,36 @@ impl Ballast {
     }
 
     fn shrink_by(&mut self, bytes: u64) -> io::Result<()> {
+        if bytes > 0 && self.quota.is_near() {
+            return self.replace_with_smaller(bytes);
+        }
         if bytes == 0 || self.length == 0 {
             return Ok(());
         }
-        // At its quota btrfs shortens no file, but still deletes one. The next measurement takes back what is not needed.
-        let shrunk = if self.quota.is_near() {
-            fs::remove_file(&self.path)
-        } else {
-            let length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
-            File::options().write(true).open(&self.path).and_then(|file| file.set_len(length))
-        };
+        let length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
+        let shrunk = File::options().write(true).open(&self.path).and_then(|file| file.set_len(length));
         self.length = length_of(&self.path);
         match shrunk {
-            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => self.quota.note_exceeded(),
+            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
+                self.quota.note_exceeded()?;
+                self.replace_with_smaller(bytes)
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             shrunk => shrunk,
+        }
+    }
+
+    /// At its quota btrfs neither shortens nor renames a file, but still deletes one. It also needs some room for its own records.
+    fn replace_with_smaller(&mut self, bytes: u64) -> io::Result<()> {
+        let (freed, former) = (bytes + STEP, self.length);
+        _ = fs::remove_file(&self.path);
+        self.length = length_of(&self.path);
+        match former.checked_sub(freed) {
+            Some(kept) => self.grow_by(kept - kept % STEP),
+            None => {
+                self.for_wal.delete_some(freed - former);
+                Ok(())
+            }
         }
     }
 }

@@ -59,6 +59,16 @@ impl WalReserve {
         }
     }
 
+    /// Frees so many bytes, as far as the files reach.
+    pub fn delete_some(&mut self, mut bytes: u64) {
+        for number in 0..FILES {
+            if bytes > 0 && fs::remove_file(self.path(number)).is_ok() {
+                bytes = bytes.saturating_sub(self.lengths[number]);
+                self.lengths[number] = 0;
+            }
+        }
+    }
+
     /// See [`files::pack`]. It uses no file up, since the WAL's takes the place of the one that it has taken.
     pub fn pack(&mut self, contents: &Contents, more: u64) -> io::Result<Option<Writer<DirectFile>>> {
         let longest = (0..FILES).filter(|&it| self.lengths[it] > 0).max_by_key(|&it| self.lengths[it]);

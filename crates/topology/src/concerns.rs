@@ -621,8 +621,13 @@ mod tests {
     #[test]
     fn calls_for_a_person_only_if_the_ring_cannot_help_itself() {
         check([1, 2, 3], &[1, 2, 3], Well, &[]);
-        check([1, 2, 3], &[1, 2, 6], Mending, &["Replicas are missing"]);
-        check([1, 2, 3], &[1, 2], NeedsPerson, &["Replicas are missing"]);
+        let is_short = [
+            "Replicas are missing",
+            "The ring could not lose the site \"site-1\"",
+            "The ring could not lose the site \"site-2\"",
+        ];
+        check([1, 2, 3], &[1, 2, 6], Mending, &is_short);
+        check([1, 2, 3], &[1, 2], NeedsPerson, &is_short);
         check([1, 2, 3], &[1, 5, 6], NeedsPerson, &["No majority serves", "The ring is waiting for host-2"]);
         check(
             [1, 2, 4],

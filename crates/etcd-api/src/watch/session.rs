@@ -12,13 +12,13 @@ use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
-use torc_protocol::api::{Detail, MAX_ANSWER_BYTES, Operation, Read, Refusal};
-use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, KeyChange, Topic};
+use torc_protocol::api::{Detail, Operation, Read, Refusal};
+use torc_protocol::changes::{ChangeBatch, FollowError, FollowFrom, Topic};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
 use super::cursor::follow;
-use super::responses::with_events;
+use super::responses::{first_part, with_events};
 use super::watcher::{NO_WATCH, Watcher};
 use crate::backend::Backend;
 use crate::error::{COMPACTED, no_leader};
@@ -33,6 +33,9 @@ const IN_THE_WAY: &str = "torc: the range is unavailable, and later watches wait
 const WATCH_BYTES: usize = 2 << 10;
 /// A larger batch is passed on only if the connection has plenty of room for it.
 const SMALL_BATCH_BYTES: usize = 16 << 10;
+/// A watch that has to wait for room takes this fraction of its batch, or so many bytes. The rest is fetched again.
+const PART_DIVISOR: usize = 8;
+const LEAST_PART_BYTES: usize = 256 << 10;
 /// After going through so many changes for its watches, a call lets the node see to its sockets.
 const CHANGES_AT_ONCE: usize = 50_000;
 /// A mere yield would end as soon as anything else woke the connection's task.
@@ -419,8 +422,11 @@ impl<B: Backend> Session<B> {
     fn take_in(&mut self, id: i64, result: Result<Arc<ChangeBatch>, FollowError>, room: Option<Charge>) {
         self.changes_taken += result.as_ref().map_or(0, |batch| batch.changes.len());
         match result {
-            Ok(batch) if self.find_room(id, &batch, room) => self.pass_on(id, &batch),
-            Ok(_) => {}
+            Ok(batch) => {
+                if let Some(until) = self.find_room(id, &batch, room) {
+                    self.pass_on(id, &batch, until);
+                }
+            }
             Err(FollowError::Unavailable | FollowError::Overloaded | FollowError::LeapAhead) => {}
             Err(FollowError::Collected { oldest, .. }) => {
                 self.cancel(id, COMPACTED.to_owned(), oldest.next())
@@ -432,25 +438,33 @@ impl<B: Backend> Session<B> {
         self.follow(id);
     }
 
-    /// If there is none, the watch waits for room and then asks for the batch again. It holds nothing meanwhile.
-    fn find_room(&mut self, id: i64, batch: &ChangeBatch, set_aside: Option<Charge>) -> bool {
-        let Some(watch) = self.watches.get_mut(&id) else { return false };
-        let wanted = batch.changes.iter().filter(|change| watch.watcher.wants(change));
-        // One transaction can weigh a little more, and there would never be plenty of room for that.
-        let bytes = wanted.map(KeyChange::weight).sum::<usize>().min(MAX_ANSWER_BYTES);
+    /// Returns the revision up to which there is room for the batch. If there is none, the watch waits for room and then asks
+    /// for the batch again. It holds nothing meanwhile, and waits only for a first part, since its client may have vanished.
+    fn find_room(&mut self, id: i64, batch: &ChangeBatch, set_aside: Option<Charge>) -> Option<Timestamp> {
+        let watch = self.watches.get_mut(&id)?;
+        let part_within = |most| first_part(batch, &watch.watcher, most);
+        let (bytes, _) = part_within(usize::MAX);
         watch.awaited_bytes = None;
         if bytes <= SMALL_BATCH_BYTES {
-            return true;
+            return Some(batch.until);
         }
-        let room = set_aside.filter(|charge| charge.bytes() >= bytes);
-        self.unsent_charge = room.or_else(|| self.call.account.take_if_plenty(bytes));
-        watch.awaited_bytes = self.unsent_charge.is_none().then_some(bytes);
-        self.unsent_charge.is_some()
+        if let Some(room) = set_aside
+            && let (part_bytes, until) = part_within(room.bytes())
+            && part_bytes <= room.bytes()
+        {
+            self.unsent_charge = Some(room);
+            return Some(until);
+        }
+        self.unsent_charge = self.call.account.take_if_plenty(bytes);
+        if self.unsent_charge.is_none() {
+            watch.awaited_bytes = Some(part_within(LEAST_PART_BYTES.max(bytes / PART_DIVISOR)).0);
+        }
+        self.unsent_charge.is_some().then_some(batch.until)
     }
 
-    fn pass_on(&mut self, id: i64, batch: &ChangeBatch) {
+    fn pass_on(&mut self, id: i64, batch: &ChangeBatch, until: Timestamp) {
         let barrier = self.barrier.as_ref().map(|barrier| barrier.revision);
-        let until = barrier.map_or(batch.until, |barrier| barrier.min(batch.until));
+        let until = barrier.map_or(until, |barrier| barrier.min(until));
         let blank = self.blank(id, until);
         let Some(watch) = self.watches.get_mut(&id) else { return };
         let changes = &batch.changes[..batch.changes.len() - batch.above(until).len()];
@@ -594,14 +608,14 @@ mod tests {
     use std::pin::pin;
 
     use torc_protocol::api::{Answer, Entry, Outcome, Transaction};
-    use torc_protocol::changes::Follow;
+    use torc_protocol::changes::{Follow, KeyChange};
 
     use super::*;
     use crate::backend::{Executed, Identity, Overview};
     use crate::memory::Budget;
     use crate::rights::Rights;
 
-    /// It has one batch, which it gives at once to whoever asks.
+    /// It has one batch, and gives the rest of that at once to whoever asks.
     #[derive(Clone)]
     struct OneBatch(Arc<ChangeBatch>, Arc<Rights>);
 
@@ -612,10 +626,11 @@ mod tests {
         }
 
         async fn follow(&self, follow: Follow, _: Duration) -> Result<Arc<ChangeBatch>, FollowError> {
-            if follow.position == FollowFrom::After(self.0.after) {
-                Ok(self.0.clone())
-            } else {
-                pending().await
+            match follow.position {
+                FollowFrom::After(after) if after < self.0.until => {
+                    Ok(ChangeBatch::new(after, self.0.until, self.0.above(after).into()).into())
+                }
+                _ => pending().await,
             }
         }
 
@@ -638,6 +653,31 @@ mod tests {
         async fn overview(&self) -> Overview {
             Overview::default()
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_without_room_is_sent_in_parts_of_whole_revisions() {
+        let change = |number: u64| {
+            let (at, value, lease) = (Timestamp(number / 2), vec![0; 50 << 10].into(), Default::default());
+            let entry = Entry { key: "k".into(), value, created: at, modified: at, generation: 0, lease };
+            KeyChange { entry, previous: None, end: None }
+        };
+        let batch = ChangeBatch::new(Timestamp::ZERO, Timestamp(20), (2..42).map(change).collect());
+        let create = pb::WatchCreateRequest { key: "k".into(), start_revision: 1, ..Default::default() };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        let responses = watch(Streaming {
+            backend: OneBatch(Arc::new(batch), Arc::new(Rights::everything())),
+            account: Budget::of(1 << 20).open_account(),
+            requires_leader: false,
+            requests: stream::iter([Ok(request)]).boxed(),
+        });
+        let mut revisions = Vec::new();
+        for response in responses.take_until(sleep(Duration::from_secs(5))).collect::<Vec<_>>().await {
+            let response = response.unwrap();
+            revisions.extend(response.events.into_iter().map(|event| event.kv.unwrap().mod_revision));
+            assert_eq!(revisions.len() as i64, 2 * response.header.unwrap().revision);
+        }
+        assert_eq!(revisions, Vec::from_iter((2..42).map(|number| number / 2)));
     }
 
     /// The paused clock moves on only when the runtime has looked at its sockets and timers.

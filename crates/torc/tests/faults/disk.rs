@@ -76,13 +76,14 @@ async fn a_new_member_knows_the_way_back_before_its_first_vote() {
     let mut fleet = Fleet::without_nodes(&[]);
     (0..4).for_each(|_| fleet.add());
     let newest = fleet.prepare();
-    fleet[newest].preload = Some(super::compile("slow_notes", "-D_GNU_SOURCE", fleet.folder()));
+    fleet[newest].preload = Some(super::compile("slow_notes", "-Wall", fleet.folder()));
     fleet.start(newest);
     fleet.await_whole().await;
     // Every majority now needs it.
     fleet.kill([0, 1]).await;
     let receipts = Receipts::collect(&fleet).await;
 
+    fleet[newest].await_log("holding a note back").await;
     fleet.kill([newest]).await;
     fs::remove_dir_all(fleet[newest].data.join("store")).unwrap();
     fleet[newest].preload = None;

@@ -115,11 +115,12 @@ fn an_earlier_join_is_replaced_only_on_request_and_only_for_the_same_ring() {
     }
     assert!(folder.join("home/data/FORMAT").exists());
 
-    fs::write(folder.join("home/torc.toml"), settings() + "history-secs = 900\n").unwrap();
+    fs::write(folder.join("home/torc.toml"), settings() + "history-secs = 900\nfound = true\n").unwrap();
     assert!(succeed(&mut torc_in(folder, &format!("{join} --replace"))).contains("history-secs = 900"));
     for line in [r#"site = "north""#, "max-data-gib = 30", "history-secs = 900"] {
         assert!(settings().contains(line), "{}", settings());
     }
+    assert!(!settings().contains("found = "), "{}", settings());
 
     let other_ring = invitations(&["alice --site north --join localhost:1"]);
     fs::copy(other_ring.path().join("alice.invitation"), folder.join("alice.invitation")).unwrap();

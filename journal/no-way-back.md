@@ -18,4 +18,4 @@ only the site, and in one case its next version lay beside it as a draft. A task
 Polling faster would only have narrowed that. Noting the seeds at the start would not have helped a founder, and would have lacked the ring's id. So the driver now makes the first note in the turn in which the node learns its ring,
 and the disk's thread saves it ahead of the next sync. That delays one sync of a new node by two more. The task only keeps the peers up to date.
 
-The test is `a_new_member_knows_the_way_back_before_its_first_vote`, which holds the file back for ten seconds. Since [founding is a command](founding-is-an-act.md), there is no `--found` left to ignore.
+The script then passed 35 of 35 runs, on the same crowded cores. The test is `a_new_member_knows_the_way_back_before_its_first_vote`, which holds the file back for ten seconds. Its first version delayed `rename`, and passed without the fix too, presumably because the file is renamed by a raw system call. Since [founding is a command](founding-is-an-act.md), there is no `--found` left to ignore.

@@ -585,7 +585,7 @@ fn a_recovery_finds_a_retried_commit_in_its_aborted_attempts() {
         LosslessRepeatStoresNothing,
         UnmergedPlanIsFinished,
         FinishedPlanIsIgnored,
-        NotesAreNotLogged,
+        WindowIsNotLogged,
     ];
     check(&flaws, |flaw| exhaust(Retried { flaw }));
 }

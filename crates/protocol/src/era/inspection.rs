@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::plan::EraPlan;
+use crate::types::loss::TornRevisions;
 use crate::types::{Era, KeyRange, LossKind, NodeId, Timestamp};
 
 /// As much of a plan as it takes to judge the answers of its era.
@@ -17,6 +18,8 @@ pub struct IssuedPlan {
     pub lossy: Vec<(KeyRange, Timestamp)>,
     /// Those of them for which the operator needs no flag.
     pub unflagged: Vec<KeyRange>,
+    /// What the command is to print, and the nodes to log.
+    pub torn: Option<TornRevisions>,
     pub signers: Vec<NodeId>,
     /// The gap in each segment's history, if it has one.
     pub given_up: Vec<(KeyRange, Range<Timestamp>)>,
@@ -33,6 +36,7 @@ impl From<&EraPlan> for IssuedPlan {
             leap: Some(summary.began_at).filter(|_| !losses.is_empty()),
             lossy: losses.iter().map(|loss| (loss.range.clone(), loss.kept_to)).collect(),
             unflagged: unflagged.map(|loss| loss.range.clone()).collect(),
+            torn: None,
             signers: summary.signatures.iter().map(|it| it.node).collect(),
             given_up: views.map(|view| (view.range.clone(), view.ancestry.gap())).collect(),
         }

@@ -19,7 +19,7 @@ pub(super) struct Orphans {
     /// Intents in other segments, whose commits its managers must announce again.
     unconfirmed: BTreeSet<IntentName>,
     /// The revisions at which a write that is dropped may have been read.
-    gap: Option<Range<Timestamp>>,
+    pub gap: Option<Range<Timestamp>>,
 }
 
 impl Orphans {

@@ -19,6 +19,8 @@ pub(super) struct EraPlan {
     /// In the order of their keys, which they cover.
     pub assignments: Vec<Assignment>,
     pub losses: Vec<Loss>,
+    /// It tears no transaction up to this.
+    pub torn_after: Timestamp,
     /// The members and witnesses that have not signed.
     pub silent: Vec<(Peer, Location)>,
     /// Those of them that have a seat or a copy.
@@ -69,6 +71,10 @@ impl EraPlan {
             views.push(view);
         }
         let orphans = Orphans::trace(signers, &pieces, &views);
+        // A healthy range may drop its part of a commit that the lossy range had already resolved.
+        let dropped = orphans.iter().flat_map(|it| &it.gap).map(|gap| gap.start.previous());
+        let lossy = pieces.iter().filter(|it| it.past.loss.is_some()).map(|it| it.past.torn_after);
+        let torn_after = lossy.chain(dropped).fold(Timestamp::MAX, Ord::min);
         let detailed =
             pieces.iter().zip(&orphans).filter(|(it, orphans)| it.past.needs_details || orphans.exist);
         let needs_details = detailed.map(|(it, _)| it.range.clone()).collect();
@@ -114,6 +120,7 @@ impl EraPlan {
             summary,
             assignments,
             losses,
+            torn_after,
             discarded_eras,
             silent,
             put_out,
@@ -122,11 +129,15 @@ impl EraPlan {
         })
     }
 
-    /// `losses` are this plan's, and those of the unfinished ones that it builds on.
-    pub fn shares(&self, losses: &[Loss], arbiter: NodeId) -> BTreeMap<NodeId, Share> {
+    /// `losses` and `torn_after` cover this plan, and the unfinished ones that it builds on.
+    pub fn shares(&self, losses: &[Loss], torn_after: Timestamp, arbiter: NodeId) -> BTreeMap<NodeId, Share> {
         let eras = self.discarded_eras.iter().copied().collect();
-        let given_up =
-            Arc::new(GivenUp { losses: losses.to_vec(), eras, short_lists: self.short_lists.clone() });
+        let given_up = Arc::new(GivenUp {
+            losses: losses.to_vec(),
+            eras,
+            short_lists: self.short_lists.clone(),
+            torn_after,
+        });
         let empty = || Share::without_assignments(self.summary.clone(), given_up.clone());
         let mut shares = BTreeMap::from_iter(self.summary.signatures.iter().map(|it| (it.node, empty())));
         for assignment in &self.assignments {

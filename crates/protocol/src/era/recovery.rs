@@ -18,6 +18,7 @@ use super::inspection::IssuedPlan;
 use super::links::Links;
 use super::plan::EraPlan;
 use super::signer::signers;
+use crate::types::loss::TornRevisions;
 use crate::types::{
     End, Era, Instant, Key, KeyRange, Loss, LossKind, NodeId, Peer, RingConfig, Sender, Timestamp,
 };
@@ -73,6 +74,8 @@ pub enum RecoveryOutcome {
         era: Era,
         /// With those of the interrupted commands that this one has finished.
         losses: Vec<Loss>,
+        /// There are some if there are losses.
+        torn: Option<TornRevisions>,
         rounds: u32,
     },
     NothingToRecover,
@@ -153,6 +156,7 @@ pub struct Recovery {
     /// The era of each plan that it has issued.
     issued: Vec<Era>,
     losses: Vec<Loss>,
+    torn: TornRevisions,
     consent: Option<Arc<Consent>>,
     /// The ranges whose details it asks for, and whether it has added to those in this stage.
     detailed: Vec<KeyRange>,
@@ -178,6 +182,7 @@ impl Recovery {
             unused_seals: Vec::new(),
             issued: Vec::new(),
             losses: Vec::new(),
+            torn: TornRevisions { after: Timestamp::MAX, until: Timestamp::ZERO },
             consent: None,
             detailed: Vec::new(),
             has_asked_again: false,
@@ -303,7 +308,7 @@ impl Recovery {
     #[cfg(feature = "invariants")]
     pub fn issued_plan(&self) -> Option<IssuedPlan> {
         let State::Installing(Installation { plan, .. }) = &self.state else { return None };
-        Some(plan.into())
+        Some(IssuedPlan { torn: self.torn_revisions(), ..plan.into() })
     }
 
     /// Whether the arbiter has released the seal, or has restarted without the plan. Takes a released plan back.
@@ -364,6 +369,10 @@ impl Recovery {
     fn note_losses<'a>(&mut self, losses: impl IntoIterator<Item = &'a Loss>) {
         let further = Vec::from_iter(losses.into_iter().filter(|it| !it.is_among(&self.losses)).cloned());
         self.losses.extend(further);
+    }
+
+    fn torn_revisions(&self) -> Option<TornRevisions> {
+        (!self.losses.is_empty()).then_some(self.torn)
     }
 
     fn short_wait(&self) -> Duration {
@@ -466,7 +475,10 @@ impl Recovery {
         self.issued.extend(self.open_seal.take());
         let earlier_losses = self.losses.len();
         self.note_losses(&plan.losses);
-        let shares = plan.shares(&self.losses, self.arbiter.expect("a seal has one").peer.id);
+        self.torn =
+            TornRevisions { after: self.torn.after.min(plan.torn_after), until: plan.summary.began_at };
+        let shares =
+            plan.shares(&self.losses, self.torn.after, self.arbiter.expect("a seal has one").peer.id);
         let installation =
             Installation { shares, plan, earlier_losses, is_merging: false, progress: (0, now) };
         self.enter(now, Stage::Installing, State::Installing(installation), [Duration::ZERO; 2]);
@@ -518,6 +530,11 @@ impl Recovery {
             };
         let signers: Vec<_> = signers.values().map(|it| (it.peer, it.inventory.location.clone())).collect();
         let earlier_losses = losses_of_unfinished_plan(&responses, self.last.era, &stuck);
+        if !earlier_losses.is_empty() {
+            let installed =
+                responses.iter().filter(|it| it.era == self.last.era).flat_map(|it| &it.inventory);
+            self.torn.after = installed.map(|it| it.given_up.torn_after).fold(self.torn.after, Ord::min);
+        }
         self.note_losses(&earlier_losses);
         let is_new = |range: &&KeyRange| !self.detailed.iter().any(|it| it.covers(range));
         let wanted = Vec::from_iter(plan.needs_details.iter().filter(is_new).cloned());
@@ -574,6 +591,7 @@ impl Recovery {
             [.., era] => RecoveryOutcome::Recovered {
                 era,
                 losses: self.losses.clone(),
+                torn: self.torn_revisions(),
                 rounds: self.issued.len() as u32,
             },
         }

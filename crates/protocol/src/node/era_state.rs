@@ -12,7 +12,9 @@ use crate::types::{Change, Era, Incarnation, Instant, Key, NodeId, Peer, Sender,
 use crate::wire::{Assignment, Consent, GivenUp, Message, PlanSummary, Response};
 
 const KEY: &[u8] = b"era";
-pub(super) const GIVEN_UP_KEY: &[u8] = b"era losses";
+const GIVEN_UP_KEY: &[u8] = b"era losses";
+/// It is replaced together with that row. Earlier binaries did not write it, and then any transaction may be torn.
+const TORN_AFTER_KEY: &[u8] = b"era torn after";
 /// Disk format 12 has it here, without the short lists.
 const OLD_GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
@@ -48,11 +50,24 @@ pub(super) fn load_consent(disk: &Disk) -> Option<Consent> {
     Some(Consent { losses, nodes, moved_runs: disk.load(Table::Meta, MOVED_RUNS_KEY).unwrap_or_default() })
 }
 
+pub(super) fn save_given_up(disk: &mut Disk, GivenUp { losses, eras, short_lists, torn_after }: &GivenUp) {
+    disk.write(vec![
+        Change::put(Table::Meta, GIVEN_UP_KEY, &(losses, eras, short_lists)),
+        Change::put(Table::Meta, TORN_AFTER_KEY, torn_after),
+    ]);
+}
+
 fn load_given_up(disk: &Disk) -> GivenUp {
-    disk.load(Table::Meta, GIVEN_UP_KEY).unwrap_or_else(|| {
+    let (losses, eras, short_lists) = disk.load(Table::Meta, GIVEN_UP_KEY).unwrap_or_else(|| {
         let (losses, eras) = disk.load(Table::Meta, OLD_GIVEN_UP_KEY).unwrap_or_default();
-        GivenUp { losses, eras, ..GivenUp::default() }
-    })
+        (losses, eras, Default::default())
+    });
+    GivenUp {
+        losses,
+        eras,
+        short_lists,
+        torn_after: disk.load(Table::Meta, TORN_AFTER_KEY).unwrap_or_default(),
+    }
 }
 
 /// A disk that has no such row is in the first era.
@@ -141,7 +156,7 @@ impl Eras {
 mod tests {
     use super::*;
     use crate::types::memory_store::Memory;
-    use crate::types::{KeyRange, LeaseId, Timestamp};
+    use crate::types::{KeyRange, LeaseId, Loss, LossKind, Timestamp};
     use crate::wire::{IntentName, TxnId, View};
 
     #[test]
@@ -152,6 +167,24 @@ mod tests {
         let given_up = load_given_up(&disk);
         assert_eq!(given_up.eras, eras);
         assert_eq!(given_up.short_lists.last_drop_in(&LeaseId(1).receipts()), Timestamp::MAX);
+    }
+
+    #[test]
+    fn losses_that_were_stored_without_a_window_put_every_transaction_in_it() {
+        let mut disk = Disk::new(Box::new(Memory::default()), None, Incarnation(1));
+        let loss = Loss {
+            range: KeyRange::ALL,
+            kind: LossKind::RecentWrites,
+            kept_to: Timestamp(7),
+            distrust: None,
+        };
+        let row = (vec![loss.clone()], Vec::<Era>::new(), Timestamp(3), Vec::<Key>::new());
+        disk.write(vec![Change::put(Table::Meta, GIVEN_UP_KEY, &row)]);
+        let given_up = load_given_up(&disk);
+        assert_eq!((&given_up.losses, given_up.torn_after), (&vec![loss], Timestamp::ZERO));
+        save_given_up(&mut disk, &GivenUp { torn_after: Timestamp(5), ..given_up });
+        assert_eq!(disk.load(Table::Meta, GIVEN_UP_KEY), Some(row));
+        assert_eq!(load_given_up(&disk).torn_after, Timestamp(5));
     }
 
     #[test]

@@ -8,8 +8,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::era_state::{
-    ASSIGNMENTS_KEY, CONSENT_KEY, EraRow, GIVEN_UP_KEY, Pending, RELEASED_KEY, RESUMED, load_assignments,
-    save_consent,
+    ASSIGNMENTS_KEY, CONSENT_KEY, EraRow, Pending, RELEASED_KEY, RESUMED, load_assignments, save_consent,
+    save_given_up,
 };
 use super::identity::Founding;
 use super::pending_milestones::PENDING_MILESTONES_KEY;
@@ -165,7 +165,7 @@ impl Node {
             self.eras.row = EraRow::of(summary.clone(), summary.era);
             self.eras.row.save(&mut self.cx.io.disk);
             self.eras.given_up = given_up.clone();
-            self.cx.io.disk.write(vec![Change::put(Table::Meta, GIVEN_UP_KEY, given_up)]);
+            save_given_up(&mut self.cx.io.disk, given_up);
         }
         self.cx.io.disk.end_batch();
         false
@@ -422,10 +422,11 @@ impl Node {
         let io = &mut self.cx.io;
         io.hear_clock(summary.began_at);
         let own = Vec::from_iter(assignments.iter().filter(|it| it.view.mentions(self.identity.id)).cloned());
-        self.server.log_commits_at_risk(io, &given_up.losses);
+        // The command prints this too, but the nodes may finish without it.
+        given_up.torn_revisions(&summary).into_iter().for_each(|it| io.log(Transition::KeptInPart(it)));
         self.server.apply_commits_of_plan(io, &own);
         io.disk.begin_batch();
-        self.server.begin_era(io, &own, &given_up.losses);
+        self.server.begin_era(io, &own);
         if !summary.has_signer(self.identity.id) {
             // The era may drop those commits, and no later plan must bring them back.
             self.server.participant.commit_notes.clear(io);
@@ -438,9 +439,9 @@ impl Node {
             forget(PENDING_MILESTONES_KEY),
             forget(STARTS_KEY),
             Change::put(Table::Meta, ASSIGNMENTS_KEY, &Assignment::without_repeated_notes(&assignments)),
-            Change::put(Table::Meta, GIVEN_UP_KEY, &given_up),
             forget(RELEASED_KEY),
         ]);
+        save_given_up(&mut io.disk, &given_up);
         self.identity.founding = Founding::NotByUs;
         self.identity.save(&mut io.disk);
         io.log(Transition::EraBegun { era: summary.era });

@@ -13,7 +13,7 @@ use super::state::{Contents, Hole, Replica};
 use crate::io::Io;
 use crate::types::reserved::list_of;
 use crate::types::transitions::Transition;
-use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Loss, Timestamp};
+use crate::types::{Bug, Coverage, Direction, Key, KeyRange, Timestamp};
 use crate::wire::{
     Assignment, CommitNote, Decision, Epoch, Holding, Intent, IntentName, Outcomes, RangeWrite, TxnId, View,
     Write,
@@ -196,14 +196,8 @@ impl Server {
     }
 
     /// Leaves nothing of the old era but the copies that the new views are to merge. The node must restart afterwards.
-    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment], losses: &[Loss]) {
+    pub fn begin_era(&mut self, io: &mut Io, assignments: &[Assignment]) {
         log_first_time(io);
-        let me = io.me.peer.id;
-        for view in assignments.iter().map(|it| &it.view).filter(|view| view.merges_copy_of(me)) {
-            for loss in losses.iter().filter(|it| it.range.overlaps(&view.range)) {
-                self.participant.half_stored.log(io, &loss.range.intersect(&view.range), loss.kept_to);
-            }
-        }
         io.disk.write(Vec::from_iter(
             self.replicas.iter().map(Replica::deletion).chain([deletion_of_pedigrees()]),
         ));

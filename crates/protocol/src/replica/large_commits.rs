@@ -54,11 +54,7 @@ impl Server {
         let mut sources = Vec::from_iter(sources.take(rows.len())).into_iter();
 
         // Even a commit without other parts is now torn on this disk for a while. It comes without a note, but with its whole decision.
-        let is_unlocked = intent.is_none();
         participant.commit_notes.add(io, note.clone().or_else(|| CommitNote::of(*id, decision))?);
-        if let Some(replica) = replicas.get(&range.start).filter(|_| is_unlocked) {
-            participant.half_stored.note(io, &replica.range, replica.cursor(), &rows);
-        }
         for row in &rows {
             participant.apply_row(io, replicas, row, sources.next().flatten());
         }

@@ -1,10 +1,35 @@
-//! What a recovery gives up in one range.
+//! What a recovery gives up.
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::keys::KeyRange;
 use super::time::Timestamp;
 
+/// The window that holds the revision of every transaction which a recovery may have torn or lost, in any range.
+///
+/// It ends only with the recovery, since nodes that were merely cut off may have gone on committing with the survivors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TornRevisions {
+    pub after: Timestamp,
+    pub until: Timestamp,
+}
+
+impl TornRevisions {
+    pub fn contains(self, at: Timestamp) -> bool {
+        self.after < at && at <= self.until
+    }
+}
+
+impl fmt::Display for TornRevisions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (first, last) = (self.after.next().0, self.until.0);
+        write!(f, "transactions with revisions from {first} to {last} may have been kept only in part")
+    }
+}
+
+/// What is given up in one range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub range: KeyRange,

@@ -9,6 +9,7 @@ use strum::{Display, IntoStaticStr};
 
 use super::identity::{Era, Peer};
 use super::keys::{Key, KeyRange};
+use super::loss::TornRevisions;
 use super::report::Ailment;
 use super::time::Timestamp;
 
@@ -125,12 +126,8 @@ pub enum Transition {
         txn: TxnName,
         keys: Vec<Key>,
     },
-    /// The transactions of these revisions have written these keys, and maybe others. A recovery may keep only some of those writes.
-    KeptInPart {
-        revisions: Vec<(Timestamp, Vec<Key>)>,
-        /// All their writes lie in these, if there are any.
-        ranges: Vec<KeyRange>,
-    },
+    /// The plan that this node installs gives writes up.
+    KeptInPart(TornRevisions),
     /// An old disk rejoins a group that has collected the history in which that disk's last write would show.
     WriteUntraced {
         key: Key,
@@ -363,14 +360,7 @@ impl fmt::Display for Transition {
                 write!(f, "dropped {txn}, whose outcome was lost in a recovery; it would have written")?;
                 keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
             }
-            Self::KeptInPart { revisions, ranges } => {
-                f.write_str("a recovery may have kept only some writes of these transactions")?;
-                revisions.iter().try_for_each(|(at, keys)| {
-                    write!(f, "; at revision {}:", at.0)?;
-                    keys.iter().try_for_each(|key| write!(f, " \"{}\"", key.escape_ascii()))
-                })?;
-                ranges.iter().try_for_each(|range| write!(f, "; keys in {range:?}"))
-            }
+            Self::KeptInPart(revisions) => write!(f, "a recovery has given up writes; {revisions}"),
             Self::WriteUntraced { key, at } => write!(
                 f,
                 "this disk is an old copy, and its group can no longer tell whether it had the disk's last write, of \"{}\" at \

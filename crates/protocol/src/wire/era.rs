@@ -14,6 +14,7 @@ use super::txn::{Proposal, TxnId};
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::keys::prefix_range;
+use crate::types::loss::TornRevisions;
 use crate::types::reserved::{ATTACHMENTS, RECEIPTS, list_of};
 use crate::types::{
     Coverage, Era, Incarnation, Key, KeyRange, Location, Loss, NodeId, Peer, ReplicaId, RingConfig, Sender,
@@ -125,6 +126,14 @@ pub(crate) struct GivenUp {
     /// The eras that had put its signers out, or those of an era before it.
     pub eras: Vec<Era>,
     pub short_lists: ShortLists,
+    /// No round has torn a transaction up to this. It says nothing without `losses`.
+    pub torn_after: Timestamp,
+}
+
+impl GivenUp {
+    pub fn torn_revisions(&self, plan: &PlanSummary) -> Option<TornRevisions> {
+        (!self.losses.is_empty()).then_some(TornRevisions { after: self.torn_after, until: plan.began_at })
+    }
 }
 
 /// What an operator has agreed to give up.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torc_protocol::api::LEAP;
-use torc_protocol::era::{Distrust, Forecast, Loss, LossKind};
+use torc_protocol::era::{Distrust, Forecast, Loss, LossKind, TornRevisions};
 use torc_protocol::identity::{Location, NodeId, Peer};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{FormerCopy, Report};
@@ -52,6 +52,16 @@ pub fn of(topology: &Topology, forecast: &Forecast) -> String {
     text += &paragraph(heading, describe(gone.iter().copied()));
     let heading = "These former members still have older copies of some of them, which --found-anew deletes:";
     text + &paragraph(heading, former_members(topology, &gone))
+}
+
+/// What is known only once the ring has been recovered.
+pub fn of_torn(torn: TornRevisions) -> String {
+    let (first, last) = (torn.after.next().0, torn.until.0);
+    let lines = vec![
+        format!("To list the keys that they left, read with min_mod_revision={first} and max_mod_revision={last}."),
+        "That shows no key which has since been rewritten or deleted. The nodes log these revisions as kept_in_part.".into(),
+    ];
+    format!("\n{}", paragraph(&format!("In any range, {torn}."), lines))
 }
 
 /// Names the disputed groups and their nodes. It is empty if there are none.

@@ -100,7 +100,10 @@ pub async fn run(args: Args) -> Result<()> {
         RecoveryOutcome::NothingToRecover => {
             println!("Every segment has a majority. There is nothing to recover.")
         }
-        RecoveryOutcome::Recovered { losses, .. } => println!("{}", summary(&losses)),
+        RecoveryOutcome::Recovered { losses, torn, .. } => {
+            torn.into_iter().for_each(|torn| print!("{}", explanation::of_torn(torn)));
+            println!("{}", summary(&losses))
+        }
         RecoveryOutcome::Overtaken => {
             bail!("another `torc recover` has taken over; `torc status` shows how far it is")
         }

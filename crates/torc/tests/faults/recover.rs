@@ -10,7 +10,7 @@ use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
 use crate::faults::receipts::Receipts;
-use crate::support::client::{Client, Request, Transport, entries_of, everything, put, txn};
+use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -65,6 +65,38 @@ async fn a_lost_majority_refuses_until_its_loss_is_confirmed() {
     assert!(succeeded && said.contains("serve again"), "{said}");
     fleet.await_whole().await;
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn the_command_and_the_nodes_name_a_window_that_holds_a_lost_write() {
+    let mut fleet = Fleet::found(5).await;
+    let write = async |fleet: &Fleet, key| {
+        let (client, request) = (Client::new(fleet.endpoint()), put(key, ""));
+        revision_of(
+            &eventually(async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message)).await,
+        )
+    };
+    write(&fleet, "kept").await;
+    for number in 0..2 {
+        fleet[number].stop(Signal::SIGINT).await;
+    }
+    let lost = write(&fleet, "lost").await;
+    fleet.kill(2..5).await;
+    (0..2).for_each(|number| fleet.start(number));
+    (0..3).for_each(|_| fleet.add());
+    fleet.await_meeting().await;
+
+    let (succeeded, said) = recover_with(&fleet, &["--not-a-partition"], "recover");
+    assert!(succeeded, "{said}");
+    let number_after = |name| -> i64 {
+        let rest = said.split_once(name).unwrap_or_else(|| panic!("{said}")).1;
+        rest.split([' ', '.']).next().unwrap().parse().unwrap()
+    };
+    let [first, last] = ["min_mod_revision=", "max_mod_revision="].map(number_after);
+    assert!((first..=last).contains(&lost) && last < write(&fleet, "later").await, "{lost} {said}");
+    for node in fleet.running() {
+        node.await_log(&format!("revisions from {first} to {last} may have been kept only in part")).await;
+    }
 }
 
 /// To the others, paused nodes are just like nodes behind a partition.

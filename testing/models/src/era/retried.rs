@@ -36,8 +36,8 @@ pub enum Flaw {
     UnmergedPlanIsFinished,
     /// A lossy plan stores what a finished one has given up.
     FinishedPlanIsIgnored,
-    /// Only the keys of dropped intents are logged.
-    NotesAreNotLogged,
+    /// Only the keys of dropped intents are logged, and no window of revisions.
+    WindowIsNotLogged,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -147,7 +147,7 @@ impl Model for Retried {
                 (next.plans, next.sources) = (state.plans + 1, sources);
                 (next.installed, next.is_merged) = (Set::EMPTY, false);
                 next.is_logged |=
-                    !self.has(Flaw::NotesAreNotLogged) || next.among_sources(|it| it.locked) != Set::EMPTY;
+                    !self.has(Flaw::WindowIsNotLogged) || next.among_sources(|it| it.locked) != Set::EMPTY;
             }
             Step::Install(index) => {
                 demand(state.plans > 0 && !state.installed.has(index))?;

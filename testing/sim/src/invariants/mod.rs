@@ -4,6 +4,7 @@
 mod covers;
 mod resolved;
 mod revisions;
+mod torn;
 mod views;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use torc_protocol::time::Timestamp;
 use covers::{NewestViews, ViewCovers};
 use resolved::ResolvedTimestamps;
 use revisions::Revisions;
+use torn::KeptWhole;
 use views::{Views, Vouched};
 
 /// What is remembered of one run of one node.
@@ -41,8 +43,19 @@ impl Invariants {
     }
 
     pub fn note_plan(&mut self, plan: &IssuedPlan, earlier_line: Era) {
-        for ring in self.0.values_mut().filter(|_| plan.leap.is_some()) {
-            let resolved = ring.resolved.entry(earlier_line).or_default().after_a_loss(&plan.lossy);
+        assert!(plan.lossy.is_empty() || plan.torn.is_some(), "a lossy plan names no window");
+        let Some(window) = plan.torn else { return };
+        for ring in self.0.values_mut() {
+            let kept = ring.kept_whole.entry(earlier_line).or_default();
+            if plan.leap.is_none() {
+                kept.excuse(window);
+                continue;
+            }
+            let resolved = ring.resolved.entry(earlier_line).or_default();
+            let writes = ring.revisions.entry(earlier_line).or_default().committed_writes();
+            let kept = kept.clone().with(writes.chain(resolved.applied_writes()), window);
+            let resolved = resolved.after_a_loss(&plan.lossy);
+            ring.kept_whole.insert(plan.era, kept);
             ring.resolved.insert(plan.era, resolved);
         }
     }
@@ -54,6 +67,7 @@ struct RingRecord {
     /// By line, since a recovery that loses nothing must keep every write.
     resolved: BTreeMap<Era, ResolvedTimestamps>,
     revisions: BTreeMap<Era, Revisions>,
+    kept_whole: BTreeMap<Era, KeptWhole>,
     /// No era may decide otherwise than another has, whatever has been lost.
     decisions: BTreeMap<OpaqueTxnId, Option<Timestamp>>,
 }
@@ -108,6 +122,8 @@ impl RingRecord {
             Fact::Committed { key, at, is_deletion } => resolved.check_write(key, at, is_deletion),
             Fact::Dropped { range, at } => resolved.check_drop(range, at),
             Fact::Resolved { range, from, to, history_gc_ts } => {
+                let lacks = |key: &_, at| resolved.is_missing(node, key, at, history_gc_ts);
+                self.kept_whole.get(&line).map_or(Ok(()), |kept| kept.check(&range, (from, to), lacks))?;
                 resolved.check_advance(node, range, from, to, history_gc_ts)
             }
             Fact::CaughtUp { range, epoch } => {

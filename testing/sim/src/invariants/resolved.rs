@@ -7,6 +7,8 @@ use torc_protocol::Node;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
+use super::torn::Write;
+
 #[derive(Default)]
 pub struct ResolvedTimestamps {
     writes: BTreeSet<(Timestamp, Key)>,
@@ -90,8 +92,7 @@ impl ResolvedTimestamps {
     ) -> Result<(), String> {
         let passed = self.writes.range((from.next(), Key::new())..(to.next(), Key::new()));
         for (at, key) in passed.filter(|(_, key)| range.contains(key)) {
-            let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
-            if newest < Some(*at) && !self.is_dropped(key, *at, history_gc_ts) {
+            if self.is_missing(node, key, *at, history_gc_ts) {
                 return Err(format!(
                     "its resolved timestamp is {to:?}, but it lacks the write of {key:?} at {at:?}"
                 ));
@@ -109,6 +110,17 @@ impl ResolvedTimestamps {
             ranges.push(range);
         }
         Ok(())
+    }
+
+    /// Whether the node has neither this write nor a later one.
+    pub fn is_missing(&self, node: &Node, key: &Key, at: Timestamp, history_gc_ts: Timestamp) -> bool {
+        let newest = node.newest_version(key).or_else(|| self.last_deletions.get(key).copied());
+        newest < Some(at) && !self.is_dropped(key, at, history_gc_ts)
+    }
+
+    /// Those that some node has applied. Only they include the rows of bulk files.
+    pub fn applied_writes(&self) -> impl Iterator<Item = Write> {
+        self.writes.iter().map(|(at, key)| Write { last: *at, first: *at, key: key.clone() })
     }
 
     /// Nobody may read such a version, and the copy's source may have collected it.

@@ -6,6 +6,8 @@ use torc_protocol::invariants::OpaqueTxnId;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
+use super::torn::Write;
+
 /// The range of a segment, and the keys that a transaction writes there.
 type Part = (KeyRange, Vec<Key>);
 
@@ -21,6 +23,18 @@ impl Revisions {
         let parts = self.parts.entry(transaction).or_default();
         parts.retain(|(earlier, _)| !earlier.overlaps(&segment));
         parts.push((segment, keys));
+    }
+
+    /// Each key that a commit has locked for writing, with the commit's lowest revision and its highest.
+    pub fn committed_writes(&self) -> impl Iterator<Item = Write> {
+        let mut spans = BTreeMap::new();
+        for (&at, transactions) in &self.commits {
+            transactions.iter().for_each(|transaction| spans.entry(transaction).or_insert((at, at)).1 = at);
+        }
+        spans.into_iter().flat_map(|(transaction, (first, last))| {
+            let keys = self.parts.get(transaction).into_iter().flatten().flat_map(|(_, keys)| keys);
+            keys.map(move |key| Write { last, first, key: key.clone() })
+        })
     }
 
     pub fn check_commit(&mut self, transaction: OpaqueTxnId, at: Timestamp) -> Result<(), String> {

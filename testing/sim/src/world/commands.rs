@@ -179,6 +179,9 @@ impl World {
             }
             Step::Done(outcome) => {
                 self.note(format_args!("{id:?} ends: {outcome:?}"));
+                if let RecoveryOutcome::Recovered { era, torn, .. } = outcome {
+                    self.eras.check_window(era, torn);
+                }
                 let command = &mut self.commands.all[id.0];
                 (command.procedure, command.transcript.outcome) = (None, Some(outcome));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torc_protocol::era::{Era, IssuedPlan};
+use torc_protocol::era::{Era, IssuedPlan, TornRevisions};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::transitions::Transition;
 
@@ -18,6 +18,8 @@ pub struct Eras {
     dropped: BTreeMap<Era, BTreeSet<Key>>,
     pub(super) hearings: Hearings,
     warnings: Vec<Transition>,
+    /// What the node that is installing a plan has just logged.
+    logged_window: Option<TornRevisions>,
 }
 
 impl Eras {
@@ -42,6 +44,13 @@ impl Eras {
 
     pub fn plan_of(&self, era: Era) -> Option<&IssuedPlan> {
         self.plans.get(&era)
+    }
+
+    /// The invariants go by the plan's window, so that must be what the operator is told.
+    pub fn check_window(&self, era: Era, told: Option<TornRevisions>) {
+        if let Some(plan) = self.plan_of(era) {
+            assert_eq!(told, plan.torn, "the operator is told another window than that of the plan");
+        }
     }
 
     pub fn newest(&self) -> Option<Era> {
@@ -81,10 +90,16 @@ impl World {
     pub(super) fn note_transition(&mut self, id: MachineId, transition: Transition) {
         match (&transition, self.era_of(id)) {
             (Transition::OrphanDropped { keys, .. }, Some(era)) => self.eras.note_dropped(era, keys.clone()),
-            (Transition::KeptInPart { .. } | Transition::WriteUntraced { .. }, _) => {}
-            (Transition::EraBegun { .. }, _) => {
+            (&Transition::KeptInPart(window), _) => self.eras.logged_window = Some(window),
+            (Transition::WriteUntraced { .. }, _) => {}
+            (&Transition::EraBegun { era }, _) => {
                 let plan = self.node(id).and_then(|node| node.issued_plan());
-                return plan.filter(|plan| self.eras.add(plan)).iter().for_each(|plan| self.expect_era(plan));
+                plan.filter(|plan| self.eras.add(plan)).iter().for_each(|plan| self.expect_era(plan));
+                let logged = self.eras.logged_window.take();
+                if !self.is_gateway(id) {
+                    self.eras.check_window(era, logged);
+                }
+                return;
             }
             _ => return,
         }
@@ -108,6 +123,11 @@ impl World {
     /// The latest era that some machine is in. Where there are several, it is the one that the operator keeps.
     pub fn latest_era(&self) -> Option<Era> {
         self.machines().into_iter().filter_map(|id| self.era_of(id)).max()
+    }
+
+    /// That of the latest era, which must not be the first.
+    pub fn latest_plan(&self) -> &IssuedPlan {
+        self.latest_era().and_then(|era| self.eras.plan_of(era)).expect("there has been a recovery")
     }
 
     /// Whether the node has stopped because a later era has begun without it.

@@ -15,6 +15,7 @@ use torc_protocol::api::LEAP;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::keys::Key;
 use torc_protocol::time::Timestamp;
+use torc_protocol::transitions::Transition;
 use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario};
@@ -603,4 +604,9 @@ fn a_closed_commit_reaches_every_member_of_a_range_that_has_lost_those_who_confi
 fn with_the_planted_bug_it_can_be_forgotten() {
     scenes(3, |seed| confirmed_by_the_lost(seed, false, Some(Bug::ForgetClosedCommits)))
         .for_each(|mut dispute| assert!(!dispute.has("z"), "the story does not need the closed record"));
+}
+
+/// Whether a node has logged that the transaction of this revision may be torn.
+fn is_in_logged_window(ring: &Scenario, at: Timestamp) -> bool {
+    ring.warnings().iter().any(|it| matches!(it, Transition::KeptInPart(window) if window.contains(at)))
 }

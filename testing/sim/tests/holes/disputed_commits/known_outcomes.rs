@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use torc_protocol::era::Stage;
 use torc_protocol::events::Event;
-use torc_protocol::transitions::Transition;
 
 use super::*;
 
@@ -264,12 +263,7 @@ impl Dispute {
     /// Whether a node has logged that the newest write of `z` may be all that is left of its transaction.
     fn has_named_z(&self) -> bool {
         let at = version_of_z(&self.ring, self.healthy[0]).expect("it is written");
-        self.ring.warnings().iter().any(|warning| match warning {
-            Transition::KeptInPart { revisions, .. } => {
-                revisions.iter().any(|(revision, keys)| *revision == at && keys.contains(&Key::from("z")))
-            }
-            _ => false,
-        })
+        is_in_logged_window(&self.ring, at)
     }
 }
 
@@ -280,7 +274,6 @@ fn a_large_one_of_which_they_have_heard_the_abort_is_named() {
         dispute.lose_and_recover();
         assert_eq!(dispute.versions(), [1, 2]);
         assert!(dispute.has_named_z());
-        assert!(dispute.ring.warnings().iter().any(|it| it.to_string().contains("keys in [a..")));
     }
 }
 
@@ -310,13 +303,44 @@ fn so_is_a_first_attempt_whose_prepare_they_have_missed() {
     }
 }
 
-/// A limit: the survivors' disks are just as if `z` had been written alone.
+/// The survivors' disks are just as if `z` had been written alone.
 #[test]
-#[should_panic(expected = "it is torn without a word")]
 fn a_transaction_that_no_survivor_was_asked_to_lock_is_named() {
     let mut dispute = torc_sim::scenes::first_scene(|seed| missed_by_the_survivors(seed, PROMISE));
     dispute.lose_and_recover();
     assert!(dispute.has("a") || dispute.has_named_z(), "it is torn without a word");
+}
+
+/// A limit: the value of `a` was only on the lost disks.
+#[test]
+#[should_panic(expected = "it is kept in part")]
+fn a_transaction_that_no_survivor_was_asked_to_lock_is_kept_whole_or_not_at_all() {
+    let mut dispute = torc_sim::scenes::first_scene(|seed| missed_by_the_survivors(seed, PROMISE));
+    dispute.lose_and_recover();
+    assert!(dispute.has("a") == dispute.has("z"), "it is kept in part");
+}
+
+/// Only the healthy range loses a write, at a revision up to which the lossy range keeps everything.
+#[test]
+fn the_window_reaches_back_to_an_orphan_of_a_healthy_range() {
+    let (mut dispute, is_lost) = before_the_commit(Dispute::any(), 0);
+    let (told, survivors) =
+        ([dispute.lost.clone(), dispute.survivors.clone()].concat(), dispute.survivors.clone());
+    let is_withheld = move |it: &Envelope| {
+        it.carries(RequestKind::AcceptVotes) && survivors.contains(&it.to) || tells_others(it, &told)
+    };
+    dispute.commit_at("a", move |it| dropped_if(is_lost(it) || is_withheld(it)));
+    dispute.ring.run_for(2 * PROMISE);
+    let at = dispute
+        .ring
+        .node(dispute.survivors[0])
+        .and_then(|it| it.newest_version(&"a".into()))
+        .expect("it is written");
+    dispute.lose_and_recover();
+    assert_eq!(dispute.versions(), [2, 1]);
+    let plan = dispute.ring.latest_plan();
+    assert!(plan.lossy.iter().all(|&(_, kept_to)| kept_to > at), "the scene is not set");
+    assert!(is_in_logged_window(&dispute.ring, at));
 }
 
 #[test]

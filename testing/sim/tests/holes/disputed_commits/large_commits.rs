@@ -1,7 +1,5 @@
 //! One segment loses its majority while a survivor has stored only some versions of a large commit.
 
-use torc_protocol::transitions::Transition;
-
 use super::*;
 
 const SURVIVORS: [MachineId; 2] = [MachineId(0), MachineId(1)];
@@ -38,14 +36,6 @@ fn half_fetched(seed: u64) -> Option<(Scenario, Vec<String>)> {
     kept_after_a_part(seed, 1000, |it| tells_outcome(it) || it.carries(RequestKind::Prepare))
 }
 
-fn named_as_kept_in_part(ring: &Scenario) -> BTreeSet<Key> {
-    let revisions = ring.warnings().iter().flat_map(|warning| match warning {
-        Transition::KeptInPart { revisions, .. } => &revisions[..],
-        _ => &[],
-    });
-    revisions.flat_map(|(_, keys)| keys.clone()).collect()
-}
-
 #[test]
 fn a_commit_that_was_being_stored_from_its_intent_is_kept_whole() {
     let is_lost = |it: &Envelope| it.carries(RequestKind::AcceptVotes) || it.to == SURVIVORS[1];
@@ -54,10 +44,12 @@ fn a_commit_that_was_being_stored_from_its_intent_is_kept_whole() {
 }
 
 #[test]
-fn one_that_was_being_fetched_has_just_the_kept_keys_logged() {
+fn one_that_was_being_fetched_lies_in_the_logged_window() {
     for (ring, kept) in torc_sim::scenes::scenes(half_fetched).take(3) {
         assert!((1..1000).contains(&kept.len()));
-        assert_eq!(named_as_kept_in_part(&ring), kept.into_iter().map(Key::from).collect());
+        let survivor = ring.node(SURVIVORS[0]).expect("it runs");
+        let revision_of = |key: String| survivor.newest_version(&key.into()).expect("it is kept");
+        assert!(kept.into_iter().all(|key| is_in_logged_window(&ring, revision_of(key))));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic, is_leap_ahead};
+use torc_protocol::changes::{ChangeBatch, Follow, FollowError, FollowFrom, Topic, is_far_ahead};
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 
@@ -66,7 +66,7 @@ async fn skip_into_history(
 async fn judge_leap(backend: &impl Backend, range: &KeyRange, after: Timestamp) -> FollowError {
     let topic = Topic { range: range.clone(), with_previous: false, with_ranges: false };
     match backend.follow(Follow { topic, position: FollowFrom::Now }, TIMEOUT).await {
-        Ok(present) if is_leap_ahead(after, present.until) => {
+        Ok(present) if is_far_ahead(after, present.until) => {
             FollowError::Collected { oldest: present.until, given_up_at: Timestamp::MAX }
         }
         Ok(_) => FollowError::Unavailable,

@@ -61,7 +61,7 @@ async fn hold(
     }
     if !node.rights().may_write(&CLIENT_KEYS) {
         let present = node.execute(Transaction::default(), READ_TIMEOUT).await.result.or(Err(CANNOT_READ))?;
-        if age_of(at, present.timestamp) > LONGEST_HOLD_OF_READER {
+        if node.age_of(at, present.timestamp) > LONGEST_HOLD_OF_READER {
             return Err((StatusCode::GONE, COMPACTED));
         }
     }
@@ -112,25 +112,4 @@ pub(super) fn check_ring(node: &Handle, uri: &Uri) -> Result<(), (StatusCode, &'
     };
     let is_meant = uri.query().unwrap_or_default().split('&').all(holds);
     is_meant.then_some(()).ok_or((StatusCode::SERVICE_UNAVAILABLE, "this node does not answer for that ring"))
-}
-
-/// Leaves out the years by which recoveries have made the ring's time leap. Each leap is rounded down by about a second.
-fn age_of(at: Timestamp, now: Timestamp) -> Duration {
-    let micros = (now + Duration::from_mins(1)).0.saturating_sub(at.0);
-    Duration::from_micros(micros % torc_protocol::api::LEAP.as_micros() as u64)
-}
-
-#[cfg(test)]
-mod tests {
-    use torc_protocol::api::LEAP;
-
-    use super::*;
-
-    #[test]
-    fn a_leap_of_the_rings_time_does_not_end_a_readers_hold() {
-        let has_ended = |span| age_of(Timestamp(5), Timestamp(5) + span) > LONGEST_HOLD_OF_READER;
-        let (second, long) = (Duration::from_secs(1), 2 * LONGEST_HOLD_OF_READER);
-        assert_eq!([second, LEAP - second, 2 * LEAP + second].map(has_ended), [false; 3]);
-        assert_eq!([long, LEAP + long].map(has_ended), [true; 2]);
-    }
 }

@@ -11,7 +11,7 @@ use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
 use torc_protocol::config::SpareMemory;
 use torc_protocol::digests::{DigestQuery, Digests};
-use torc_protocol::era::{Order, Response};
+use torc_protocol::era::{Leaps, Order, Response};
 use torc_protocol::events::Events;
 use torc_protocol::identity::Peer;
 use torc_protocol::keys::{Key, KeyRange};
@@ -76,7 +76,7 @@ pub struct Snapshot {
 pub struct Handle {
     commands: mpsc::Sender<Command>,
     /// With the terms of its eras. Unset until the node has reached its ring.
-    identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
+    identity: Arc<OnceLock<(Identity, Vec<u64>, Leaps)>>,
     is_parting: watch::Receiver<bool>,
     unfitness: watch::Receiver<Option<Unfitness>>,
     /// The rights of the client on whose behalf this handle is used.
@@ -93,7 +93,7 @@ pub struct Handle {
 impl Handle {
     pub(super) fn new(
         commands: mpsc::Sender<Command>,
-        identity: Arc<OnceLock<(Identity, Vec<u64>)>>,
+        identity: Arc<OnceLock<(Identity, Vec<u64>, Leaps)>>,
         is_parting: watch::Receiver<bool>,
         unfitness: watch::Receiver<Option<Unfitness>>,
         meters: Arc<Meters>,
@@ -130,7 +130,12 @@ impl Handle {
 
     /// The terms of the eras from which the node's descends, and then its own.
     pub fn terms(&self) -> &[u64] {
-        self.identity.get().map_or(&[], |(_, terms)| terms)
+        self.identity.get().map_or(&[], |(_, terms, _)| terms)
+    }
+
+    /// Leaves out the spans by which recoveries have made the ring's time leap.
+    pub fn age_of(&self, at: Timestamp, now: Timestamp) -> Duration {
+        self.identity.get().map_or(&Leaps::default(), |(.., leaps)| leaps).age_of(at, now)
     }
 
     pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {
@@ -337,7 +342,7 @@ impl Backend for Handle {
     }
 
     fn identity(&self) -> Identity {
-        self.identity.get().map_or(Identity { ring: 0, node: 0, term: 1 }, |(identity, _)| *identity)
+        self.identity.get().map_or(Identity { ring: 0, node: 0, term: 1 }, |(identity, ..)| *identity)
     }
 
     async fn overview(&self) -> Overview {

@@ -25,6 +25,7 @@ pub use recovery::{Options, Recovery, RecoveryOutcome, Stage, Step};
 
 pub use crate::types::coverage::Coverage;
 pub use crate::types::identity::Era;
+pub use crate::types::leaps::Leaps;
 pub use crate::types::loss::{Distrust, Loss, LossKind, TornRevisions};
 pub use crate::types::report::EraReport;
 pub use crate::wire::{Order, Response};

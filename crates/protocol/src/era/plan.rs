@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::findings::Obstacle;
 use super::orphans::Orphans;
@@ -10,7 +11,8 @@ use super::pieces::{PlannedRange, pieces};
 use super::seating::Seating;
 use super::signer::Signers;
 use crate::replica::whole_buckets;
-use crate::types::{Era, KeyRange, LEAP, Location, Loss, NodeId, Peer, Timestamp};
+use crate::types::leaps::Leaps;
+use crate::types::{Era, KeyRange, Location, Loss, NodeId, Peer, Timestamp};
 use crate::wire::{Assignment, GivenUp, Merging, PlanSummary, Share, ShortLists, Signature, View};
 
 #[derive(Debug)]
@@ -28,6 +30,7 @@ pub(super) struct EraPlan {
     /// Those that have put its signers out, now or before an earlier plan.
     discarded_eras: BTreeSet<Era>,
     short_lists: ShortLists,
+    leaps: Leaps,
     /// The signers' time, before any leap.
     pub clock: Timestamp,
     /// The plan holds only if the inventories have the details of these ranges.
@@ -44,7 +47,7 @@ impl EraPlan {
         let pieces = pieces(signers, last)?;
         let silent = silent(signers, &pieces);
         let clock = signers.values().map(|it| it.inventory.clock).fold(last.began_at, Ord::max);
-        let leap = leap_from(clock, last, signers);
+        let leap = leap_from(clock, era, last, signers);
 
         let mut seating = Seating::new(signers, &silent, replicas, era.nonce);
         let mut views = Vec::new();
@@ -115,7 +118,11 @@ impl EraPlan {
         let discarded = inventories.flat_map(|it| it.put_out_by.iter().chain(&it.given_up.eras)).copied();
         let discarded_eras = discarded.filter(|it| *it != era && !summary.former.contains(it)).collect();
         let short_lists = short_lists(last, signers, &assignments);
+        let known = signers.values().map(|it| &it.inventory.given_up.leaps);
+        let mut leaps = known.max_by_key(|it| it.0.len()).cloned().unwrap_or_default();
+        leaps.0.extend((summary.began_at > clock).then_some(clock..summary.began_at));
         Ok(Self {
+            leaps,
             short_lists,
             summary,
             assignments,
@@ -136,6 +143,7 @@ impl EraPlan {
             losses: losses.to_vec(),
             eras,
             short_lists: self.short_lists.clone(),
+            leaps: self.leaps.clone(),
             torn_after,
         });
         let empty = || Share::without_assignments(self.summary.clone(), given_up.clone());
@@ -159,13 +167,14 @@ fn short_lists(last: &PlanSummary, signers: &Signers, assignments: &[Assignment]
 
 /// A time beyond those of the nodes that are given up. Theirs may have run on while that of the signers stood still, and may
 /// even run on from now.
-fn leap_from(clock: Timestamp, last: &PlanSummary, signers: &Signers) -> Timestamp {
+fn leap_from(clock: Timestamp, era: Era, last: &PlanSummary, signers: &Signers) -> Timestamp {
     let mut wall_clocks = Vec::from_iter(signers.values().map(|it| it.inventory.wall_clock));
     wall_clocks.sort();
     // Spares do not log the ring's time, which every earlier era may have put a leap ahead of the wall clocks.
     let are_all_spares = signers.values().all(|it| it.inventory.holdings.is_empty());
-    let lead = LEAP * if are_all_spares { last.former.len() as u32 } else { 0 };
-    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2] + lead) + LEAP)
+    let recoveries = last.former.iter().chain([&last.era]).skip(1);
+    let lead = recoveries.filter(|_| are_all_spares).map(|it| it.leap()).sum::<Duration>();
+    whole_buckets(clock.max(wall_clocks[(wall_clocks.len() - 1) / 2] + lead) + era.leap())
 }
 
 fn silent(signers: &Signers, pieces: &[PlannedRange]) -> BTreeMap<NodeId, (Peer, Location)> {

@@ -643,6 +643,18 @@ fn managers_forget_only_if_no_majority_of_them_has_signed() {
 }
 
 #[test]
+fn two_recoveries_at_one_time_leap_to_different_times() {
+    let disks = Disks::of(&first_view(), &[0, 1]);
+    let responses = Vec::from_iter(disks.0.values());
+    let (signers, mut rng) = (signers(&responses, &disks.1, |_| false), fastrand::Rng::with_seed(1));
+    let plan = |_| EraPlan::new(Era { number: 1, nonce: rng.u64(..) }, &disks.1, &signers, 5).unwrap();
+    let mut times = Vec::from_iter((0..20).map(plan).map(|it| it.summary.began_at));
+    times.sort();
+    assert!(times[0] > NOW + LEAP && times[19] < NOW + LEAP * 2);
+    assert!(times.is_sorted_by(|&one, &next| one + Duration::from_hours(1) < next), "{times:?}");
+}
+
+#[test]
 fn spares_that_have_forgotten_the_time_still_leap_past_it() {
     for (began, passed) in [(NOW + LEAP * 5, 0), (NOW + LEAP * 2, 3)] {
         let mut disks = Disks::of(&first_view(), &[]);

@@ -41,6 +41,17 @@ impl Io {
         at < self.compacted_ts && at < self.holds_in_force().oldest_requested()
     }
 
+    /// Whether `at` lies in a leap, and so comes from another side of a partition. No range may answer for it, healthy or not.
+    pub fn was_skipped(&self, at: Timestamp) -> bool {
+        self.leaps.have_skipped(at, self.tuning.history)
+    }
+
+    /// Whether `at` seems to come from a side that has leapt further.
+    pub fn is_beyond_leaps(&mut self, at: Timestamp) -> bool {
+        let now = self.timestamp();
+        self.leaps.fall_short_of(at, now)
+    }
+
     pub fn holds_in_force(&mut self) -> &Holds {
         let now = self.served_ts();
         self.holds.in_force(now)

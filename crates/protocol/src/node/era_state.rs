@@ -15,6 +15,8 @@ const KEY: &[u8] = b"era";
 const GIVEN_UP_KEY: &[u8] = b"era losses";
 /// It is replaced together with that row. Earlier binaries did not write it, and then any transaction may be torn.
 const TORN_AFTER_KEY: &[u8] = b"era torn after";
+/// Likewise. The leaps that those binaries made are not known.
+const LEAPS_KEY: &[u8] = b"era leaps";
 /// Disk format 12 has it here, without the short lists.
 const OLD_GIVEN_UP_KEY: &[u8] = b"era given up";
 pub(super) const RELEASED_KEY: &[u8] = b"era released";
@@ -50,10 +52,14 @@ pub(super) fn load_consent(disk: &Disk) -> Option<Consent> {
     Some(Consent { losses, nodes, moved_runs: disk.load(Table::Meta, MOVED_RUNS_KEY).unwrap_or_default() })
 }
 
-pub(super) fn save_given_up(disk: &mut Disk, GivenUp { losses, eras, short_lists, torn_after }: &GivenUp) {
+pub(super) fn save_given_up(
+    disk: &mut Disk,
+    GivenUp { losses, eras, short_lists, torn_after, leaps }: &GivenUp,
+) {
     disk.write(vec![
         Change::put(Table::Meta, GIVEN_UP_KEY, &(losses, eras, short_lists)),
         Change::put(Table::Meta, TORN_AFTER_KEY, torn_after),
+        Change::put(Table::Meta, LEAPS_KEY, leaps),
     ]);
 }
 
@@ -66,6 +72,7 @@ fn load_given_up(disk: &Disk) -> GivenUp {
         losses,
         eras,
         short_lists,
+        leaps: disk.load(Table::Meta, LEAPS_KEY).unwrap_or_default(),
         torn_after: disk.load(Table::Meta, TORN_AFTER_KEY).unwrap_or_default(),
     }
 }

@@ -19,6 +19,7 @@ use super::witness_duty::deletion_of_milestones;
 use crate::io::{Output, RequestId, Stop};
 use crate::replica::Replica;
 use crate::types::identity::EraChain;
+use crate::types::leaps::Leaps;
 use crate::types::report::EraReport;
 use crate::types::transitions::Transition;
 use crate::types::{Bug, Change, Era, Instant, KeyRange, NodeId, Peer, RingConfig, Table};
@@ -48,6 +49,10 @@ impl Node {
     /// The eras from which this run's descends, and then that one.
     pub fn eras(&self) -> Vec<Era> {
         self.eras.row.summary.former.iter().copied().chain([self.eras.present()]).collect()
+    }
+
+    pub fn leaps(&self) -> &Leaps {
+        &self.cx.io.leaps
     }
 
     /// What this node tells peers in its hello. A gateway tells nothing, since it may outlive an era that an operator has discarded.
@@ -165,6 +170,7 @@ impl Node {
             self.eras.row = EraRow::of(summary.clone(), summary.era);
             self.eras.row.save(&mut self.cx.io.disk);
             self.eras.given_up = given_up.clone();
+            self.cx.io.leaps = given_up.leaps.clone();
             save_given_up(&mut self.cx.io.disk, given_up);
         }
         self.cx.io.disk.end_batch();
@@ -392,7 +398,7 @@ impl Node {
 
     /// For a gateway whose era an operator has discarded. As long as that still answers, the other side may have been recovered
     /// only to save its writes.
-    fn follow_other_side(&mut self, from: Peer, Share { summary, .. }: Share) {
+    fn follow_other_side(&mut self, from: Peer, Share { summary, given_up, .. }: Share) {
         let io = &mut self.cx.io;
         let has_listened = io.now - self.restarts.started_at > REACHED_FOR;
         if has_listened && self.cx.peers.detector.count_heard_within(io.now, REACHED_FOR) == 0 {
@@ -400,6 +406,7 @@ impl Node {
             self.ring.remember(io, vec![from.address]);
             // That era's time may have leapt, and would end the other's history.
             self.server.forget_time(io);
+            save_given_up(&mut io.disk, &given_up);
             EraRow::of(summary.clone(), summary.era).save(&mut io.disk);
             io.disk.end_batch();
             io.log(Transition::EraBegun { era: summary.era });

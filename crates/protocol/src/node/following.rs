@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::state_machine::Node;
 use super::tasks::Task;
 use crate::io::RequestId;
-use crate::types::changes::{Follow, FollowError, FollowFrom, SweepRequest, Topic, is_leap_ahead};
+use crate::types::changes::{Follow, FollowError, FollowFrom, SweepRequest, Topic};
 use crate::types::{Instant, Timestamp};
 use crate::watch::{Feed, Follower, LoneSweep, Present};
 use crate::wire::{Reply, TaskId};
@@ -41,9 +41,14 @@ impl Node {
             FollowFrom::After(after) | FollowFrom::PromptlyAfter(after)
                 if after < BEYOND_EVERY_LEAP
                     && !self.cx.io.clock.may_be_behind(now)
-                    && is_leap_ahead(after, self.cx.io.timestamp()) =>
+                    && self.cx.io.is_beyond_leaps(after) =>
             {
                 self.shared_by_feeds.answer(request, Err(FollowError::LeapAhead))
+            }
+            FollowFrom::After(after) | FollowFrom::PromptlyAfter(after) if self.cx.io.was_skipped(after) => {
+                let oldest = self.cx.io.timestamp();
+                self.shared_by_feeds
+                    .answer(request, Err(FollowError::Collected { oldest, given_up_at: Timestamp::MAX }))
             }
             FollowFrom::After(after) => self.add_follower(follow.topic, client(false), after),
             FollowFrom::PromptlyAfter(after) => self.add_follower(follow.topic, client(true), after),

@@ -34,8 +34,8 @@ pub const HOLD_LASTS: Duration = Duration::from_secs(300);
 pub const BACKLOG_REMEMBERED: Duration = Duration::from_secs(60);
 /// A timestamp further ahead than this cannot have been handed out.
 pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
-/// How far the ring's time leaps when an operator gives up writes. The nodes that had them would have to run for so long
-/// to give out a revision that their successors accept. Revisions stay below 2^53 for some 200 such leaps.
+/// The least that the ring's time leaps when an operator gives up writes. The nodes that had them would have to run for so long
+/// to give out a revision that their successors accept. Revisions stay below 2^53 for some 150 such leaps.
 pub const LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Runs `then` if every condition holds, and `otherwise` if not.

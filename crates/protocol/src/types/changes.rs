@@ -4,6 +4,7 @@
 //! the batch that it got, at the same node or at any other.
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,11 @@ pub struct SweepRequest {
 /// Whether `after` is further beyond `now` than anybody would wait.
 pub fn is_leap_ahead(after: Timestamp, now: Timestamp) -> bool {
     after > now + LEAP / 2
+}
+
+/// Whether `after` is further beyond `now` than any node of one ring is ahead of another.
+pub fn is_far_ahead(after: Timestamp, now: Timestamp) -> bool {
+    after > now + Duration::from_mins(1)
 }
 
 /// Every change in a range with a timestamp above `after` and up to `until`.

@@ -14,6 +14,7 @@ use super::txn::{Proposal, TxnId};
 use super::view::View;
 use super::witness::Milestone;
 use crate::types::keys::prefix_range;
+use crate::types::leaps::Leaps;
 use crate::types::loss::TornRevisions;
 use crate::types::reserved::{ATTACHMENTS, RECEIPTS, list_of};
 use crate::types::{
@@ -128,6 +129,8 @@ pub(crate) struct GivenUp {
     pub short_lists: ShortLists,
     /// No round has torn a transaction up to this. It says nothing without `losses`.
     pub torn_after: Timestamp,
+    /// Of this era and of all those before it.
+    pub leaps: Leaps,
 }
 
 impl GivenUp {

@@ -421,7 +421,7 @@ async fn a_follower_does_not_carry_a_write_past_the_recovery_that_has_lost_it() 
     stop(follower).await;
     assert!(last_saved > lost && !present.contains_key(&b"lost"[..]));
     let leap = LEAP.as_micros() as i64;
-    assert_eq!((last_saved - lost + leap / 2) / leap, 1, "the command is to make the ring's time leap once");
+    assert_eq!((last_saved - lost) / leap, 1, "the command is to make the ring's time leap once");
     assert!(restored(node, folder, &[]).await.unwrap() == present, "the ring never was in that state");
 }
 
@@ -478,6 +478,7 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     (2..5).for_each(|number| fleet.start(number));
     // Only a leap of its own takes the majority's time beyond the survivors'.
     fleet.give_up(2..3, "").await;
+    fleet.restart_at_time(3, recovered).await;
     write_beyond(given_up, "clock", recovered).await;
     let follower = follow(given_up, folder, &[]);
     let lost = write_beyond(given_up, "lost", 0).await;
@@ -485,6 +486,7 @@ async fn nothing_is_carried_over_from_a_majority_that_has_served_beyond_its_reco
     stop(follower).await;
 
     fleet.kill([3, 4, 8]).await;
+    fleet[0].advance_time(lost);
     [0, 1, 5, 6, 7].into_iter().for_each(|number| fleet.start(number));
     write_beyond(survivor, "clock", last_revision(folder, "changes")).await;
     let follower = follow(survivor, folder, &[]);
@@ -520,8 +522,10 @@ async fn a_follower_does_not_join_two_halves_that_have_leapt_in_the_same_second(
     fleet.kill(left_half).await;
     (2..5).for_each(|number| fleet.start(number));
     fleet.give_up(2..3, "").await;
+    fleet.restart_at_time(3, left_leap).await;
+    let only_right = write_beyond(right, "right", left_leap).await;
+    fleet[0].advance_time(only_right);
     left_half.into_iter().for_each(|number| fleet.start(number));
-    let only_right = write_beyond(right, "right", 0).await;
     write_beyond(left, "left", 0).await;
 
     let both = run(left, &["backup", &format!("{folder}.torc"), &format!("--endpoint={right}")]).await;

@@ -79,10 +79,12 @@ async fn a_limited_follower_carries_nothing_over_from_a_majority_that_has_served
     (2..5).for_each(|number| site.fleet.start(number));
     // Only a leap of its own takes the majority's time beyond the survivors'.
     site.fleet.give_up(2..3, &site.admin).await;
+    site.fleet.restart_at_time(3, recovered).await;
     site.write_beyond(4, "clock", recovered).await;
     site.follow_through(4, "bot/lost").await;
 
     site.fleet.kill([3, 4, 8]).await;
+    site.fleet[0].advance_time(site.saved("changes"));
     [0, 1, 5, 6, 7].into_iter().for_each(|number| site.fleet.start(number));
     site.write_beyond(0, "clock", site.saved("changes")).await;
     site.follow_through(0, "bot/later").await;

@@ -10,6 +10,8 @@ use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
+use torc_protocol::store::{Change, Store, Table};
+use torc_storage::{DiskStore, Folder};
 
 use super::{TIMEOUT, TORC, free_ports, torc, with_hosts};
 
@@ -186,6 +188,12 @@ impl Fleet {
         assert!(output.status.success(), "{output:?}");
     }
 
+    pub async fn restart_at_time(&mut self, number: usize, revision: i64) {
+        self[number].stop(Signal::SIGINT).await;
+        self[number].advance_time(revision);
+        self.start(number);
+    }
+
     /// The nodes that vote on the first segment. While a seat moves, they are fewer than five.
     pub fn members(&self) -> Vec<usize> {
         let members: Vec<SocketAddr> =
@@ -284,6 +292,14 @@ impl Node {
         let mut options = options.to_vec();
         options.extend(self.advertised_client.map(|address| format!("--advertise-client={address}")));
         self.machine.launch(Path::new(TORC), &options).unwrap();
+    }
+
+    /// Has a stopped node bring its ring's time up to `revision`, as if two recoveries had happened to leap equally far.
+    pub fn advance_time(&self, revision: i64) {
+        let mut store = DiskStore::open(Folder::claim(&self.data).unwrap()).unwrap();
+        let value = postcard::to_stdvec(&revision.cast_unsigned()).unwrap().into();
+        store.write(vec![Change::Put { table: Table::Meta, key: b"first time".into(), value }]);
+        store.syncer().sync();
     }
 
     pub fn pid(&self) -> Pid {

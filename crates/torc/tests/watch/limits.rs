@@ -180,7 +180,21 @@ async fn a_watch_from_beyond_a_leap_that_the_ring_has_not_made_is_cancelled() {
     assert!(response.cancel_reason.contains("compacted"), "{response:?}");
 }
 
-/// An open bug: it is the very request of the test above (`journal/refusals-after-a-leap.md`).
+/// The other side of a partition has had a recovery too, whose leap was an hour longer or shorter.
+#[tokio::test]
+async fn a_watch_from_a_leap_of_another_length_is_cancelled() {
+    let mut fleet = Fleet::found(5).await;
+    fleet.give_up(2..5, "").await;
+    fleet.await_whole().await;
+    let present = write(&Client::new(fleet[0].client), put("a/1", "")).await;
+    for start_revision in [present + 3_600_000_000, present - 3_600_000_000] {
+        let request = pb::WatchCreateRequest { start_revision, ..under("a") };
+        let response = Watcher::open(fleet[1].client, request).await.next().await;
+        assert!(response.cancel_reason.contains("compacted"), "{response:?}");
+    }
+}
+
+/// An open bug: it is the very request of a watcher from beyond a leap (`journal/refusals-after-a-leap.md`).
 #[tokio::test]
 #[should_panic(expected = "a watch of the far future is cancelled")]
 async fn a_watch_waits_for_a_revision_that_is_a_year_ahead() {

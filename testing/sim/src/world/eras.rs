@@ -166,8 +166,9 @@ impl World {
         let wall_clocks = self.machines().into_iter().map(|id| self.wall_clock(id));
         let latest_wall = wall_clocks.max().unwrap_or_default();
         if let Some(ring_time) = &mut self.ring_time {
-            let recoveries = self.eras.lineage(plan.base).count() as u32 - 1;
-            ring_time.note_plan(self.now, plan, latest_wall, recoveries);
+            let earlier_leaps =
+                self.eras.lineage(plan.base).filter(|&it| it != Era::FIRST).map(Era::leap).sum();
+            ring_time.note_plan(self.now, plan, latest_wall, earlier_leaps);
         }
         if let Some(invariants) = &mut self.invariants {
             invariants.note_plan(plan, self.eras.line_of(plan.base));

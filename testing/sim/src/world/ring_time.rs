@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use torc_checker::{Operation, Outcome, Revision, Span, Step};
-use torc_protocol::api::{HOLD_LASTS, LEAP};
+use torc_protocol::api::HOLD_LASTS;
 use torc_protocol::era::IssuedPlan;
 use torc_protocol::identity::RingId;
 use torc_protocol::keys::KeyRange;
@@ -80,16 +80,22 @@ impl RingTime {
     /// A plan that gives writes up takes the ring's time a leap beyond itself, or beyond some wall clock. The ring has one time,
     /// so every clock may follow. But none may go before the plan, or further.
     ///
-    /// Where nothing is left of any key, the ring's time is lost too. Only then may a plan take each of the `recoveries` that it
-    /// builds on to have put that time a leap ahead of the wall clocks.
-    pub fn note_plan(&mut self, now: Duration, plan: &IssuedPlan, latest_wall: Timestamp, recoveries: u32) {
+    /// Where nothing is left of any key, the ring's time is lost too. Only then may a plan take each recovery that it
+    /// builds on to have leapt, and so have put that time `earlier_leaps` ahead of the wall clocks.
+    pub fn note_plan(
+        &mut self,
+        now: Duration,
+        plan: &IssuedPlan,
+        latest_wall: Timestamp,
+        earlier_leaps: Duration,
+    ) {
         if let Some(at) = plan.leap {
             let reached = self.origin + now + self.explained_lead();
             assert!(!plan.lossy.is_empty(), "a plan leaps although it gives nothing up");
             let keeps_nothing = plan.lossy == [(KeyRange::ALL, Timestamp::ZERO)];
-            let lead = if keeps_nothing { LEAP * recoveries } else { Duration::ZERO };
+            let lead = if keeps_nothing { earlier_leaps } else { Duration::ZERO };
             assert!(
-                at <= reached.max(latest_wall + lead) + LEAP,
+                at <= reached.max(latest_wall + lead) + plan.era.leap(),
                 "a plan leaps further than the clocks explain"
             );
             if self.origin < at - now {
@@ -163,6 +169,8 @@ fn revisions_read(operation: &Operation) -> Vec<(&Span, Revision)> {
 
 #[cfg(test)]
 mod tests {
+    use torc_protocol::api::LEAP;
+
     use super::*;
 
     const NOW: Duration = Duration::from_secs(10);
@@ -182,7 +190,7 @@ mod tests {
     fn after_a_loss() -> (RingTime, Timestamp) {
         let at = Timestamp::ZERO + 2 * HOUR;
         let mut ring_time = RingTime { origin: Timestamp::ZERO + HOUR, ..RingTime::default() };
-        ring_time.note_plan(NOW, &plan(&[KeyRange::new("a", "m")], Some(at), at), at + HOUR, 0);
+        ring_time.note_plan(NOW, &plan(&[KeyRange::new("a", "m")], Some(at), at), at + HOUR, Duration::ZERO);
         (ring_time, at)
     }
 
@@ -228,28 +236,38 @@ mod tests {
     #[test]
     #[should_panic(expected = "is explained")]
     fn no_history_may_end_in_the_future_without_a_leap() {
-        RingTime::default().note_plan(NOW, &plan(&[], None, Timestamp::ZERO + HOUR), Timestamp::ZERO, 0);
+        RingTime::default().note_plan(
+            NOW,
+            &plan(&[], None, Timestamp::ZERO + HOUR),
+            Timestamp::ZERO,
+            Duration::ZERO,
+        );
     }
 
     #[test]
     #[should_panic(expected = "although it gives nothing up")]
     fn a_plan_that_loses_nothing_may_not_leap() {
         let at = Timestamp::ZERO + HOUR;
-        RingTime::default().note_plan(NOW, &plan(&[], Some(at), at), at, 0);
+        RingTime::default().note_plan(NOW, &plan(&[], Some(at), at), at, Duration::ZERO);
     }
 
     #[test]
     #[should_panic(expected = "further than the clocks explain")]
     fn no_plan_may_leap_further_than_the_clocks_explain() {
         let at = Timestamp::ZERO + 2 * HOUR + LEAP;
-        RingTime::default().note_plan(NOW, &plan(&[KeyRange::ALL], Some(at), at), Timestamp::ZERO + HOUR, 0);
+        RingTime::default().note_plan(
+            NOW,
+            &plan(&[KeyRange::ALL], Some(at), at),
+            Timestamp::ZERO + HOUR,
+            Duration::ZERO,
+        );
     }
 
     fn leap_after_two_recoveries(lossy: KeyRange, kept_to: Timestamp, length: Duration) {
         let at = Timestamp::ZERO + HOUR + length;
         let (given_up, lossy) = (vec![(lossy.clone(), Timestamp::ZERO..at)], vec![(lossy, kept_to)]);
         let plan = IssuedPlan { lossy, given_up, ..plan(&[], Some(at), at) };
-        RingTime::default().note_plan(NOW, &plan, Timestamp::ZERO + HOUR, 2);
+        RingTime::default().note_plan(NOW, &plan, Timestamp::ZERO + HOUR, 2 * LEAP);
     }
 
     #[test]

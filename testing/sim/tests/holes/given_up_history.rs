@@ -163,7 +163,8 @@ fn the_rings_time_leaps_only_once_for_many_segments() {
     let before = lead(&mut ring);
     kill_for_a_minute(&mut ring);
     give_up(&mut ring, 2, start_again);
-    let gained = lead(&mut ring) - before - LEAP.as_micros() as Revision;
+    let leap = ring.era_of(SURVIVOR).expect("it is in the ring").leap();
+    let gained = lead(&mut ring) - before - leap.as_micros() as Revision;
     assert!(
         gained.unsigned_abs() < 5_000_000,
         "the ring's time is {gained} µs more than a leap ahead of the wall clocks"
@@ -194,12 +195,21 @@ fn no_watch_goes_on_from_a_majority_that_has_served_beyond_its_recovery() {
     serve_beyond_recovery(|_| {});
 }
 
-/// A limit: the two groups give out the same revisions, and a watcher sends nothing else.
 #[test]
-#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
 fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_as_well() {
     serve_beyond_recovery(|ring| {
         ring.force_clock(MAJORITY, LEAP);
+        ring.run_for(SECOND);
+    });
+}
+
+/// A limit: by a rare chance the two groups give out the same revisions, and a watcher sends nothing else.
+#[test]
+#[should_panic(expected = "a watcher goes on with a write that the ring lacks")]
+fn no_watch_goes_on_from_a_majority_whose_time_has_leapt_just_as_far() {
+    serve_beyond_recovery(|ring| {
+        let leap = ring.era_of(SURVIVOR).expect("it is in the ring").leap();
+        ring.force_clock(MAJORITY, leap);
         ring.run_for(SECOND);
     });
 }

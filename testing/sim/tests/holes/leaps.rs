@@ -65,12 +65,16 @@ impl Damaged {
 
     fn assert_has_history(&mut self) {
         assert!(self.can_read("m31"), "a healthy segment has lost its history");
+        assert!(self.can_follow(), "a watch of a healthy segment cannot go on");
+    }
+
+    fn can_follow(&mut self) -> bool {
         let topic = Topic { range: KeyRange::new("m31", "z"), with_previous: true, with_ranges: false };
         let position = FollowFrom::PromptlyAfter(Timestamp(self.revision.cast_unsigned()));
         let via = self.ring.running()[0];
         self.ring.follow_unrecorded(via, Follow { topic, position }, PROMISE);
         self.ring.run_for(PROMISE);
-        assert!(self.ring.next_progress().is_some(), "a watch of a healthy segment cannot go on");
+        self.ring.next_progress().is_some()
     }
 }
 
@@ -83,6 +87,20 @@ fn a_healthy_segment_keeps_its_history_whatever_the_wall_clocks_show() {
         damaged.assert_has_history();
         damaged.ring.run_for(30 * PROMISE);
         assert!(!damaged.can_read("m31"), "the history never ends");
+    }
+}
+
+/// The other side of a partition has lost this segment's majority, and has been recovered with a leap of another length.
+#[test]
+fn a_healthy_segment_answers_for_no_revision_that_its_ring_has_skipped() {
+    let mut damaged = Damaged::with(30 * PROMISE, 0);
+    damaged.recover();
+    damaged.assert_has_history();
+    let present = damaged.ring.report(damaged.ring.running()[0]).expect("it runs").clock;
+    for foreign in [Timestamp(damaged.revision.cast_unsigned()) + LEAP, present - Duration::from_hours(1)] {
+        damaged.revision = foreign.0.cast_signed();
+        assert!(!damaged.can_follow(), "a watcher goes on from the other side's revision");
+        assert!(!damaged.can_read("m31"), "a paged read goes on at the other side's revision");
     }
 }
 

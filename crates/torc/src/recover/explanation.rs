@@ -51,7 +51,13 @@ pub fn of(topology: &Topology, forecast: &Forecast) -> String {
         "No reachable node holds these ranges. ALL KEYS IN THEM ARE LOST, and transactions left in part:";
     text += &paragraph(heading, describe(gone.iter().copied()));
     let heading = "These former members still have older copies of some of them, which --found-anew deletes:";
-    text + &paragraph(heading, former_members(topology, &gone))
+    text += &paragraph(heading, former_members(topology, &gone));
+    if !forecast.losses.is_empty() {
+        text += "Counters among the keys that lose writes may go back, so `next` CAN GIVE OUT A NUMBER AGAIN.\n\
+                 A transaction that wrote such keys may be kept only in its other ranges. The revisions of all those \
+                 will be printed at the end.\n\n";
+    }
+    text
 }
 
 /// What is known only once the ring has been recovered.
@@ -226,14 +232,14 @@ pub mod tests {
         );
         assert!(text.contains("127.0.0.2:2, is needed by 3 segments"), "{text}");
         assert!(text.contains("in part.\n  the keys before \"t\"\n"), "{text}");
-        assert!(text.ends_with("in part:\n  the keys from \"t\" on\n\n"), "{text}");
+        assert!(text.contains("in part:\n  the keys from \"t\" on\n\nCounters"), "{text}");
     }
 
     #[test]
     fn promises_no_loss_only_if_the_plan_has_none() {
         let restarted = |number| node(number, [SeatReport { voting: false, ..seat("", "", 1, [1, 2, 3]) }]);
         let text = |losses| of(&topology([1, 2].map(restarted)), &forecast(&[1, 2], &[3], losses));
-        assert!(text(Vec::new()).contains("Nothing is lost"));
+        assert!(text(Vec::new()).contains("Nothing is lost") && !text(Vec::new()).contains("`next`"));
         let text = text(vec![Loss {
             range: KeyRange::ALL,
             kind: LossKind::RecentWrites,
@@ -241,6 +247,7 @@ pub mod tests {
             distrust: None,
         }]);
         assert!(text.contains("MAY BE LOST") && !text.contains("Nothing is lost"), "{text}");
+        assert!(text.contains("`next` CAN GIVE OUT A NUMBER AGAIN"), "{text}");
     }
 
     #[test]

@@ -49,12 +49,6 @@ These have been seen, but not explained or not confirmed.
 - Two of nine nodes had exited by the end of one run with pauses, cuts and kills (`c6bac7b9`). Their logs were not kept, and six further runs did not repeat it.
 - Folders that 363cd6d6 left amid a flood of compressible bulk files served only after 60 s, and once not within 100 s, on crowded cores.
 
-## A plan's write in a range without any copy
-
-At 4e07e7f1, seed 1663 said that a replica lacked a write below its resolved timestamp. Two recoveries had given up all of that range. A third plan named the commit again, and three members applied it to their incomplete replicas.
-All seven then caught up without a source and were empty, presumably because they began afresh. The commit was logged as kept in part, with that key. Either the check should not count such a write, or the members should keep it.
-Neither was changed. The seed passes at 8a2b4aaa, probably by luck.
-
 ## From the last check of a record, at af2cc192
 
 The machine was heavily overloaded.

@@ -610,6 +610,14 @@ fn an_orphan_is_committed_only_if_that_is_known_to_be_its_outcome() {
     assert!(is_committed(&[0], Some(CommitNote::bare(id, at))));
 }
 
+fn note_of_two_parts() -> Option<Arc<CommitNote>> {
+    let id = TxnId { at: Timestamp(70), nonce: 0 };
+    let decision = Decision::Commit { at: Timestamp(80), key_metas: Vec::new() };
+    let parts =
+        ["a", "z"].map(|key| TxnPart::whole(Vec::new(), vec![Write::new(key.into(), LeaseId::NONE, None)]));
+    CommitNote::with(NotedWrites::of(parts.iter(), &decision, false), id, &decision)
+}
+
 /// Node 0 still has an intent that may be an attempt of a commit from before a finished recovery.
 #[test]
 fn a_retried_commit_that_an_earlier_recovery_has_given_up_stays_so() {
@@ -617,17 +625,34 @@ fn a_retried_commit_that_an_earlier_recovery_has_given_up_stays_so() {
         let mut view = first_view();
         view.ancestry.note_loss(Timestamp::ZERO..Timestamp(given_up_at));
         let mut disks = Disks::of(&view, members);
-        let [aborted, id] = [60, 70].map(|at| TxnId { at: Timestamp(at), nonce: 0 });
-        let decision = Decision::Commit { at: Timestamp(80), key_metas: Vec::new() };
-        let parts = ["a", "z"]
-            .map(|key| TxnPart::whole(Vec::new(), vec![Write::new(key.into(), LeaseId::NONE, None)]));
-        let note = CommitNote::with(NotedWrites::of(parts.iter(), &decision, false), id, &decision);
+        let (aborted, note) = (TxnId { at: Timestamp(60), nonce: 0 }, note_of_two_parts());
         disks.inventory(0).intents.push(IntentName { id: aborted, anchor: "a".into(), scope: KeyRange::ALL });
         disks.inventory(SPARES[0]).outcomes.committed.extend(note);
         !disks.plan().assignments[0].commits.is_empty()
     };
     assert!(is_stored(&[0, 1], 55));
     assert_eq!([is_stored(&[0, 1], 90), is_stored(&[0, 1, 2], 90)], [false; 2]);
+}
+
+/// The members would store the commit, and then begin empty (`journal/commit-in-a-range-without-copies.md`).
+#[test]
+fn a_repeat_names_no_commit_for_a_range_without_any_copy() {
+    let is_named = |members: &[u64]| {
+        let disks = Disks::of(&first_view(), members);
+        let plan = disks.plan();
+        let given_up = plan.shares(&plan.losses, plan.torn_after, NodeId(SPARES[0]))[&NodeId(SPARES[0])]
+            .given_up
+            .clone();
+        let mut disks = disks.installed(|_| true);
+        Vec::from_iter(disks.0.keys().copied())
+            .into_iter()
+            .for_each(|node| disks.inventory(node).given_up = given_up.clone());
+        disks.inventory(SPARES[0]).outcomes.committed.extend(note_of_two_parts());
+        let repeat = disks.plan();
+        assert_eq!(repeat.losses, [], "the repeat is to lose nothing more");
+        !repeat.assignments[0].commits.is_empty()
+    };
+    assert_eq!([is_named(&[0, 1]), is_named(&[])], [true, false]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! What an upgrade rests on: restarts in turn, and plain words about a release that does not fit.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
+use crate::support::etcdctl;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
 use crate::upgrade::is_safe_to_stop;
@@ -47,4 +49,41 @@ async fn a_node_says_that_a_caller_is_too_new_and_that_its_seed_is_too_old() {
     let (mut call, _) = seed.accept().unwrap();
     call.write_all(b"torc\0\x01\0\x07\0").unwrap();
     await_complaint(&fleet, "too old").await;
+}
+
+/// Greets a node as a member of a much later release would, whose ring has had one recovery. Returns the node's answer.
+fn greet_from_a_later_era(node: SocketAddr, ring: u64) -> Vec<u8> {
+    let eras = [[0; 12], [0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 9]].concat();
+    let hello = [&b"torc\xf0\xf1\0\x07\x80\0\x22"[..], &ring.to_be_bytes(), &[0, 2], &eras].concat();
+    let (mut caller, mut answer) = (TcpStream::connect(node).unwrap(), Vec::new());
+    _ = caller.write_all(&hello).and_then(|()| caller.read_to_end(&mut answer));
+    answer
+}
+
+fn ring_of(fleet: &Fleet, certificates: &str) -> u64 {
+    let mut get = etcdctl(fleet.endpoint());
+    get.current_dir(fleet.folder()).args(["get", "k", "-w", "json"]).args(certificates.split_whitespace());
+    let answer: serde_json::Value = serde_json::from_slice(&get.output().unwrap().stdout).unwrap();
+    answer["header"]["cluster_id"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a_node_stops_when_another_release_greets_it_from_a_later_era_of_its_own_ring() {
+    let mut fleet = Fleet::found(5).await;
+    let ring = ring_of(&fleet, "");
+    let answer = greet_from_a_later_era(fleet[1].peer, !ring);
+    assert_eq!(answer[11..], [&ring.to_be_bytes()[..], &[0, 1], &[0; 12]].concat());
+    greet_from_a_later_era(fleet[2].peer, ring);
+    assert_eq!(fleet[2].ended().await.code(), Some(5));
+    assert!(fleet[2].log().contains("this node is out") && !fleet[1].log().contains("paused for a recovery"));
+}
+
+#[tokio::test]
+async fn a_caller_without_an_invitation_cannot_stop_a_node_by_its_hello() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let ring = ring_of(&fleet, &fleet.authority("certify reader --role read-only"));
+    assert!(!greet_from_a_later_era(fleet[1].peer, ring).starts_with(b"torc"));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fleet.await_whole().await;
+    assert!(!fleet[1].log().contains("paused for a recovery"));
 }

@@ -64,3 +64,6 @@ So the searches for planted bugs can again wait for all their threads, and a pan
 
 At 6098d45e, seed 910000005 failed with "endless leave". Each group had two full members, each of which may send 1,072 bytes a second, and three copies of 61 KB were missing. The leaver's thin seats moved after the others' were filled.
 The ring copied 268 KB in all, about what two sources can send in that time. With a longer limit the same run handed over 21 s later, and passed. The simulator's limit does not grow with the bytes that are missing, and was left as it is.
+
+A second look, on the simulator of 6098d45e, found no fault of the product either. The leave began at 27.6 s, the faults ended at 30.2 s, and the limit came at 159 s. In between, 53 views gave a seat a new or a full member, and the longest pause between two of them was 20 s.
+With a longer limit the leaver stopped at 180.2 s. The whole run then copied 310 KB. So the leave advanced all the time, at the pace that the seed's tiny ceiling on copies sets.

@@ -23,3 +23,7 @@ and a lock in one range may be granted seconds after the vote of another. What t
 A folder that had such a record at its upgrade keeps those few rows unread. The price is that no log lists the kept keys any more. A read with `min_mod_revision` lists those that have not been rewritten or deleted since.
 
 **The check.** The simulator knows from the coordinators' locks what each commit writes. Every replica of the new era must have each write below the window once it has resolved that far, in healthy ranges too (`invariants/torn.rs`). The command and every node must name the plan's window.
+Of 200 fresh seeds with disasters and mistaken recoveries, which had 126 lossy ones, none failed. With a window that began three seconds late and left the orphans out, 3 of 40 failed.
+
+The review's script, on nine processes that shared three cores, tore 7, 2 and 0 transactions in its first three runs, all within the window. `orphan_dropped` named nothing in the second. The window held seven eighths of all keys,
+since those rings had been written to for only seconds, and the revisions up to which the lossy ranges kept everything were 16 to 28 s old.

@@ -668,6 +668,15 @@ fn managers_forget_only_if_no_majority_of_them_has_signed() {
 }
 
 #[test]
+fn the_window_begins_where_the_copies_end_unless_another_line_may_have_written() {
+    let survivors = || Disks::of(&first_view(), &[0, 1]);
+    let rival = Arc::new(view(KeyRange::new("", "m"), 6, [5, 6, 7, 8, 9]));
+    let disputed = survivors().with(|disks| disks.copy(0).halted_by = Some(rival));
+    let windows = [survivors(), disputed, survivors().with(objection)].map(|it| it.plan().torn_after);
+    assert_eq!(windows, [Timestamp(50), Timestamp::ZERO, Timestamp::ZERO]);
+}
+
+#[test]
 fn two_recoveries_at_one_time_leap_to_different_times() {
     let disks = Disks::of(&first_view(), &[0, 1]);
     let responses = Vec::from_iter(disks.0.values());

@@ -253,7 +253,12 @@ fn a_repeat_stores_what_the_survivors_have_missed_of_the_first_plan() {
             ring.kill_command(command);
             ring.run_for(SECOND);
             lose(ring, |it| is_always_lost(it) || it.carries(MessageKind::EraShare));
+            let first = ring.latest_plan().torn.expect("it gives writes up");
             ring.recover_via(healthy[0], LOSING_RECENT_WRITES);
+            assert!(
+                ring.latest_plan().torn.is_some_and(|it| it.after <= first.after),
+                "the window has shrunk"
+            );
             assert_eq!(dispute.versions(), [2, 2]);
         }
     }
@@ -327,7 +332,8 @@ fn the_window_reaches_back_to_an_orphan_of_a_healthy_range() {
     let (told, survivors) =
         ([dispute.lost.clone(), dispute.survivors.clone()].concat(), dispute.survivors.clone());
     let is_withheld = move |it: &Envelope| {
-        it.carries(RequestKind::AcceptVotes) && survivors.contains(&it.to) || tells_others(it, &told)
+        carries_any(it, &[RequestKind::AcceptVotes, RequestKind::RetainCommit]) && survivors.contains(&it.to)
+            || tells_others(it, &told)
     };
     dispute.commit_at("a", move |it| dropped_if(is_lost(it) || is_withheld(it)));
     dispute.ring.run_for(2 * PROMISE);
@@ -336,6 +342,7 @@ fn the_window_reaches_back_to_an_orphan_of_a_healthy_range() {
         .node(dispute.survivors[0])
         .and_then(|it| it.newest_version(&"a".into()))
         .expect("it is written");
+    assert!(has_lock(&dispute.ring, dispute.healthy[0]));
     dispute.lose_and_recover();
     assert_eq!(dispute.versions(), [2, 1]);
     let plan = dispute.ring.latest_plan();

@@ -28,6 +28,7 @@ mod lease_moves;
 mod lease_segments;
 mod leases;
 mod loaders;
+mod long_histories;
 mod maintenance;
 mod many_drops;
 mod near_replicas;

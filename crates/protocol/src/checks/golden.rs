@@ -15,7 +15,7 @@ use strum::VariantArray;
 use super::shapes::Shapes;
 use crate::io::Runs;
 use crate::node::{EraRow, Identity, Witnessed};
-use crate::replica::{DroppedRange, LoggedCeiling, Replica, TombstoneRun, timeline_key};
+use crate::replica::{DroppedRange, LoggedCeiling, Replica, TombstoneRun, VersionBatch, timeline_key};
 use crate::types::formats::DISK;
 use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
@@ -134,6 +134,7 @@ fn records_are_as_their_version_says() {
         // The receipt of a named request.
         .with::<Result<Outcome, Refusal>>()
         .with::<LoggedCeiling>()
+        .with::<VersionBatch>()
         .with::<Holds>()
         .with::<Vec<SocketAddr>>();
     let examples = [

@@ -124,7 +124,7 @@ impl Maintenance {
 }
 
 fn fill_the_queue(io: &Io, copies: impl Iterator<Item = Load>) -> bool {
-    copies.map(|load| load.bytes).sum::<u64>() / QUEUED_SECONDS >= io.tuning.copy_bandwidth
+    copies.map(Load::size).sum::<u64>() / QUEUED_SECONDS >= io.tuning.copy_bandwidth
 }
 
 fn is_possible(io: &Io, replica: &Replica, invitation: &Invitation) -> bool {

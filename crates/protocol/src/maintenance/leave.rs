@@ -95,7 +95,7 @@ fn time_to_fill(io: &Io, needed: &[&Replica]) -> Duration {
     if !needed.iter().any(|replica| replica.view.has_thin_seat() && !replica.is_thin()) {
         return Duration::ZERO;
     }
-    let bytes: u64 = needed.iter().map(|replica| replica.stats.bytes).sum();
+    let bytes: u64 = needed.iter().map(|replica| replica.load().size()).sum();
     let copy = Duration::from_secs(bytes / io.tuning.copy_bandwidth.max(1));
     2 * (io.tuning.repair_after + copy) + copy.min(io.tuning.reboot_grace)
 }

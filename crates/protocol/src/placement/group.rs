@@ -200,12 +200,12 @@ impl<'a, 'b> Group<'a, 'b> {
         arc: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
-        let Replica { stats, .. } = self.replica;
-        let is_small = stats.bytes <= self.cx.io.tuning.copy_bandwidth;
+        let load = self.replica.load();
+        let is_small = load.size() <= self.cx.io.tuning.copy_bandwidth;
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
-            let lacks_room = stats.bytes >= descriptor.terms.room;
+            let lacks_room = !descriptor.terms.room.holds(load);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,

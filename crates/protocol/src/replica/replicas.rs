@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::state::{Contents, PREFIX, PREFIX_END, Replica};
+use super::stats::history_size;
 use crate::io::Io;
 use crate::types::{Bug, Change, Direction, Key, KeyRange, RangeMap, Store, Table, decode};
 use crate::wire::{Ballot, Epoch, Load, Predecessor, Reply, View, ViewRef, Watermarks};
@@ -28,6 +29,12 @@ impl Replicas {
                 replica.vote.caught_up_this_run = true;
             }
             replicas.0.insert(replica);
+        }
+        for batch in history_size::load(io) {
+            if let Some(replica) = replicas.get_mut(&batch.key).filter(|it| it.contents != Contents::Nothing)
+            {
+                replica.stats.history.restore(batch);
+            }
         }
         replicas
     }
@@ -87,6 +94,15 @@ impl Replicas {
         if let Some(replica) = self.get_mut(key).filter(|replica| replica.is_serving(io.me)) {
             replica.stats.traffic.tick(elapsed);
         }
+    }
+
+    /// Runs at every tick, so that old versions stop counting once they have expired.
+    pub fn review_history_sizes(&mut self, io: &mut Io) {
+        let sizes = self.0.iter_mut().map(|replica| {
+            replica.stats.history.expire(replica.watermarks.history_gc_ts);
+            &mut replica.stats.history
+        });
+        history_size::save(io, &mut Vec::from_iter(sizes));
     }
 
     /// Notes that this run is about to propose itself for a seat.

@@ -30,6 +30,10 @@ impl<T: Ranged> RangeMap<T> {
         self.0.values()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.0.values_mut()
+    }
+
     pub fn get(&self, key: &Key) -> Option<&T> {
         self.0
             .range::<Key, _>(..=key)

@@ -10,12 +10,20 @@ use crate::types::{KeyRange, Ranged, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
+    /// Of each key's newest version. Quotas, shares and splits count only these.
     pub bytes: u64,
+    /// The bytes of older versions, which take room too, until they expire.
+    pub history: u64,
     /// Work a second. The unit is one read of one key by one replica.
     pub work: u64,
 }
 
 impl Load {
+    /// What a copy has to carry and to store.
+    pub fn size(self) -> u64 {
+        self.bytes.saturating_add(self.history)
+    }
+
     pub fn is_within(self, ceiling: Load) -> bool {
         self.bytes <= ceiling.bytes && self.work <= ceiling.work
     }
@@ -24,13 +32,32 @@ impl Load {
 impl Add for Load {
     type Output = Self;
     fn add(self, other: Self) -> Self {
-        Self { bytes: self.bytes.saturating_add(other.bytes), work: self.work.saturating_add(other.work) }
+        Self {
+            bytes: self.bytes.saturating_add(other.bytes),
+            history: self.history.saturating_add(other.history),
+            work: self.work.saturating_add(other.work),
+        }
     }
 }
 
 impl Sum for Load {
     fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
         loads.fold(Self::default(), Add::add)
+    }
+}
+
+/// How much more a node can take.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Headroom {
+    /// Bytes of newest versions.
+    pub in_quota: u64,
+    /// Bytes of all versions.
+    pub on_disk: u64,
+}
+
+impl Headroom {
+    pub fn holds(self, load: Load) -> bool {
+        load.bytes < self.in_quota && load.size() < self.on_disk
     }
 }
 
@@ -41,8 +68,8 @@ pub(crate) struct BalanceHints {
     pub prospect: Load,
     /// The work of its busiest hot spot, which no split or move can share out.
     pub spot_work: u64,
-    /// How many more bytes it will accept for the sake of balance.
-    pub room: u64,
+    /// How much more it will accept for the sake of balance.
+    pub room: Headroom,
     /// What the planned bulk loads will add to `prospect`.
     pub bytes_to_come: u64,
     /// The most that it can hold.

@@ -21,7 +21,9 @@ use crate::replica::{Replica, Replicas};
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
 use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
-use crate::wire::{BalanceHints, Expected, Invitation, Load, Merging, NodeDescriptor, Reason, Reply};
+use crate::wire::{
+    BalanceHints, Expected, Headroom, Invitation, Load, Merging, NodeDescriptor, Reason, Reply,
+};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds,
 /// and the node keeps up with its ticks.
@@ -159,7 +161,7 @@ impl Balancer {
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
         {
             if motive == Motive::Work {
-                self.overwork -= price(&cx.io, scale, seat.stats.bytes);
+                self.overwork -= price(&cx.io, scale, seat.load().size());
             }
             let range = seat.range.clone();
             let load = seat.load();
@@ -225,7 +227,7 @@ impl Balancer {
                     recipient: recipient.peer,
                     load: seat.load(),
                     bytes_to_come,
-                    ceiling: Load { bytes, work: u64::MAX },
+                    ceiling: Load { bytes, history: 0, work: u64::MAX },
                     last_offer: cx.io.now,
                 });
             }
@@ -293,7 +295,7 @@ impl Balancer {
     }
 
     fn may_move_more(&self, cx: &Context) -> bool {
-        let is_quick = self.moves.iter().map(|planned| planned.load.bytes).sum::<u64>() / 3
+        let is_quick = self.moves.iter().map(|planned| planned.load.size()).sum::<u64>() / 3
             < cx.io.tuning.copy_bandwidth;
         let limit = if is_quick && cx.flow.tick_overrun.is_zero() {
             MOVES_AT_ONCE.end()
@@ -348,7 +350,7 @@ impl Balancer {
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
         let is_worth_moving = |seat: &Replica| {
-            let (Load { bytes, work }, tuning) = (seat.load(), &cx.io.tuning);
+            let (Load { bytes, work, .. }, tuning) = (seat.load(), &cx.io.tuning);
             let rest = cx.io.now - reconcilers[&seat.range.start].opened;
             // Smaller ones will rather be merged.
             let is_grown = bytes > scale.segment.bytes / 4;
@@ -371,7 +373,7 @@ impl Balancer {
             let promised = descriptor.load + moves.map(|planned| planned.load).sum();
             let prospect = descriptor.terms.prospect;
             let bytes = promised.bytes.max(prospect.bytes).saturating_add(descriptor.terms.bytes_to_come);
-            Load { bytes, work: promised.work.max(prospect.work) }
+            Load { bytes, history: 0, work: promised.work.max(prospect.work) }
         };
         let recipients: Vec<_> =
             recipients.iter().map(|&descriptor| (descriptor, heading_for(descriptor))).collect();
@@ -381,7 +383,7 @@ impl Balancer {
             .filter_map(|(motive, _)| giver.choose(motive, &recipients))
             .find(|choice| {
                 choice.motive != Motive::Work
-                    || self.overwork >= price(&cx.io, scale, choice.seat.stats.bytes)
+                    || self.overwork >= price(&cx.io, scale, choice.seat.load().size())
             })
     }
 
@@ -394,8 +396,11 @@ impl Balancer {
         let Invitation { load, ceiling, reason, .. } = *invitation;
         // A seat that only improves the spread would soon have to go again, if it took the room for growth.
         let share = if reason == Reason::Placement { DISK_FILLED } else { 1.0 };
-        let fits = (self.committed(io, replicas) + load).bytes as f64
-            <= capacity(io, replicas) as f64 * share
+        // A thin member copies only the last few seconds of the history, and a holder that returns has most of it.
+        let stored = replicas.get(key).map_or(0, |replica| replica.load().history);
+        let history = if invitation.base.is_some() { 0 } else { load.history.saturating_sub(stored) };
+        let load = Load { history, ..load };
+        let fits = self.headroom(io, replicas, share).holds(load)
             && ceiling.is_none_or(|ceiling| {
                 let after = self.prospect(io, replicas) + load;
                 match replicas.get(key).filter(|seat| self.expectations.is_spreadable(seat)) {
@@ -403,9 +408,9 @@ impl Balancer {
                         let bytes = self
                             .bytes_to_come(io, replicas)
                             .saturating_add(self.expectations.bytes_to_come(seat));
-                        (after + Load { bytes, work: 0 }).is_within(ceiling)
+                        (after + Load { bytes, ..Load::default() }).is_within(ceiling)
                     }
-                    None => after.is_within(ceiling) && load.bytes < self.room(io, replicas),
+                    None => after.is_within(ceiling) && self.room(io, replicas).holds(load),
                 }
             });
         has_space && fits
@@ -436,20 +441,24 @@ impl Balancer {
     fn prospect(&self, io: &Io, replicas: &Replicas) -> Load {
         self.kept(io, replicas).map(|(seat, _)| seat.load()).sum::<Load>()
             + self.awaited(io, replicas)
-            + Load { bytes: 0, work: self.stamping as u64 }
+            + Load { work: self.stamping as u64, ..Load::default() }
     }
 
-    /// What the disk has to hold if every seat arrives before any leaves.
-    fn committed(&self, io: &Io, replicas: &Replicas) -> Load {
-        replicas.load_of_seats(io) + self.awaited(io, replicas)
+    /// What is left of this `part` of the quota and of the disk, if every seat arrives before any leaves.
+    fn headroom(&self, io: &Io, replicas: &Replicas, part: f64) -> Headroom {
+        let held = replicas.load_of_seats(io);
+        let committed = held + self.awaited(io, replicas);
+        let left = |limit: u64, used| ((limit as f64 * part) as u64).saturating_sub(used);
+        Headroom {
+            in_quota: left(io.tuning.max_bytes, committed.bytes),
+            on_disk: left(held.size().saturating_add(io.disk.store().room().spare), committed.size()),
+        }
     }
 
-    /// The bytes that balance may still bring to this node. An overloaded one takes none: in a ring that is
+    /// What balance may still bring to this node. An overloaded one takes nothing: in a ring that is
     /// overloaded everywhere, measured work means little and copying only adds to it.
-    fn room(&self, io: &Io, replicas: &Replicas) -> u64 {
-        let limit =
-            if io.now < self.strained_until { 0.0 } else { capacity(io, replicas) as f64 * DISK_FILLED };
-        (limit as u64).saturating_sub(self.committed(io, replicas).bytes)
+    fn room(&self, io: &Io, replicas: &Replicas) -> Headroom {
+        self.headroom(io, replicas, if io.now < self.strained_until { 0.0 } else { DISK_FILLED })
     }
 }
 

@@ -67,7 +67,7 @@ impl<'a> Giver<'a, '_> {
                 let scale = self.full_scale.for_node(recipient);
                 let after = scale.weigh(load + seat.load());
                 let ceiling = self.ceiling(motive, scale.weigh(load), after)?;
-                let is_possible = seat.stats.bytes < recipient.terms.room
+                let is_possible = recipient.terms.room.holds(seat.load())
                     && fits(seat, arc, recipient)
                     && !(recipient.is_weak() && scale.has_tail(seat));
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
@@ -83,11 +83,13 @@ impl<'a> Giver<'a, '_> {
     fn merit(&self, motive: Motive, seat: &Replica) -> Option<f64> {
         let mine = self.scale.weigh(self.load);
         let is_worth_moving = (self.is_worth_moving)(seat);
+        let cost = seat.load().size() as f64 / self.scale.share.bytes as f64;
         let seat = self.scale.weigh(seat.load());
         let relief = |part: f64, whole: f64| part.min(2.0 * (whole - 1.0) - part);
         match motive {
-            Motive::Work => (seat.work > SLIGHT || self.sheds_all)
-                .then(|| relief(seat.work, mine.work) / (seat.bytes + 0.1)),
+            Motive::Work => {
+                (seat.work > SLIGHT || self.sheds_all).then(|| relief(seat.work, mine.work) / (cost + 0.1))
+            }
             Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT || is_worth_moving)
                 .then(|| relief(seat.bytes, mine.bytes) + relief(seat.work, mine.work.max(1.0)) / 2.0),
         }

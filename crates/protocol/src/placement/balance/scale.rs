@@ -60,12 +60,14 @@ impl Scale {
             saturated.clone().filter(|descriptor| descriptor.load.bytes < total.bytes / count).count() as u64;
         let saturated = saturated.count() as u64;
         let share = Load {
+            history: 0,
             bytes: for_full_capacity(total.bytes / (count - emptied).max(1))
                 .max(tuning.min_segment_bytes)
                 .max(1),
             work: for_full_capacity((total.work - unshared) / (count - saturated).max(1)).max(least_work),
         };
         let segment = Load {
+            history: 0,
             bytes: (share.bytes / SEGMENTS_PER_SHARE)
                 .min(tuning.max_bytes / SEGMENTS_PER_DISK)
                 .min(tuning.max_segment_bytes)
@@ -88,7 +90,10 @@ impl Scale {
     /// A weak node's share is smaller.
     pub(super) fn for_node(&self, descriptor: &NodeDescriptor) -> Self {
         let part = |share: u64| (share.saturating_mul(descriptor.capacity.into()) / 100).max(1);
-        Self { share: Load { bytes: part(self.share.bytes), work: part(self.share.work) }, ..*self }
+        Self {
+            share: Load { bytes: part(self.share.bytes), work: part(self.share.work), history: 0 },
+            ..*self
+        }
     }
 
     /// Whether balance would bring the node more seats.
@@ -108,7 +113,11 @@ impl Scale {
 
     pub(super) fn load_of(&self, weight: Weight) -> Load {
         let part = |shares: f64, share: u64| (shares * share as f64) as u64;
-        Load { bytes: part(weight.bytes, self.share.bytes), work: part(weight.work, self.share.work) }
+        Load {
+            bytes: part(weight.bytes, self.share.bytes),
+            work: part(weight.work, self.share.work),
+            history: 0,
+        }
     }
 
     pub(super) fn most_work(&self) -> f64 {

@@ -127,15 +127,16 @@ fn first_in_bucket(store: &dyn Store, key: &[u8], after: Timestamp, mut later: T
 
 /// Files `record` as superseded at `at`, unless no reader can ask for it any more. Only of the key's newest version is
 /// the head enough.
-pub(super) fn retire(replica: &Replica, key: &[u8], record: Head, at: Timestamp) -> Option<Change> {
-    let change = || {
-        if !record.is_whole() {
-            return Change::Retire { key: timeline_key(key, at), from: key.to_vec() };
-        }
-        let source = Source::of(Table::Current, key, 0..record.length);
-        Change::put_from(Table::History, timeline_key(key, at), record.bytes, source)
-    };
-    (at > replica.watermarks.history_gc_ts).then(change)
+pub(super) fn retire(replica: &mut Replica, key: &[u8], record: Head, at: Timestamp) -> Option<Change> {
+    if at <= replica.watermarks.history_gc_ts {
+        return None;
+    }
+    replica.stats.history.add(key, at, (key.len() + record.length) as u64);
+    if !record.is_whole() {
+        return Some(Change::Retire { key: timeline_key(key, at), from: key.to_vec() });
+    }
+    let source = Source::of(Table::Current, key, 0..record.length);
+    Some(Change::put_from(Table::History, timeline_key(key, at), record.bytes, source))
 }
 
 #[cfg(test)]

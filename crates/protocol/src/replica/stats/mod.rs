@@ -1,16 +1,18 @@
 //! What a replica has measured of its size and its traffic. These are hints: no answer depends on them.
 
 pub(super) mod contention;
+pub(super) mod history_size;
 pub(super) mod listing;
 pub(super) mod traffic;
 
-/// The statistics of one replica. They are kept in memory only.
+/// The statistics of one replica. Only the size of the history is saved.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Stats {
     /// An estimate of the size of each key's newest version, in total.
     pub bytes: u64,
     /// Whether `bytes` has been counted for the present range. From then on every write keeps it up to date.
     pub(super) is_measured: bool,
+    pub(super) history: history_size::HistorySize,
     pub traffic: traffic::Traffic,
     pub(super) contention: contention::Contention,
 }

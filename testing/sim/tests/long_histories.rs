@@ -11,13 +11,13 @@ const VERSIONS: u64 = 60;
 const VALUE_BYTES: u64 = 2000;
 const HISTORY_BYTES: u64 = VERSIONS * VALUE_BYTES;
 
-/// One key has been overwritten many times. The four spares have room for a third of its versions.
-fn overwritten_ring() -> (Scenario, Vec<MachineId>) {
+/// One key has been overwritten many times. Each of the four spares has so much `room`.
+fn overwritten_ring(room: u64) -> (Scenario, Vec<MachineId>) {
     let tuning = Tuning { history: 150 * SECOND, min_segment_bytes: 5 * VALUE_BYTES, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(9, 5) }, tuning);
     let members = ring.settle().groups[0].machines();
     for spare in ring.running().into_iter().filter(|id| !members.contains(id)) {
-        ring.set_room(spare, Room { spare: HISTORY_BYTES / 3, space: Space::Enough });
+        ring.set_room(spare, Room { spare: room, space: Space::Enough });
     }
     for version in 0..VERSIONS {
         let value = |attempt| format!("{:1$}", format!("{version} {attempt}"), VALUE_BYTES as usize);
@@ -39,8 +39,8 @@ fn holders(ring: &Scenario) -> Vec<MachineId> {
 
 #[test]
 fn a_full_member_keeps_a_history_that_fits_nowhere_else_until_it_expires() {
-    for restarts in [false, true] {
-        let (mut ring, members) = overwritten_ring();
+    for (restarts, room) in [(false, HISTORY_BYTES * 3 / 2), (true, HISTORY_BYTES / 3)] {
+        let (mut ring, members) = overwritten_ring(room);
         for &member in members.iter().filter(|_| restarts) {
             ring.kill(member);
             ring.start(member);
@@ -56,7 +56,7 @@ fn a_full_member_keeps_a_history_that_fits_nowhere_else_until_it_expires() {
 
 #[test]
 fn a_repair_goes_to_the_node_that_has_room_for_the_history() {
-    let (mut ring, members) = overwritten_ring();
+    let (mut ring, members) = overwritten_ring(HISTORY_BYTES / 3);
     let roomy = ring.add_machine();
     ring.await_join(roomy);
     ring.destroy(members[2]);

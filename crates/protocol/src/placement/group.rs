@@ -205,7 +205,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let willing = self.candidates.willing.iter().copied();
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
-            let lacks_room = !descriptor.terms.room.holds(load);
+            let lacks_room = !descriptor.terms.room.suits(load);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,

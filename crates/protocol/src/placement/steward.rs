@@ -116,7 +116,7 @@ impl<'a> Group<'a, '_> {
             self.candidates
                 .willing
                 .iter()
-                .any(|it| it.peer.id == node && it.terms.room.holds(self.replica.load()))
+                .any(|it| it.peer.id == node && it.terms.room.suits(self.replica.load()))
         };
         let mut full = self.arcs().filter(|&arc| self.candidates.full.contains(&self.member(arc).peer.id));
         full.find_map(|arc| {
@@ -162,7 +162,7 @@ impl<'a> Group<'a, '_> {
             let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
             let is_better = !is_unfit(candidate.peer)
                 && !candidate.keeps_restarting
-                && (has_begun || candidate.terms.room.holds(self.replica.load()))
+                && (has_begun || candidate.terms.room.suits(self.replica.load()))
                 && fits(self.replica, arc, candidate);
             (is_better && self.arcs().all(is_there))
                 .then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))

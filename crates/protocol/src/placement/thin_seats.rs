@@ -167,7 +167,7 @@ impl<'a, 'b> Group<'a, 'b> {
             candidates.scale.is_light(it)
                 && candidates.scale.has_room_for(it, replica.load())
                 && !(it.leaving || it.is_full || it.is_sick || it.keeps_restarting || it.is_weak())
-                && it.terms.room.holds(replica.load())
+                && it.terms.room.suits(replica.load())
                 && is_free(it.peer)
                 && self.drawbacks_of(arc, it) <= self.drawbacks_of_member(arc)
         });

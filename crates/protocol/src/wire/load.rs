@@ -59,6 +59,12 @@ impl Headroom {
     pub fn holds(self, load: Load) -> bool {
         load.bytes < self.in_quota && load.size() < self.on_disk
     }
+
+    /// Whether a seat could also stay. A long history is probably still growing, and a seat that only just fits would fill this
+    /// disk as it has filled the last.
+    pub fn suits(self, load: Load) -> bool {
+        self.holds(Load { history: load.history.saturating_mul(2), ..load })
+    }
 }
 
 /// What other nodes weigh before they offer this one a seat.

@@ -410,7 +410,7 @@ impl Balancer {
                             .saturating_add(self.expectations.bytes_to_come(seat));
                         (after + Load { bytes, ..Load::default() }).is_within(ceiling)
                     }
-                    None => after.is_within(ceiling) && self.room(io, replicas).holds(load),
+                    None => after.is_within(ceiling) && self.room(io, replicas).suits(load),
                 }
             });
         has_space && fits

@@ -67,7 +67,7 @@ impl<'a> Giver<'a, '_> {
                 let scale = self.full_scale.for_node(recipient);
                 let after = scale.weigh(load + seat.load());
                 let ceiling = self.ceiling(motive, scale.weigh(load), after)?;
-                let is_possible = recipient.terms.room.holds(seat.load())
+                let is_possible = recipient.terms.room.suits(seat.load())
                     && fits(seat, arc, recipient)
                     && !(recipient.is_weak() && scale.has_tail(seat));
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;

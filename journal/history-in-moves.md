@@ -45,7 +45,7 @@ The same script on nine real processes, on three crowded cores. The five members
 | | disks over 80% | MiB copied |
 |---|--:|--:|
 | 5a8072a8 | 9 | 4,154 |
-RESULTS
+| with the history, three runs | 5, 5, 5 | 200, 111, 112 |
 
 What is still copied are the full members' other seats. The stories are in `testing/sim/tests/long_histories.rs`.
 

@@ -65,5 +65,10 @@ So the searches for planted bugs can again wait for all their threads, and a pan
 At 6098d45e, seed 910000005 failed with "endless leave". Each group had two full members, each of which may send 1,072 bytes a second, and three copies of 61 KB were missing. The leaver's thin seats moved after the others' were filled.
 The ring copied 268 KB in all, about what two sources can send in that time. With a longer limit the same run handed over 21 s later, and passed. The simulator's limit does not grow with the bytes that are missing, and was left as it is.
 
-A second look, on the simulator of 6098d45e, found no fault of the product either. The leave began at 27.6 s, the faults ended at 30.2 s, and the limit came at 159 s. In between, 53 views gave a seat a new or a full member, and the longest pause between two of them was 20 s.
-With a longer limit the leaver stopped at 180.2 s. The whole run then copied 310 KB. So the leave advanced all the time, at the pace that the seed's tiny ceiling on copies sets.
+A second look found that the seed still failed after 5a8072a8, then with "short of copies", and that the limit is not the whole cause. A first reading of the run at 6098d45e had again blamed only the tiny ceiling, since 53 views made progress in it and the longest pause was 20 s.
+In the later run no seat was filled from 30 to 82 s, so we counted its chunks by sender. From 40 to 80 s, 103 of 104 came from one of the two full members. That one asked for pauses of 36 s, while the other sent nothing.
+
+The idle member was at another site than the three nodes that needed copies. `choose_source` in `maintenance/offers.rs` prefers the candidate's site, whatever the queue there. A copy that waits at a crowded source goes on from the next invitation's source, but if only one member is near, that is always the same one.
+`a_repair_draws_on_other_sites_while_its_only_near_source_is_crowded` shows this without the seed, and is expected to fail. It costs time and no data.
+
+A fix would have heartbeats say that a member is crowded, and rank that before its distance. It was not built, because it moves copies onto the links between sites just when nodes are overloaded, and that trade needs measuring on the days with churn.

@@ -179,6 +179,40 @@ fn leave_while_newcomers_are_filled(seed: u64) {
     assert!(copied < held * 3 / 2, "the leave has waited for other copies: {copied} bytes for {held}");
 }
 
+/// A member dies, and three spares at its site take its seats. Gives how many ceilings' worth of copies they get together.
+fn sources_busy_in_a_repair(sites: &'static [u8]) -> f64 {
+    let tuning =
+        Tuning { sample_bytes: 64, min_segment_bytes: 64, max_segment_bytes: 16 << 10, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(5, 5) }, tuning);
+    write(&mut ring, MachineId(0), |attempt| {
+        Request::of((0..700).map(|number| put(&format!("{number:03}"), format!("{attempt:500}"))))
+    });
+    ring.settle();
+    let ceiling = 2000;
+    ring.retune(move |tuning| (tuning.chunk_bytes, tuning.copy_bandwidth) = (1000, ceiling));
+    ring.destroy(MachineId(3));
+    (0..3).for_each(|_| _ = ring.add_machine_at(0));
+    let before = ring.events().get(Event::BytesCopied);
+    assert!(ring.step_until(900 * SECOND, |ring| ring.events().get(Event::BytesCopied) > before + 100_000));
+    let before = ring.events().get(Event::BytesCopied);
+    ring.run_for(30 * SECOND);
+    (ring.events().get(Event::BytesCopied) - before) as f64 / (30 * ceiling) as f64
+}
+
+#[test]
+fn a_repair_draws_on_several_sources_at_its_own_site() {
+    let busy = sources_busy_in_a_repair(&[0]);
+    assert!(busy > 1.5, "{busy}");
+}
+
+/// An open bug: the only member at the spares' site sends everything (`journal/slow-seeds.md`).
+#[test]
+#[should_panic(expected = "the other sites' members send nothing")]
+fn a_repair_draws_on_other_sites_while_its_only_near_source_is_crowded() {
+    let busy = sources_busy_in_a_repair(&[0, 1, 2]);
+    assert!(busy > 1.5, "the other sites' members send nothing: {busy}");
+}
+
 #[test]
 fn a_file_is_loaded_although_some_sync_is_always_late() {
     let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());

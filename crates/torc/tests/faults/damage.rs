@@ -30,7 +30,10 @@ fn row(number: usize) -> (Bytes, Bytes) {
 }
 
 async fn loaded(options: &[&str]) -> Fleet {
-    let fleet = Fleet::found_with(5, options).await;
+    load(Fleet::found_with(5, options).await).await
+}
+
+async fn load(fleet: Fleet) -> Fleet {
     let client = Client::new(fleet.endpoint());
     for first in (0..KEYS).step_by(50) {
         let puts = txn((first..first + 50).map(row).map(|(key, value)| put(key, value)));
@@ -257,17 +260,26 @@ async fn verify_finds_no_difference_in_a_ring_that_is_being_written_and_split() 
 #[tokio::test]
 async fn verify_finds_the_segments_whose_members_have_all_been_replaced() {
     const NODES: usize = 12;
-    let mut fleet = loaded(&["--segment-kib=64"]).await;
-    (5..NODES).for_each(|_| fleet.add());
+    let mut fleet = Fleet::without_nodes(&["--segment-kib=64"]);
+    (0..NODES).for_each(|number| fleet.add_at_site(number % 3));
+    fleet.await_whole().await;
+    let mut fleet = load(fleet).await;
     fleet.await_rest().await;
     let entrance = format!("--endpoint={}", fleet[0].client);
     let verify = || torc().args(["verify", &entrance]).output().unwrap();
     assert!(verify().status.success());
     for number in 1..NODES {
-        fleet.add();
-        fleet.await_meeting().await;
-        assert!(fleet[number].stop(Signal::SIGTERM).await.success());
-        fleet.await_whole().await;
+        fleet.add_at_site(number % 3);
+        let gone = Value::from(fleet[number].client.to_string());
+        fleet.kill([number]).await;
+        eventually(async || {
+            let status = fleet.status();
+            let mut groups =
+                status["segments"].as_array().into_iter().flatten().map(|it| it["members"].as_array());
+            let is_replaced = groups.all(|it| it.is_some_and(|it| it.len() == 5 && !it.contains(&gone)));
+            is_replaced.then_some(()).ok_or(format!("{gone} has not been replaced"))
+        })
+        .await;
     }
     let output = verify();
     assert!(output.status.success(), "{output:?}");

@@ -94,6 +94,12 @@ impl Fleet {
         self.start(number);
     }
 
+    pub fn add_at_site(&mut self, site: usize) {
+        let number = self.prepare();
+        self[number].machine.site = site;
+        self.start(number);
+    }
+
     /// Adds a node with an empty disk without starting it, and gives its number.
     pub fn prepare(&mut self) -> usize {
         let number = self.nodes.len();

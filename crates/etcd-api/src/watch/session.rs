@@ -115,6 +115,8 @@ struct Watch {
     following: Option<AbortHandle>,
     /// The size of its next batch, if there was no room for that when it came.
     awaited_bytes: Option<usize>,
+    /// After a part of a batch, the next may be only twice as large. A socket's buffer takes the first even if nobody reads.
+    most_bytes: usize,
     _charge: Charge,
 }
 
@@ -353,6 +355,7 @@ impl<B: Backend> Session<B> {
                 last_told,
                 following: None,
                 awaited_bytes: None,
+                most_bytes: usize::MAX,
                 _charge: charge.standing(),
             },
         );
@@ -443,23 +446,24 @@ impl<B: Backend> Session<B> {
     fn find_room(&mut self, id: i64, batch: &ChangeBatch, set_aside: Option<Charge>) -> Option<Timestamp> {
         let watch = self.watches.get_mut(&id)?;
         let part_within = |most| first_part(batch, &watch.watcher, most);
-        let (bytes, _) = part_within(usize::MAX);
+        let (mut bytes, mut until) = part_within(watch.most_bytes);
         watch.awaited_bytes = None;
-        if bytes <= SMALL_BATCH_BYTES {
-            return Some(batch.until);
+        if bytes > SMALL_BATCH_BYTES {
+            if let Some(room) = set_aside
+                && let part = part_within(room.bytes())
+                && part.0 <= room.bytes()
+            {
+                ((bytes, until), self.unsent_charge) = (part, Some(room));
+            } else {
+                self.unsent_charge = self.call.account.take_if_plenty(bytes);
+            }
+            if self.unsent_charge.is_none() {
+                watch.awaited_bytes = Some(part_within(LEAST_PART_BYTES.max(bytes / PART_DIVISOR)).0);
+                return None;
+            }
         }
-        if let Some(room) = set_aside
-            && let (part_bytes, until) = part_within(room.bytes())
-            && part_bytes <= room.bytes()
-        {
-            self.unsent_charge = Some(room);
-            return Some(until);
-        }
-        self.unsent_charge = self.call.account.take_if_plenty(bytes);
-        if self.unsent_charge.is_none() {
-            watch.awaited_bytes = Some(part_within(LEAST_PART_BYTES.max(bytes / PART_DIVISOR)).0);
-        }
-        self.unsent_charge.is_some().then_some(batch.until)
+        watch.most_bytes = if until < batch.until { 2 * bytes.max(LEAST_PART_BYTES) } else { usize::MAX };
+        Some(until)
     }
 
     fn pass_on(&mut self, id: i64, batch: &ChangeBatch, until: Timestamp) {

@@ -222,10 +222,10 @@ impl<B: Backend> Session<B> {
         }
         let response = self.unsent.pop_front();
         // Whoever encodes the response is charged for it.
-        self.unsent_charge.take_if(|_| self.unsent.is_empty());
         if let (Some(charge), Some(response)) = (&mut self.unsent_charge, &response) {
-            charge.give_back(response.encoded_len());
+            charge.prepay(response.encoded_len());
         }
+        self.unsent_charge.take_if(|_| self.unsent.is_empty());
         Ok(response)
     }
 

@@ -21,8 +21,22 @@ long for its window. Counting any byte as progress would have let pings and rene
 writer only when a third of its buffer is free. One search closes the longest stalled connections until an eighth of what is held is free, and
 runs at most ten times a second, because thousands of waiters may ask for it. Ordinary calls that find no room start it too.
 
+## Closing them was not enough
+
+A lost watcher that is itself waiting for room looks like a prompt one, so it gets room and has to be found out in turn. By then it has fallen
+behind, and a few such backlogs fill the budget again. The table has the prompt watcher's longest delay. All runs shared three cores with other
+rings, so they show only large differences.
+
+| change | 600 lost watchers |
+|---|---|
+| Close stalled connections | 37.0 s |
+| A watch without room waits only for an eighth of its batch, in whole revisions | 14.7, 13.0 and 13.5 s |
+| Its later parts may only double, since a socket's buffer takes the first without a reader | 18.4, 10.9 and 7.9 s, on busier cores |
+
+A test with little memory then showed another way to harm the prompt watcher. Its batch had found room, the budget shrank, and its encoded response was refused, which
+ended its stream. The response of such a batch is now always taken, up to twice the size that was paid for.
+
 ## What is left
 
-A lost watcher that is itself waiting for room looks like a prompt one, so it gets room and has to be found out in turn. The delay of a prompt
-watcher therefore grows with the number of lost ones, by about five seconds for each budget that they can fill. Thousands of watchers that read
-at a trickle are never closed, and a prompt one then competes with them for room.
+The delay still grows with the number of lost watchers. With 2,000 it was 51 s in one run, after which all events had come. Thousands of watchers that read
+at a trickle are never closed, and a prompt one then competes with them for room. Sharing encoded batches would mend both.

@@ -304,9 +304,14 @@ mod as_root {
         let mut ring = SmallDisks::found_under_quotas(5).await;
         ring.write_batches(8).await;
         (0..5).for_each(|number| ring.take_every_byte(number));
-        ring.fill(16 << 10).await;
         for round in 0..3 {
-            ring.await_text("refuse all writes but deletes").await;
+            // A checkpoint frees the WAL's room, which may be enough for more writes.
+            eventually(async || {
+                ring.fill(16 << 10).await;
+                let status = ring.fleet.status().to_string();
+                status.contains("refuse all writes but deletes").then_some(()).ok_or(status)
+            })
+            .await;
             ring.delete(key(round, 0), key(round + 1, 0)).await;
             ring.restart_all().await;
             assert_eq!((ring.rows_in(round).await, ring.rows_in(7).await), (0, 16));

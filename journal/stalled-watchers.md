@@ -32,6 +32,7 @@ rings, so they show only large differences.
 | Close stalled connections | 37.0 s |
 | A watch without room waits only for an eighth of its batch, in whole revisions | 14.7, 13.0 and 13.5 s |
 | Its later parts may only double, since a socket's buffer takes the first without a reader | 18.4, 10.9 and 7.9 s, on busier cores |
+| The same, with the further fix below | 6.0, 7.1 and 6.8 s |
 
 A test with little memory then showed another way to harm the prompt watcher. Its batch had found room, the budget shrank, and its encoded response was refused, which
 ended its stream. The response of such a batch is now always taken, up to twice the size that was paid for.

@@ -29,7 +29,8 @@ sixteenth of the bytes that they count. The row is a hint, and a folder without 
 that was written before the upgrade is not counted.
 
 A node's room now has two parts, since the quota limits newest versions and the disk limits all of them. The size with history also goes into the price of
-a move, the queue of copies, the wait for a reboot and a leaver's patience.
+a move, the queue of copies and a leaver's patience. It went into the wait for a reboot too at first, which made a repair of mostly old versions take twice as long, and failed
+`a_copy_that_is_mostly_old_versions_is_not_given_up_as_too_slow`. A long history is no reason to stay short of a copy for longer.
 
 Two invitations must not be judged by the whole size. A thin member copies only the last seconds, and a holder that returns has the history
 already. The first draft forgot the second, which would have kept such a seat thin until its history expired.
@@ -47,7 +48,7 @@ The same script on nine real processes, on three crowded cores. The five members
 | 5a8072a8 | 9 | 4,154 |
 | with the history, three runs | 5, 5, 5 | 200, 111, 112 |
 
-What is still copied are the full members' other seats. The stories are in `testing/sim/tests/long_histories.rs`.
+What is still copied are the full members' other seats. The stories are in `testing/sim/tests/long_histories.rs`, and both fail if a load's history is taken for zero.
 
 ## What remains
 

@@ -21,3 +21,44 @@ The stalls explain little of the round trips: a random moment lies more than 50 
 - **A delay drawn for each packet** was rejected unbuilt. TCP keeps the order, so a connection with 1,000 packets a second would always be as late as the worst of them, and a quiet one would not.
 - **Pausing the process for the jitter too** is what the first trial did. A node can notice its own pause, and cannot notice its link's, so holds are the harder case for whatever judges a machine's health.
 - **Giving each end half of the delay** was my first fit, on the guess that the measured round trips had a donor at either end. The simulator then had 99.98% on time on 45 nodes at 5a8072a8, and showed none of the real fleet's causes. Its floor was also better than the measured one. The present fit gives a donor the whole delay as a steady machine sees it, so a round trip between two donors has it twice. The same 45 nodes now have 97.86%, mostly as `read/round_trip` and `read/peer_overloaded`, which were the real fleet's causes too. The measurement allows either reading, and I chose the one that shows the failure. `--noise 0.5` is about the first fit.
+
+## The floor
+
+An *ideal read* asks five random nodes at once, two at each of two sites and one at the third, and is on time if three reply within 90 ms. The simulator computes one beside each read, from the same stalls and holds. The test bench sends real datagrams, which a thread on each node's machine echoes. That thread also stops and continues the node, so the echo and the node stall together by construction. The floor takes no detour round a broken link, and gives up on a lost datagram, so on those days torc could in principle beat it.
+
+## The test bench's choices
+
+| question | options | chosen, and why |
+|---|---|---|
+| stalls | SIGSTOP; the freezer cgroup | SIGSTOP through a pidfd. A frozen process of version 1 cannot be killed, so a bench that was killed would leave nodes behind. The price is that a day's own pause has to be declared first, or the end of a stall would wake the node. |
+| jitter | only between sites; everywhere | Everywhere but between steady machines, so a site's own packets now pass a delay thread too. |
+| one budget for a disk | a FUSE device with one queue; dividing the kernel's two caps | Dividing them every second, by the device's own count: each side gets what the other left, and can claim half. It needs no process in the path of every read. A disk can exceed its budget for a second, and FUSE was not built. |
+| the data | 200,000 articles; 100,000 | With 62 revisions each, 200,000 take 25 GB and 165 s to load, and as much disk again to keep. The default is 100,000, and the revisions shrink if more articles are asked for, so that an old command line still fits its disk. |
+| nodes | 15; 24; 30 | With 15, no node can have more than three times its share of anything. With 30 the cores were 66% busy in two runs, and the bench said that it had fallen behind. |
+
+## Does it show the harm?
+
+These are single runs of the `ordinary` day of 5a8072a8, on a virtual machine of 32 cores that ran nothing else. The ring had 30 nodes and 6,375 operations a second through gateways, and one node died. A star marks a run in which the bench fell behind.
+
+| scene | seconds | on time | edits | floor | median read | commonest causes |
+|---|--:|--:|--:|--:|--:|---|
+| the earlier default: 15 nodes, no gateways, no noise, warm | 60 | 99.86% | 99.8% | 99.96% | 30 ms | requests to the dead node |
+| real proportions and small caches, no noise* | 60 | 98.6% | 96.9% | 100% | 51 ms | `read/peer_overloaded` |
+| with `--noise 0.5`* | 60 | 78.9% | 71.7% | 100% | 67 ms | that, and `read/round_trip` |
+| with the measured noise | 150 | 72.4% | 17.9% | 99.82% | 68 ms | that, and `refused/window_full` |
+| the same with 200,000 articles* | 60 | 47.9% | 13.1% | 99.72% | 95 ms | the same |
+| [399 real machines](whole-site.md), for comparison | 360 | 49% | 3% | | | the same |
+
+The last two rows agree better than the method deserves, but the causes are the same ones. The fullest node had 3.9 to 4.7 times its share of a twelfth of the data, and the busiest disk read 620 to 850 times a second where the mean read 190 to 270. The host withheld up to 8% of the cores in the runs with the lower floors.
+
+Real processes suffer far more from this noise than simulated ones, which had 97.9%. I did not trace why. The simulator has no cold rows, no TCP windows and no rests between turns.
+
+The new days show their faults too. On 12 simulated nodes for 15 s, with the protocol of 5a8072a8:
+
+| day | on time | failed | floor |
+|---|--:|--:|--:|
+| calm | 99.93% | 0 | 100% |
+| broken-link-ab, broken-link-bc | 89.0%, 90.8% | 5.7%, 6.0% | 99.3%, 99.7% |
+| broken-pairs | 99.08% | 0 | 100% |
+| weak-donors | 97.9% | 0 | 99.997% |
+| loss-everywhere | 95.2% | 0 | 99.91% |

@@ -69,7 +69,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Args)]
 pub struct RingArgs {
-    #[arg(long, default_value_t = 30, value_parser = value_parser!(u16).range(5..=1000))]
+    #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(5..=1000))]
     pub nodes: u16,
     /// With its five replicas, each takes about 25 KB of disk, and 2 KB more for each further revision
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(200..))]

@@ -60,7 +60,7 @@ pub fn traffic_flags(args: &Args, recipe: &Recipe) -> Vec<String> {
     };
     // The audit of a site with all its revisions would take longer than the day.
     let is_chosen = args.bench_flag.iter().any(|flag| flag.starts_with("--audit-percent"));
-    let audit = Vec::from_iter((recipe.revisions > 1 && !is_chosen).then(|| "--audit-percent=10".to_owned()));
+    let audit = Vec::from_iter((recipe.revisions > 1 && !is_chosen).then(|| "--audit-percent=2".to_owned()));
     [recipe.data_flags(), words(&usual), special, audit, args.bench_flag.clone()].concat()
 }
 

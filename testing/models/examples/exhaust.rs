@@ -22,6 +22,7 @@ use torc_models::era::resumption::Resumption;
 use torc_models::era::retried::Retried;
 use torc_models::era::seals::Seals;
 use torc_models::expiry::Expiry;
+use torc_models::guard::Guard;
 use torc_models::handover::Handover;
 use torc_models::mending::Mending;
 use torc_models::read_locks::ReadLocks;
@@ -65,6 +66,7 @@ enum Command {
     Count(Count),
     /// A range that is deleted as a whole
     Drops(Drops),
+    Guard(Guard),
     Residues(Residues),
     Mending(Mending),
     /// Callers that share a read, and nodes that keep hot values
@@ -117,6 +119,7 @@ fn main() -> ExitCode {
         Command::BulkLoad(model) => exhaust(model),
         Command::ReadLocks(model) => exhaust(model),
         Command::Drops(model) => exhaust(model),
+        Command::Guard(model) => exhaust(model),
         Command::Count(model) => exhaust(model),
         Command::Residues(model) => exhaust(model),
         Command::Cover(model) => exhaust(model),

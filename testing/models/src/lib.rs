@@ -15,6 +15,7 @@
 //! - [`residues`]: two transactions that write in one segment get different timestamps;
 //! - [`bulk_load`]: a file in an intent is loaded whole or not at all, and only into an empty range;
 //! - [`drops`]: a range tombstone hides a key that only other replicas have, and no key returns once it is collected;
+//! - [`guard`]: a transaction that is guarded by "unchanged since" commits after no later write, even one that is collected;
 //! - [`count`]: one replica may count the keys that no member of a majority has lately locked or written;
 //! - [`cover`]: a page that asks only a root divides the writes to the whole range as one instant would;
 //! - [`sequencer`]: readers that pass a writer on the sequencer's word stay strictly serializable;
@@ -44,6 +45,7 @@ pub mod descent;
 pub mod drops;
 pub mod era;
 pub mod expiry;
+pub mod guard;
 pub mod handover;
 pub mod mending;
 pub mod read_locks;

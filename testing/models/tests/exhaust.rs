@@ -20,6 +20,7 @@ use torc_models::era::resumption::{self, Resumption};
 use torc_models::era::retried::{self, Retried};
 use torc_models::era::seals::{self, Seals};
 use torc_models::expiry::{self, Expiry};
+use torc_models::guard::{self, Guard};
 use torc_models::handover::{self, Handover};
 use torc_models::mending::{self, Mending};
 use torc_models::read_locks::{self, ReadLocks};
@@ -540,6 +541,13 @@ fn a_dropped_range_is_empty_for_every_majority_and_stays_so() {
         EmptiedRangeIsSilent,
     ];
     check(&flaws, |flaw| exhaust(Drops { flaw }));
+}
+
+#[test]
+fn a_guarded_transaction_commits_after_no_later_write() {
+    use guard::Flaw::*;
+    let flaws = [IgnoreTombstones, IgnoreCollection, PassIntents, BaseWithoutMajority];
+    check(&flaws, |flaw| exhaust(Guard { flaw }));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torc_checker::{Kind, Request, Span, Step, Workload};
+use torc_checker::{Kind, Operation, Request, Revision, Span, Step, Workload};
 
 use crate::dice::Dice;
 use crate::world::{POSSIBLY_STALE, Schedule, World};
@@ -24,6 +24,8 @@ pub struct Load {
     /// Whether they mostly write one listing and read its newest page, so that this comes to be shared.
     pub is_crowd: bool,
     pub drops_ranges: bool,
+    /// Set if some writes are guarded by "unchanged since". They have dice of their own, so that the other requests stay the same.
+    pub guards_seed: Option<u64>,
 }
 
 impl Load {
@@ -38,6 +40,7 @@ impl Load {
 pub struct Clients {
     load: Load,
     dice: Dice,
+    guards: Option<Dice>,
     workload: Workload,
     /// The clients that are not waiting for an answer.
     idle: Schedule<usize>,
@@ -59,6 +62,7 @@ impl Clients {
             load,
             workload,
             dice,
+            guards: load.guards_seed.map(Dice::new),
             idle,
             last_asked: vec![Kind::Get; load.clients],
             calls_seen: 0,
@@ -97,6 +101,13 @@ impl Clients {
             {
                 read.revision = Some(POSSIBLY_STALE);
             }
+            if let Some(dice) = &mut self.guards
+                && kind != Kind::Drop
+                && request.may_write()
+                && dice.chance(0.3)
+            {
+                request.unchanged_since = earlier_revision(dice, world);
+            }
             self.last_asked[client] = kind;
             world.submit(via, client, request, timeout);
         }
@@ -107,6 +118,7 @@ impl Clients {
         self.take_answers(world);
         self.load.burst_gap = Duration::from_millis(100);
         self.workload.set_crowd(false);
+        self.guards = None;
         self.never_answered = Kind::all().collect();
     }
 
@@ -155,4 +167,10 @@ impl Clients {
             self.idle.plan(ready + self.dice.millis(0.002, 10.0), operation.client);
         }
     }
+}
+
+/// The revision of some answer: mostly a recent one, and sometimes one from before the history that is kept.
+fn earlier_revision(dice: &mut Dice, world: &World) -> Option<Revision> {
+    let answers = world.ended_calls().iter().rev().filter_map(Operation::response);
+    answers.take(dice.magnitude(1.0, 600.0) as usize).last().map(|response| response.revision)
 }

@@ -10,6 +10,7 @@ use torc_protocol::reserved::{REATTACHED, RENEWALS};
 
 use crate::dice::Dice;
 use crate::healing::time_limit;
+use crate::long_keys::{LongKeys, check_budgets};
 use crate::world::World;
 
 /// Above all the keys of the other clients.
@@ -22,6 +23,8 @@ pub struct LeaseLoad {
     gap: Duration,
     compacts: bool,
     pub has_atomics: bool,
+    /// Set if some keys are long enough to be counted. They have dice of their own.
+    pub long_keys_seed: Option<u64>,
     pub settings: Settings,
 }
 
@@ -40,6 +43,7 @@ impl LeaseLoad {
             gap: dice.millis(25.0, 100.0),
             compacts: dice.chance(0.3) && may_compact,
             has_atomics: false,
+            long_keys_seed: None,
             settings,
         }
     }
@@ -49,6 +53,7 @@ pub struct LeaseClients {
     load: LeaseLoad,
     dice: Dice,
     workload: Workload,
+    long_keys: Option<LongKeys>,
     next_at: Duration,
     history: Vec<Call>,
     /// The history as it was when a recovery first gave writes up. Rows of leases may have gone with those.
@@ -64,6 +69,7 @@ impl LeaseClients {
             load,
             dice,
             workload,
+            long_keys: load.long_keys_seed.map(|seed| LongKeys::new(seed, PREFIX)),
             next_at: Duration::ZERO,
             history: Vec::new(),
             before_a_loss: None,
@@ -87,6 +93,9 @@ impl LeaseClients {
             self.open.iter().filter(|(place, _)| self.history[*place].request.is_on_folder()).count();
         if self.open.len() - on_folders < MOST_OPEN {
             requests.extend(self.workload.next_requests());
+        }
+        if let (Some(long_keys), Some(last)) = (&mut self.long_keys, requests.last()) {
+            requests.extend(long_keys.puts_beside(last));
         }
         if self.load.has_atomics && on_folders < MOST_OPEN {
             requests.extend(self.workload.next_atomic_requests());
@@ -169,7 +178,10 @@ impl LeaseClients {
     pub fn judge(&self, world: &World) -> Result<(), String> {
         let deletes_in_batches = self.load.settings.keys_per_commit < Settings::default().keys_per_commit;
         let allowance = Allowance { clock_drift: world.spec.clock_drift, deletes_in_batches };
-        check(self.before_a_loss.as_ref().unwrap_or(&self.history), allowance)
+        let history = self.before_a_loss.as_ref().unwrap_or(&self.history);
+        check(history, allowance)
+            .map_err(|violation| violation.to_string())
+            .and_then(|()| check_budgets(history))
             .map_err(|violation| format!("wrong answer: {violation}"))
     }
 

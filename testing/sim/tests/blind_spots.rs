@@ -58,6 +58,16 @@ fn a_watch_that_passes_an_undecided_writer() {
 }
 
 #[test]
+fn a_guard_that_passes_a_deleted_key() {
+    assert_found(Bug::GuardIgnoresTombstones, Fault::Delay, "has passed its guard");
+}
+
+#[test]
+fn a_guard_that_passes_a_key_whose_tombstone_is_gone() {
+    assert_found(Bug::GuardIgnoresCollection, Fault::Delay, "has passed its guard");
+}
+
+#[test]
 fn a_stranded_participant_that_keeps_a_txn_record_open() {
     assert_found(Bug::NeverRetain, Fault::Stranding, "a transaction record stays open");
 }

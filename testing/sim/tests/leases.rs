@@ -452,6 +452,7 @@ fn random_seeds_find_every_planted_bug() {
         (Bug::CountUnwitnessedSilence, Fault::ClockJump, "ended early"),
         (Bug::ExpireByRingTime, Fault::Clock, "ended early"),
         (Bug::DeleteDetachedKeys, Fault::Delay, "vanished without a lease"),
+        (Bug::NeverCountLongKeys, Fault::Delay, "has outgrown one commit"),
         (Bug::TrustMissingReceipt, Fault::Delay, "a named request had two outcomes"),
         (Bug::ForgetFailedCompare, Fault::Delay, "a named request had two outcomes"),
     ];

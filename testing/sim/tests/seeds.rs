@@ -68,8 +68,12 @@ fn every_seed_keeps_every_promise_and_no_path_goes_untried() {
     *tally.entry("node.seat_vacated".into()).or_default() += vacancies.unwrap_or(0);
     let events = Event::VARIANTS.iter().map(|&event| format!("node.{}", <&str>::from(event)));
     let faults = Fault::VARIANTS.iter().filter(|fault| fault.strikes()).map(|fault| format!("fault.{fault}"));
-    let untried: Vec<_> =
-        events.chain(faults).filter(|name| tally.get(name).is_none_or(|&count| count == 0)).collect();
+    let calls = ["guarded_call.answered", "guarded_call.refused", "lease.put.lease_full"].map(String::from);
+    let untried: Vec<_> = events
+        .chain(faults)
+        .chain(calls)
+        .filter(|name| tally.get(name).is_none_or(|&count| count == 0))
+        .collect();
     assert!(untried.is_empty(), "no seed reached {untried:?}");
 }
 

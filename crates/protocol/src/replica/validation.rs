@@ -42,7 +42,7 @@ impl Participant {
             let range = step.shorten(range, read);
             self.tombstone_runs.scan(&Heads(&present), &range, Direction::Ascending, since, |key, record| {
                 let here = parse(record).0;
-                if here.at > since {
+                if here.at > since && (here.is_live() || !io.planted(Bug::GuardIgnoresTombstones)) {
                     is_all_seen = false;
                     return ControlFlow::Break(());
                 }
@@ -69,7 +69,9 @@ impl Participant {
                 !is_all_seen || still_alive < seen_alive.clone().count() && seen_alive.any(is_superseded);
             // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
             if has_changed
-                || since < Timestamp::MAX && self.may_have_lost_keys(replica, &walked, since)
+                || since < Timestamp::MAX
+                    && self.may_have_lost_keys(replica, &walked, since)
+                    && !io.planted(Bug::GuardIgnoresCollection)
                 || validated.oldest_missing.is_some_and(|at| at <= replica.watermarks.tombstone_gc_ts)
             {
                 return Poll::Ready(Some(read));

@@ -1,17 +1,15 @@
 //! Keeps a lease of up to 10,000 keys small enough to end in one commit.
 //!
-//! A key's *excess* is its length beyond [`FREE_BYTES`], and a lease has a budget for those. Keys of up to [`LONG_BYTES`] cannot
-//! exceed it by themselves, so a lease begins to count with its first longer one. From then on every put of a key with an excess
+//! A key's *excess* is its length beyond [`FREE_BYTES`], and a lease has a budget for those. Keys with no more than their equal share
+//! cannot exceed it, so a lease begins to count with its first longer one. From then on every put of a key with an excess
 //! raises a sum in one row, and so conflicts with the others. Nothing lowers that sum. When it passes the budget, the keys are
 //! counted anew.
 
 use super::evaluate::Evaluator;
 use crate::read::Need;
-use crate::types::api::{LEASE_EXCESS_BYTES, LEASE_FREE_BYTES as FREE_BYTES, LEASE_KEYS};
+use crate::types::api::{LEASE_FREE_BYTES as FREE_BYTES, LeaseBudget};
 use crate::types::store::encode;
 use crate::types::{Detail, Key, KeyRange, LeaseId, Operation, Refusal, decode};
-
-const LONG_BYTES: usize = FREE_BYTES + LEASE_EXCESS_BYTES / LEASE_KEYS;
 
 fn excess(key: &[u8]) -> usize {
     key.len().saturating_sub(FREE_BYTES)
@@ -35,9 +33,10 @@ impl Evaluator<'_> {
         if self.fact(need.clone()).is_none() {
             return Ok(());
         }
-        let room = LEASE_EXCESS_BYTES - excess(key);
+        let LeaseBudget { keys, excess_bytes } = self.lease_budget;
+        let room = excess_bytes - excess(key);
         let sum = match self.live_rows(need, 1).0.pop().map(|row| decode::<usize>(&row.value)) {
-            None if key.len() <= LONG_BYTES => return Ok(()),
+            None if excess(key) <= excess_bytes / keys => return Ok(()),
             Some(sum) if sum <= room => sum,
             _ => self.count_anew(lease, room).ok_or(Refusal::LeaseFull)?,
         };

@@ -259,9 +259,22 @@ pub enum Operation {
         label: Value,
         transaction: Transaction,
     },
-    /// Has the commit refused if a client's key that the transaction names may have been written or deleted after this timestamp.
+    /// Has the commit refused if a client's key that the transaction compares, reads or writes may have been written or deleted after this timestamp.
     /// Unlike a condition that a key is absent, that can never become true again.
     UnchangedSince(Timestamp),
+}
+
+/// A lease with up to `keys` keys may have `excess_bytes` beyond the first [`LEASE_FREE_BYTES`] of each.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseBudget {
+    pub keys: usize,
+    pub excess_bytes: usize,
+}
+
+impl Default for LeaseBudget {
+    fn default() -> Self {
+        Self { keys: LEASE_KEYS, excess_bytes: LEASE_EXCESS_BYTES }
+    }
 }
 
 /// Which entry of a read is to be pinned: the first to have been created of those within both ranges of revisions, if its key is

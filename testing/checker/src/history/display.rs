@@ -37,6 +37,9 @@ impl Display for Operation {
 
 impl Display for Request {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        if let Some(since) = self.unchanged_since {
+            write!(f, "unchanged since {since}, ")?;
+        }
         if self.compares.is_empty() {
             List(&self.success).fmt(f)
         } else {

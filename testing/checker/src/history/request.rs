@@ -14,6 +14,9 @@ pub struct Request {
     pub compares: Vec<Compare>,
     pub success: Vec<Step>,
     pub failure: Vec<Step>,
+    /// `success` may write only if no key that is compared, or that it reads or writes, has changed after this.
+    #[serde(default)]
+    pub unchanged_since: Option<Revision>,
 }
 
 impl Request {
@@ -37,7 +40,8 @@ impl Request {
             _ => None,
         };
         let entries: Vec<_> = self.success.iter().map(entry).collect::<Option<_>>()?;
-        (entries.is_sorted() && Self::load(entries.clone())? == *self).then_some(entries)
+        let load = Self { unchanged_since: self.unchanged_since, ..Self::load(entries.clone())? };
+        (entries.is_sorted() && load == *self).then_some(entries)
     }
 
     pub fn branch(&self, succeeded: bool) -> &[Step] {
@@ -50,6 +54,10 @@ impl Request {
             ([], [step]) => Some(step),
             _ => None,
         }
+    }
+
+    pub fn puts_on_success(&self) -> bool {
+        self.success.iter().any(|step| matches!(step, Step::Put { .. }))
     }
 
     pub fn may_write(&self) -> bool {

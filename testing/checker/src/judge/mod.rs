@@ -14,6 +14,7 @@ mod counters;
 mod effects;
 mod form;
 mod graph;
+mod guards;
 mod matching;
 mod order;
 mod predicates;
@@ -48,6 +49,7 @@ fn judge(history: &[Operation], watches: &[Watch]) -> Verdict {
     form::check(history)?;
     let effects = effects::resolve(history)?;
     let mut timelines = timeline::Timelines::build(history, &effects)?;
+    guards::check(history, &effects, &timelines)?;
     let mut suspects = suspects::Suspects::gather(history, &effects, &mut timelines);
     let views = view::Views::new(history, &effects);
     let mut dependencies = reads::check(&views, &mut timelines)?;

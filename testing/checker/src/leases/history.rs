@@ -94,6 +94,8 @@ pub enum Reply {
     },
     NotANumber,
     NoLease,
+    /// A put was refused because its lease has too many long keys.
+    LeaseFull,
     /// A named request with a higher sequence number has run.
     Superseded,
     Compacted,

@@ -146,6 +146,7 @@ fn failure(error: Error) -> Reply {
     match error {
         Error::NotFound { .. } | Error::Refused(Refusal::LeaseNotFound) => Reply::NoLease,
         Error::Refused(Refusal::NotANumber) => Reply::NotANumber,
+        Error::Refused(Refusal::LeaseFull) => Reply::LeaseFull,
         Error::Superseded => Reply::Superseded,
         Error::Refused(Refusal::Collected) => Reply::Compacted,
         Error::Refused(Refusal::OutcomeUnknown) => Reply::Unknown,

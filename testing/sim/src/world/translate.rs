@@ -15,6 +15,13 @@ use torc_protocol::time::Timestamp;
 pub const POSSIBLY_STALE: i64 = Read::POSSIBLY_STALE.0.cast_signed();
 
 pub fn transaction(request: &Request) -> Transaction {
+    let mut transaction = unguarded(request);
+    let since = request.unchanged_since.map(|since| Timestamp(since.cast_unsigned()));
+    transaction.then.extend(since.map(Operation::UnchangedSince));
+    transaction
+}
+
+fn unguarded(request: &Request) -> Transaction {
     if let Some(entries) = request.as_load() {
         let mut writer = BulkWriter::new([Packing::Always, Packing::Never][entries.len() % 2]);
         for (key, value) in entries {
@@ -30,7 +37,10 @@ pub fn transaction(request: &Request) -> Transaction {
 }
 
 /// Panics if the answer does not have the shape of the request.
-pub fn response(request: &Request, Answer { timestamp, outcome }: Answer) -> Response {
+pub fn response(request: &Request, Answer { timestamp, mut outcome }: Answer) -> Response {
+    if request.unchanged_since.is_some() && outcome.conditions_held {
+        outcome.effects.pop();
+    }
     let steps = request.branch(outcome.conditions_held);
     // The one effect of a load stands for each of its puts.
     let count = if request.as_load().is_some() { steps.len() } else { outcome.effects.len() };

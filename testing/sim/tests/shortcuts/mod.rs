@@ -8,6 +8,7 @@ mod damage;
 mod direct;
 mod disks;
 mod drops;
+mod guards;
 mod learning;
 mod pages;
 mod passing;
@@ -82,6 +83,8 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         Bug::ChangesEndWithFirstPage => watches::a_transaction_fills_several_pages,
         Bug::WatchFromOwnClock => watches::a_later_write_lands_below_the_beginning,
         Bug::ValidateByHighestTimestamp => commits::a_write_slips_in_below_the_newest,
+        Bug::GuardIgnoresTombstones => guards::only_one_replica_of_the_majority_has_the_tombstone,
+        Bug::GuardIgnoresCollection => guards::the_tombstone_has_been_collected,
         Bug::ForgottenMeansAborted => commits::the_coordinator_asks_too_late,
         Bug::BystandersConfirm => commits::only_the_coordinator_applies_the_write,
         Bug::PrepareWithoutRoot => covers::a_prepare_follows_its_segment_under_a_cover,
@@ -116,6 +119,7 @@ fn story(bug: Bug) -> Option<fn(Casting) -> Stage> {
         | Bug::CountUnwitnessedSilence
         | Bug::ExpireByRingTime
         | Bug::DeleteDetachedKeys
+        | Bug::NeverCountLongKeys
         | Bug::TrustMissingReceipt
         | Bug::ForgetFailedCompare
         | Bug::JoinSharedReadLate

@@ -109,9 +109,16 @@ impl Batch {
         self.lacked_a_view |= writer.keys.iter().any(|key| views.view_at(key).is_none());
         let was_recovered = |key: &Key| views.view_at(key).is_some_and(|it| !it.ancestry.gap().is_empty());
         if writer.keys.iter().any(was_recovered)
-            && !evaluate_without(&writer.request.transaction, &facts, &[], Some(views), Timestamp::ZERO)
-                .missing
-                .is_empty()
+            && !evaluate_without(
+                &writer.request.transaction,
+                &facts,
+                &[],
+                Some(views),
+                Timestamp::ZERO,
+                Default::default(),
+            )
+            .missing
+            .is_empty()
         {
             self.set_back.get_or_insert(place);
         }

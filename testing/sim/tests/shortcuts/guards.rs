@@ -1,0 +1,41 @@
+//! Shortcuts in checking that a transaction's keys are unchanged since a revision.
+
+use torc_checker::{Read, Request, Span, Step};
+use torc_protocol::RequestKind;
+use torc_sim::MachineId;
+use torc_sim::script::drop_of;
+
+use crate::shortcuts::stage::{Casting, SECOND, Stage};
+
+/// A put of `k` by a client that has just found it absent.
+fn guarded_put(stage: &mut Stage, via: MachineId) -> Request {
+    let look = stage.ask(via, Request::of([Step::Read(Read::of(Span::key("k")))])).expect("the ring is calm");
+    Request { unchanged_since: Some(look.revision), ..Request::of([stage.write("k")]) }
+}
+
+pub fn only_one_replica_of_the_majority_has_the_tombstone(casting: Casting) -> Stage {
+    let (mut stage, [a, b, c], _) = casting.trio(|_| {});
+    let late = guarded_put(&mut stage, a);
+    stage.lose(|packet| packet.carries(RequestKind::Pull));
+    stage.without(c, |stage| {
+        stage.put(a, "k");
+        stage.delete(a, "k");
+    });
+    stage.without(b, |stage| _ = stage.ask(c, late));
+    stage
+}
+
+/// The tombstone is the key's own in half of the tellings, and a range's in the others.
+pub fn the_tombstone_has_been_collected(casting: Casting) -> Stage {
+    let (mut stage, [a, ..], _) = casting.trio(|tuning| tuning.history = 4 * SECOND);
+    let late = guarded_put(&mut stage, a);
+    stage.put(a, "k");
+    if casting.seed.is_multiple_of(2) {
+        stage.delete(a, "k");
+    } else {
+        stage.ask(a, drop_of(Span::new("k", "l")));
+    }
+    stage.run_for(30 * SECOND);
+    stage.ask(a, late);
+    stage
+}

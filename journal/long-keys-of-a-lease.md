@@ -24,4 +24,4 @@ The row is the receipt with the empty name, which no request can have. So it is 
 **The cost.** A lease with 1,033 to 1,555 keys of 4,000 bytes used to end whole, and is now refused. A put that is refused first reads the lease's list and its long keys, which is up to 12 MB.
 A lease that an earlier version has made too large still ends in parts. One of 3,000 keys of 4,000 bytes from 5a8072a8 refused a further long key, and was revoked.
 
-**The tests** are in `crates/torc/tests/leases/long_keys.rs`. The simulator's random keys are too short to be counted.
+**The tests** are in `crates/torc/tests/leases/long_keys.rs`. The random runs, and two fixes of this design, [came later](testing-guards-and-long-keys.md).

@@ -23,4 +23,4 @@ A command that is still running reads a new revision and tries again, halving it
 **The cost.** A prepare has one byte more. A file takes one more read. `--overwrite` fails on a key that is rewritten in every round trip, as `torc delete-range` does.
 A write that is under way for longer than `--history-secs` may be refused, and is tried again.
 
-**The tests** are `the_late_write_of_a_killed_command_brings_no_deleted_key_back` and `a_running_command_adds_a_key_that_has_come_and_gone`. The simulator's random clients do not use the guard.
+**The tests** are `the_late_write_of_a_killed_command_brings_no_deleted_key_back` and `a_running_command_adds_a_key_that_has_come_and_gone`. A model and the random runs [came later](testing-guards-and-long-keys.md).

@@ -29,6 +29,7 @@ mod lease_segments;
 mod leases;
 mod loaders;
 mod long_histories;
+mod long_keys;
 mod maintenance;
 mod many_drops;
 mod near_replicas;

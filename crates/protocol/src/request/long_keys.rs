@@ -4,12 +4,15 @@
 //! cannot exceed it, so a lease begins to count with its first longer one. From then on every put of a key with an excess
 //! raises a sum in one row, and so conflicts with the others. Nothing lowers that sum. When it passes the budget, the keys are
 //! counted anew.
+//!
+//! The row is empty while the lease is known to have no such longer key. A lease without the row may have some, if an earlier
+//! version has attached them or a recovery has lost the row.
 
 use super::evaluate::Evaluator;
 use crate::read::Need;
 use crate::types::api::{LEASE_FREE_BYTES as FREE_BYTES, LeaseBudget};
 use crate::types::store::encode;
-use crate::types::{Detail, Key, KeyRange, LeaseId, Operation, Refusal, decode};
+use crate::types::{Detail, Key, KeyRange, LeaseId, Operation, Refusal, Value, decode};
 
 fn excess(key: &[u8]) -> usize {
     key.len().saturating_sub(FREE_BYTES)
@@ -35,13 +38,27 @@ impl Evaluator<'_> {
         }
         let LeaseBudget { keys, excess_bytes } = self.lease_budget;
         let room = excess_bytes - excess(key);
-        let sum = match self.live_rows(need, 1).0.pop().map(|row| decode::<usize>(&row.value)) {
-            None if excess(key) <= excess_bytes / keys => return Ok(()),
-            Some(sum) if sum <= room => sum,
+        let share = excess_bytes / keys;
+        let sum = match self.live_rows(need, 1).0.pop().map(|row| row.value) {
+            None if excess(key) <= share && self.has_no_excess_above(lease, share) => {
+                self.put(&row, Some(&Value::new()), Some(LeaseId::NONE));
+                return Ok(());
+            }
+            Some(sum) if sum.is_empty() && excess(key) <= share => return Ok(()),
+            Some(sum) if !sum.is_empty() && decode::<usize>(&sum) <= room => decode(&sum),
             _ => self.count_anew(lease, room).ok_or(Refusal::LeaseFull)?,
         };
         self.put(&row, Some(&encode(&(sum + excess(key))).into()), Some(LeaseId::NONE));
         Ok(())
+    }
+
+    /// For a lease without the row. Whoever attaches a longer key writes that row, so the list need not be validated, and a
+    /// stream of short keys cannot starve this put.
+    fn has_no_excess_above(&mut self, lease: LeaseId, share: usize) -> bool {
+        let list = lease.attachments();
+        let rows = self.live_rows(Need::all(list.clone(), Detail::Keys), usize::MAX).0;
+        self.used.retain(|need, _| need.range != list);
+        rows.iter().all(|row| excess(&row.key[list.start.len()..]) <= share)
     }
 
     /// The sum of the lease's excesses, unless that is more than `room`.

@@ -39,3 +39,25 @@ pub fn the_tombstone_has_been_collected(casting: Casting) -> Stage {
     stage.ask(a, late);
     stage
 }
+
+/// An open limit: the guard is checked along with the reads that a commit validates, and these three make none of the key.
+#[test]
+#[should_panic(expected = "the guard has passed [true, true, true]")]
+fn a_guard_covers_every_key_that_its_transaction_names() {
+    let (mut stage, [a, ..], _) = Casting::new(0, None).trio(|_| {});
+    ["n1", "n2", "n3", "n4"].into_iter().for_each(|key| stage.put(a, key));
+    let since = guarded_put(&mut stage, a).unchanged_since;
+    stage.put(a, "n9");
+    let read = |span, limit, revision| vec![Step::Read(Read { limit, revision, ..Read::of(span) })];
+    let requests = [
+        Request { failure: read(Span::key("n9"), None, None), ..Request::default() },
+        Request::of(read(Span::new("n", "o"), Some(1), None)),
+        Request::of(read(Span::key("n9"), None, since)),
+    ];
+    let mut names = ["k1", "k2", "k3"].into_iter();
+    let passed = requests.map(|mut request| {
+        request.success.push(stage.write(names.next().unwrap()));
+        stage.ask(a, Request { unchanged_since: since, ..request }).is_some()
+    });
+    assert!(!passed.contains(&true), "the guard has passed {passed:?}");
+}

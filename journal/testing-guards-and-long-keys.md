@@ -42,3 +42,4 @@ the ranges that it reads, but only those of clients' keys. Now a put that counts
 ## Seeds
 
 160 fresh seeds passed before the two fixes, 60 of them with `--leases`. They had 668 guarded requests answered, 481 refused for any reason, and 138 puts refused for a full lease.
+After them, 60 further seeds with `--leases` passed, with 282, 263 and 130.

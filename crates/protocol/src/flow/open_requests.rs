@@ -38,6 +38,7 @@ struct OpenRequest {
     is_stuck: bool,
     is_shared_page: bool,
     is_bulk: bool,
+    is_write: bool,
     segments: Segments,
     reserved_bytes: usize,
 }
@@ -49,7 +50,8 @@ fn if_modest(bytes: usize) -> usize {
 #[derive(Debug, Default)]
 pub(crate) struct OpenRequests {
     requests: FxHashMap<RequestId, OpenRequest>,
-    in_segment: FxHashMap<Key, usize>,
+    /// The reads, and the writes.
+    in_segment: FxHashMap<Key, [usize; 2]>,
     stuck: usize,
     /// How many wait for shared pages. They cost the replicas next to nothing, so they take no place in a segment's window.
     pub shared_pages: usize,
@@ -74,12 +76,12 @@ impl OpenRequests {
     }
 
     /// The request takes a place in the window of each of these segments.
-    pub fn enter(&mut self, request: RequestId, segments: Segments) {
+    pub fn enter(&mut self, request: RequestId, segments: Segments, is_write: bool) {
         let Some(open) = self.requests.get_mut(&request) else { return };
         for segment in &segments {
-            *self.in_segment.entry(segment.clone()).or_default() += 1;
+            self.in_segment.entry(segment.clone()).or_default()[usize::from(is_write)] += 1;
         }
-        open.segments = segments;
+        (open.segments, open.is_write) = (segments, is_write);
     }
 
     pub fn enter_as_shared_page(&mut self, request: RequestId) {
@@ -136,20 +138,21 @@ impl OpenRequests {
         if open.is_stuck && open.reserved_bytes >= self.largest_stuck {
             self.largest_stuck = 0;
         }
-        self.free_places(open.segments);
+        self.free_places(open.segments, open.is_write);
     }
 
     /// For a write that has gone to a combiner. That has one batch in progress however many wait, and bounds its own queue.
     pub fn leave_windows(&mut self, request: RequestId) {
-        let segments = self.requests.get_mut(&request).map(|open| std::mem::take(&mut open.segments));
-        self.free_places(segments.unwrap_or_default());
+        let Some(open) = self.requests.get_mut(&request) else { return };
+        let (segments, is_write) = (std::mem::take(&mut open.segments), open.is_write);
+        self.free_places(segments, is_write);
     }
 
-    fn free_places(&mut self, segments: Segments) {
+    fn free_places(&mut self, segments: Segments, is_write: bool) {
         for segment in segments {
             if let Entry::Occupied(mut count) = self.in_segment.entry(segment) {
-                *count.get_mut() -= 1;
-                if *count.get() == 0 {
+                count.get_mut()[usize::from(is_write)] -= 1;
+                if *count.get() == [0, 0] {
                     count.remove();
                 }
             }
@@ -167,11 +170,15 @@ impl OpenRequests {
 
     #[expect(clippy::disallowed_methods, reason = "each segment is dealt with by itself")]
     pub fn by_segment(&self) -> impl Iterator<Item = (&Key, usize)> {
-        self.in_segment.iter().map(|(segment, &count)| (segment, count))
+        self.in_segment.iter().map(|(segment, [reads, writes])| (segment, reads + writes))
     }
 
     pub fn in_segment(&self, segment: &Key) -> usize {
-        self.in_segment.get(segment).copied().unwrap_or(0)
+        self.in_segment.get(segment).map_or(0, |[reads, writes]| reads + writes)
+    }
+
+    pub fn of_kind_in(&self, segment: &Key, is_write: bool) -> usize {
+        self.in_segment.get(segment).map_or(0, |counts| counts[usize::from(is_write)])
     }
 
     pub fn has_too_many_stuck(&self) -> bool {

@@ -148,7 +148,7 @@ impl ValueDownload {
 
 /// Keeps a piece, and sends it to the children. Returns the value once that is whole.
 fn pass_on(cx: &mut Context, digest: ValueDigest, offset: u32, length: u32, piece: Value) -> Option<Value> {
-    cx.flow.link_delay.note_bytes(piece.len());
+    cx.flow.note_bytes_read(piece.len());
     let io = &mut cx.io;
     let hot = io.hot_values.get(io.now, digest)?;
     hot.pieces.insert(offset, piece.clone());

@@ -1,9 +1,9 @@
 //! Admits a client's request once each of its segments has room in its window, or refuses it before anything is spent
 //! on it.
 //!
-//! Each segment has a queue of its own, so a request never waits for a segment that it does not need. The newest request
-//! in a queue goes first. After a burst all get their turn anyway, and under lasting overload those that are served have
-//! hardly waited.
+//! Each segment has a queue for reads and one for writes, so a request never waits for a window that it does not need.
+//! The newest request in a queue goes first. After a burst all get their turn anyway, and under lasting overload those
+//! that are served have hardly waited.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::f64::consts::GOLDEN_RATIO;
@@ -67,8 +67,8 @@ pub(crate) struct Admitted {
 pub(crate) struct AdmissionQueue {
     /// Those that have come in this turn, or while the clock was behind.
     arrivals: Vec<Arrival>,
-    /// By the first key of the segment that had no room.
-    queues: BTreeMap<Key, Queue>,
+    /// By the first key of the segment that had no room, and by whether they may write.
+    queues: BTreeMap<(Key, bool), Queue>,
 }
 
 #[derive(Debug, Default)]
@@ -165,7 +165,8 @@ impl AdmissionQueue {
                     }
                     Err(full) => {
                         arrival.waited_for = Stage::AdmissionQueue;
-                        self.queues.entry(full).or_default().waiting.push_back(arrival);
+                        let queue = (full, arrival.transaction.may_write());
+                        self.queues.entry(queue).or_default().waiting.push_back(arrival);
                     }
                 }
             }
@@ -221,12 +222,13 @@ impl Arrival {
         let (mut segments, is_write) = (Segments::new(), self.transaction.may_write());
         if let Some(read) = popular_page(cx, &self.transaction) {
             let waiting = cx.flow.open_requests.shared_pages as f32;
-            let has_room = waiting + self.draw < cx.flow.windows.for_own_clients();
+            let has_room = waiting + self.draw < cx.flow.windows.for_own_clients(false);
             return if has_room { Ok(segments) } else { Err(read.range.front(read.direction)) };
         }
         for view in cx.views_asked_first(&self.transaction) {
             let segment = &view.range.start;
-            if cx.flow.open_requests.in_segment(segment) as f32 + self.draw >= cx.window_of(view, is_write) {
+            let in_progress = cx.flow.open_requests.of_kind_in(segment, is_write);
+            if in_progress as f32 + self.draw >= cx.window_of(view, is_write) {
                 return Err(segment.clone());
             }
             if !segments.contains(segment) {
@@ -292,7 +294,9 @@ impl Queue {
 
 impl Admitted {
     fn add(&mut self, cx: &mut Context, arrival: Arrival, segments: Segments) {
-        cx.flow.open_requests.enter(arrival.request, segments);
+        let is_write = arrival.transaction.may_write();
+        segments.iter().for_each(|_| cx.flow.windows.mix.note_request(is_write, 0));
+        cx.flow.open_requests.enter(arrival.request, segments, is_write);
         if popular_page(cx, &arrival.transaction).is_some() {
             cx.flow.open_requests.enter_as_shared_page(arrival.request);
         }

@@ -148,8 +148,9 @@ pub(crate) struct Health {
     pub has_slow_disk: bool,
     /// Its symptoms are much worse than its peers'.
     pub is_slow: bool,
+    /// On reads. There is some whenever its processor, its link or its loads from the disk are overloaded.
     pub pressure: Pressure,
-    /// Its syncs may hold writes to a narrower window than reads.
+    /// Full syncs show only in this.
     pub write_pressure: Pressure,
     /// By how many tenths of a second its syncs take longer than the fixed timeouts allow for.
     pub sync_overrun: u8,

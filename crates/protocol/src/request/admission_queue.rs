@@ -23,8 +23,8 @@ use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
 /// Smaller requests are bounded by their number.
 const UNRESERVED_BYTES: usize = 32 << 10;
 const MAX_WAIT: Duration = Duration::from_millis(200);
-/// Once a request has waited in vain, its segment is offered more than it will catch up on. For a while, others then
-/// wait only long enough to keep the window full.
+/// Once a request has waited in vain, the ring is offered more than it will catch up on. For a while, others then wait
+/// only long enough to keep the windows full, so that those which are served are on time.
 const WAIT_IN_A_FLOOD: Duration = Duration::from_millis(15);
 const FLOOD_LASTS: Duration = Duration::from_millis(200);
 /// A node's only request is not the cause of any overload. It is never refused, and goes ahead after this long.
@@ -69,19 +69,22 @@ pub(crate) struct AdmissionQueue {
     arrivals: Vec<Arrival>,
     /// By the first key of the segment that had no room, and by whether they may write.
     queues: BTreeMap<(Key, bool), Queue>,
+    patience: Patience,
 }
 
+/// The oldest is first.
+type Queue = VecDeque<Arrival>;
+
+/// Decides how long requests wait for room.
 #[derive(Debug, Default)]
-struct Queue {
-    /// The oldest is first.
-    waiting: VecDeque<Arrival>,
+struct Patience {
     /// When a request last waited in vain.
     refused_at: Option<Instant>,
 }
 
 impl AdmissionQueue {
     pub fn next_due(&self, cx: &Context) -> Instant {
-        let oldest = self.queues.values().map(|queue| queue.next_due(cx).0);
+        let oldest = self.queues.values().map(|queue| self.patience.next_due(cx, queue).0);
         oldest.chain(self.arrivals.iter().map(|arrival| arrival.deadline)).min().unwrap_or(Instant::NEVER)
     }
 
@@ -96,8 +99,7 @@ impl AdmissionQueue {
         let arrival = Arrival::begin(cx, request, transaction, timeout);
         if cx.flow.open_requests.len() > cx.io.tuning.max_requests {
             // Those that wait for a full window must not crowd out the requests for other segments.
-            let longest =
-                self.queues.values_mut().map(|queue| &mut queue.waiting).max_by_key(|waiting| waiting.len());
+            let longest = self.queues.values_mut().max_by_key(|queue| queue.len());
             let Some(oldest) = longest.and_then(VecDeque::pop_front) else {
                 return arrival.refuse(cx, RefusalReason::MaxRequests, answers);
             };
@@ -130,8 +132,7 @@ impl AdmissionQueue {
         // With a clock that is behind, a read would get an old revision, and the managers would refuse a commit as
         // too late.
         if cx.io.clock.may_be_behind(now) {
-            self.arrivals
-                .extend(std::mem::take(&mut self.queues).into_values().flat_map(|queue| queue.waiting));
+            self.arrivals.extend(std::mem::take(&mut self.queues).into_values().flatten());
             self.arrivals.iter_mut().for_each(|arrival| arrival.waited_for = Stage::Clock);
             for expired in self.arrivals.extract_if(.., |arrival| arrival.deadline <= now) {
                 expired.refuse(cx, RefusalReason::Deadline, answers);
@@ -166,14 +167,14 @@ impl AdmissionQueue {
                     Err(full) => {
                         arrival.waited_for = Stage::AdmissionQueue;
                         let queue = (full, arrival.transaction.may_write());
-                        self.queues.entry(queue).or_default().waiting.push_back(arrival);
+                        self.queues.entry(queue).or_default().push_back(arrival);
                     }
                 }
             }
         }
         self.queues.retain(|_, queue| {
-            queue.serve(cx, &mut admitted, answers);
-            !queue.waiting.is_empty() || queue.has_refused_within(now, WAIT_OF_A_FEW)
+            self.patience.serve(cx, queue, &mut admitted, answers);
+            !queue.is_empty()
         });
         Fetch::coalesce(&mut cx.io, &mut admitted.fetches);
         admitted
@@ -249,13 +250,13 @@ impl Arrival {
     }
 }
 
-impl Queue {
+impl Patience {
     fn has_refused_within(&self, now: Instant, span: Duration) -> bool {
         self.refused_at.is_some_and(|at| now < at + span)
     }
 
     /// When a request will next have waited long enough, and its place.
-    fn next_due(&self, cx: &Context) -> (Instant, usize) {
+    fn next_due(&self, cx: &Context, queue: &Queue) -> (Instant, usize) {
         let wait = if is_alone(cx) {
             LONE_WAIT
         } else if self.has_refused_within(cx.io.now, FLOOD_LASTS) {
@@ -267,20 +268,20 @@ impl Queue {
         } else {
             let due =
                 |it: &Arrival| it.arrived + ((it.deadline - it.arrived) / 2).clamp(MAX_WAIT, WAIT_OF_A_FEW);
-            return self.waiting.iter().map(due).zip(0..).min().unwrap_or((Instant::NEVER, 0));
+            return queue.iter().map(due).zip(0..).min().unwrap_or((Instant::NEVER, 0));
         };
-        (self.waiting.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait)), 0)
+        (queue.front().map_or(Instant::NEVER, |oldest| oldest.deadline.min(oldest.arrived + wait)), 0)
     }
 
-    fn serve(&mut self, cx: &mut Context, admitted: &mut Admitted, answers: &mut Answers) {
-        while let Some(Ok(segments)) = self.waiting.back().map(|newest| newest.find_room(cx))
-            && let Some(newest) = self.waiting.pop_back()
+    fn serve(&mut self, cx: &mut Context, queue: &mut Queue, admitted: &mut Admitted, answers: &mut Answers) {
+        while let Some(Ok(segments)) = queue.back().map(|newest| newest.find_room(cx))
+            && let Some(newest) = queue.pop_back()
         {
             admitted.add(cx, newest, segments);
         }
-        while let (due, place) = self.next_due(cx)
+        while let (due, place) = self.next_due(cx, queue)
             && due <= cx.io.now
-            && let Some(overdue) = self.waiting.remove(place)
+            && let Some(overdue) = queue.remove(place)
         {
             if is_alone(cx) && cx.io.now >= overdue.arrived + LONE_WAIT {
                 admitted.add(cx, overdue, Segments::new());

@@ -123,6 +123,16 @@ fn a_few_slow_peers_make_nobody_else_refuse_anything() {
 }
 
 #[test]
+fn a_longer_route_between_the_sites_is_no_full_link() {
+    let mut ring = site();
+    let (nodes, before) = (ring.running(), ring.events());
+    read_for(&mut ring, 2, &nodes, &[]);
+    ring.move_sites_apart(4);
+    read_for(&mut ring, 6, &nodes, &[]);
+    assert_eq!(ring.events().get(Event::RequestShed), before.get(Event::RequestShed));
+}
+
+#[test]
 fn a_value_that_is_still_on_its_way_is_not_sent_again() {
     let mut ring = site();
     let reader = outsiders(&ring, "news")[0];

@@ -131,6 +131,26 @@ fn a_few_writers_wait_for_a_window_to_open_again() {
     assert_eq!(ring.events().get(Event::RequestShed), 0);
 }
 
+/// Every node stands still for 120 ms in each half second, and its reads take no work.
+#[test]
+fn machines_that_stall_refuse_nothing() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.settle();
+    for millisecond in 0..6000 {
+        for node in ring.running() {
+            match (millisecond + 100 * node.0) % 500 {
+                0 | 60 => ring.pause(node),
+                59 | 120 => ring.resume(node),
+                _ => {}
+            }
+        }
+        let read = Request::of([get(&format!("k{millisecond}"))]);
+        ring.submit(MachineId(millisecond % 5), millisecond, read, PROMISE);
+        ring.run_for(SECOND / 1000);
+    }
+    assert_eq!(ring.events().get(Event::RequestShed), 0);
+}
+
 /// The first meets slow disks, so the members pause the bulk writes for longer than the second can wait.
 #[test]
 fn the_next_large_write_of_a_lone_client_is_not_shed() {

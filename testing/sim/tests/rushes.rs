@@ -42,6 +42,19 @@ fn of_disks_that_load_rows() {
     withstand("--bottleneck disk-reads");
 }
 
+/// With many segments, a window must fall below one to hold reads back, whereas all edits need the same segment.
+#[test]
+fn edits_keep_their_share_on_full_links_with_many_segments() {
+    let flags = "days --nodes 12 --seconds 14 --warm-up 2 --churn 0 --noise 0 --gateways 0 --links 20 --segment-kib 500 \
+        --mix read=678,page=56,recent=19,edit=47 --bottleneck link --capacity 1400 --overload 4";
+    let setup = Setup::parse_from(flags.split_whitespace());
+    let summary = days::play(Day::Rush, &setup).unwrap();
+    for (kinds, share) in [(&Kind::ALL[..], 1.0), (&[Kind::Edit], 5.0 / 85.0)] {
+        let on_time = summary.on_time_a_second_in(0..7, kinds);
+        assert!(on_time >= 0.8 * share * setup.capacity(), "{on_time} of {kinds:?}\n{}", summary.timeline());
+    }
+}
+
 /// Reads do not need these disks, so the edits are counted by themselves.
 #[test]
 fn of_disks_that_write_slowly() {

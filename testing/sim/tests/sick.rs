@@ -117,6 +117,19 @@ fn a_sick_machine_alone_is_found_out_gives_up_its_seats_and_comes_back() {
 }
 
 #[test]
+fn a_third_of_the_machines_are_relieved_together() {
+    for trouble in [Trouble::SlowDisk, Trouble::PacketLoss, Trouble::Starved] {
+        let mut ring = Ring::new(Layout::even(12, 5));
+        let victims = [1, 2, 3, 4].map(MachineId);
+        ring.run(120, &victims, trouble);
+        let sick =
+            Vec::from_iter(ring.world.running().into_iter().filter(|&id| ring.report(id).sick.is_some()));
+        assert_eq!(sick, victims, "{trouble:?}");
+        ring.world.judge().unwrap();
+    }
+}
+
+#[test]
 fn late_packets_during_a_bulk_load_make_no_node_sick_until_that_has_ended() {
     let mut ring = Ring::new(Layout::even(12, 5));
     let (victim, rng) = (ring.fullest(), &mut fastrand::Rng::with_seed(1));

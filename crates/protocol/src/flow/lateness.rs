@@ -149,9 +149,19 @@ impl Lateness {
     }
 
     /// Returns the late share in the worse direction. The past counts with the weight `kept`, and peers that are known
-    /// to be slow do not count at all.
+    /// to be slow do not count at all. Nor do those that say that they fare worse than most, and worse than `usual_permille`.
+    /// Otherwise a few weak peers would make everybody seem late, and nobody would stand out.
     #[expect(clippy::disallowed_methods, reason = "sums of integers are the same in any order")]
-    pub(super) fn end_tick(&mut self, now: Instant, kept: f32, is_slow: impl Fn(NodeId) -> bool) -> f32 {
+    pub(super) fn end_tick(
+        &mut self,
+        now: Instant,
+        kept: f32,
+        usual_permille: u16,
+        is_slow: impl Fn(NodeId) -> bool,
+    ) -> f32 {
+        let mut of_peers = Vec::from_iter(self.links.values().map(|link| link.symptoms.late_permille));
+        of_peers.sort_unstable();
+        let counted_up_to = of_peers.get(of_peers.len() / 2).map_or(0, |&median| median.max(usual_permille));
         let mut inbound = Vec::with_capacity(self.links.len());
         let mut outbound = Vec::with_capacity(self.links.len());
         self.links.retain(|&node, link| {
@@ -161,8 +171,10 @@ impl Lateness {
             } else {
                 link.inbound.end_tick(kept);
                 link.outbound.end_tick(kept);
-                inbound.push(link.inbound.faded);
-                outbound.push(link.outbound.faded);
+                if link.symptoms.late_permille <= counted_up_to {
+                    inbound.push(link.inbound.faded);
+                    outbound.push(link.outbound.faded);
+                }
             }
             now - link.heard_at < FORGET_AFTER
         });

@@ -1,35 +1,75 @@
 //! Tells a queue that stands from a delay that passes.
 //!
-//! A stall or a burst makes some samples late, whereas a standing queue makes all of them late. So the measure is the
+//! A stall or a burst makes some samples late, whereas a standing queue makes all of them late. So the test is the
 //! shortest recent delay, as in CoDel.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// A queue stands once every sample of this long has shown it.
+const SPAN: Duration = Duration::from_millis(200);
 /// One long stall must not fill the span by itself, so the time between two samples counts as no more than this.
 const MAX_GAP: Duration = Duration::from_millis(70);
+/// A window that works keeps its queue short. So every delay is believed for this long after one has stood.
+const BELIEVED_FOR: Duration = Duration::from_secs(2);
 
-#[derive(Debug)]
-pub(super) struct StandingDelay {
-    /// The sum of the gaps.
-    clock: Duration,
-    /// The samples that no later one has undercut, each after its time by `clock`. The shortest is first.
-    lows: VecDeque<(Duration, Duration)>,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sample {
+    pub delay: Duration,
+    /// What even the luckiest have met, if the sample sums up several delays.
+    pub least: Duration,
+    /// The part of the delay that is known to come from the node's own work.
+    pub from_work: Duration,
 }
 
-impl Default for StandingDelay {
-    fn default() -> Self {
-        Self { clock: Duration::ZERO, lows: [Default::default()].into() }
+impl From<Duration> for Sample {
+    fn from(delay: Duration) -> Self {
+        Self { delay, least: delay, from_work: Duration::ZERO }
     }
 }
 
-impl StandingDelay {
-    /// Takes a sample that came `gap` after the last, and returns the shortest within `span`.
-    pub fn note(&mut self, gap: Duration, sample: Duration, span: Duration) -> Duration {
+#[derive(Debug)]
+pub(super) struct StandingQueue {
+    /// The sum of the gaps between the samples.
+    clock: Duration,
+    /// The samples that no later one has undercut, each after its time by `clock`. The shortest is first.
+    lows: VecDeque<(Duration, Duration)>,
+    last_delay: Duration,
+    believed_for: Duration,
+}
+
+impl Default for StandingQueue {
+    fn default() -> Self {
+        let (clock, low, last_delay, believed_for) = Default::default();
+        Self { clock, lows: [low].into(), last_delay, believed_for }
+    }
+}
+
+impl StandingQueue {
+    /// How much of a sample, which came `gap` after the last, is a queue. One of up to `harmless` never counts as standing.
+    pub fn length(&mut self, sample: Sample, gap: Duration, harmless: Duration, is_calm: bool) -> Duration {
+        let Sample { delay, least, from_work } = sample;
+        let shortest = self.shortest_with(least, gap);
+        let is_growing = delay >= std::mem::replace(&mut self.last_delay, delay);
+        self.believed_for = self.believed_for.saturating_sub(gap);
+        if shortest > harmless && !is_calm {
+            self.believed_for = BELIEVED_FOR;
+        }
+        if shortest > harmless || !self.believed_for.is_zero() {
+            delay
+        } else if is_growing || !is_calm {
+            // A flood would multiply its backlog while that is shown to stand, so work that piles up counts at once.
+            shortest.max(from_work)
+        } else {
+            shortest
+        }
+    }
+
+    fn shortest_with(&mut self, sample: Duration, gap: Duration) -> Duration {
         self.clock += gap.min(MAX_GAP);
         while self.lows.pop_back_if(|&mut (_, low)| low >= sample).is_some() {}
         self.lows.push_back((self.clock, sample));
-        while self.lows.pop_front_if(|&mut (at, _)| self.clock - at > span).is_some() {}
+        while self.lows.pop_front_if(|&mut (at, _)| self.clock - at > SPAN).is_some() {}
         self.lows[0].1
     }
 }

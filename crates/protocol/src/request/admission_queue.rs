@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::client_request::ClientRequest;
 use super::footprint::footprint;
 use super::permit::Permit;
-use crate::flow::{SHEDS_BY_SHARE, Segments};
+use crate::flow::Segments;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Fetch, popular_page};
@@ -161,7 +161,7 @@ impl AdmissionQueue {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
                     // A long queue looks only at its oldest request's deadline.
-                    Err(_) if SHEDS_BY_SHARE || arrival.deadline < now + MAX_WAIT => {
+                    Err(_) if arrival.deadline < now + MAX_WAIT => {
                         arrival.refuse(cx, RefusalReason::WindowFull, answers)
                     }
                     Err(full) => {
@@ -222,14 +222,13 @@ impl Arrival {
     fn find_room(&self, cx: &Context) -> Result<Segments, Key> {
         let (mut segments, is_write) = (Segments::new(), self.transaction.may_write());
         if let Some(read) = popular_page(cx, &self.transaction) {
-            let waiting = if SHEDS_BY_SHARE { 0.0 } else { cx.flow.open_requests.shared_pages as f32 };
+            let waiting = cx.flow.open_requests.shared_pages as f32;
             let has_room = waiting + self.draw < cx.flow.windows.for_own_clients(false);
             return if has_room { Ok(segments) } else { Err(read.range.front(read.direction)) };
         }
         for view in cx.views_asked_first(&self.transaction) {
             let segment = &view.range.start;
-            let in_progress =
-                if SHEDS_BY_SHARE { 0 } else { cx.flow.open_requests.of_kind_in(segment, is_write) };
+            let in_progress = cx.flow.open_requests.of_kind_in(segment, is_write);
             if in_progress as f32 + self.draw >= cx.window_of(view, is_write) {
                 return Err(segment.clone());
             }

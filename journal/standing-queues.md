@@ -43,7 +43,7 @@ With nothing ever refused, the stalls had 99.30%, so A leaves nothing to gain th
 - **The shortest delay of 200 ms** decides whether a queue stands. In the stalls, windows closed 29 times before and once with it. With 100 ms they closed 6 times, and 99.12% were on time.
 - **Work that piles up counts at once.** Waiting 200 ms let a flood build a backlog of seconds, and the site fell from 99.6 to 91.0% beside reads, and from 98.7 to 92.1% beside writes. The thread's processor time tells work from a stall, and with it the reads' figure was 99.5% again. The simulator now reports that time, as the real driver did already.
 - **The link's quickest eighth** must meet the delay. With the median alone the route had 71.9%.
-- **Delays are believed for two seconds after a queue has stood.** Steering by the shortest delay alone cost the links at four times their capacity about a sixth of what they served. Believing every delay for as long as a window is narrowed kept windows shut under twice the fitted noise, where 900 to 2,200 misses were put down to overload. With this rule and the quickest eighth together there were none, in shorter runs.
+- **Delays are believed for twenty times as long as a queue has stood.** A fixed two seconds let the window swing, and left 59 to 65% on time beside a flood of one large value, on three seeds. Twenty seconds gave 74 to 77%. Steering by the shortest delay alone cost the links at four times their capacity about a sixth of what they served. Believing every delay for as long as a window is narrowed kept windows shut under twice the fitted noise, where 900 to 2,200 misses were put down to overload. With this rule and the quickest eighth together there were none, in shorter runs.
 - **Dividing the window by the delay's ratio to its aim** acts at once, where the old rule only integrated. On the links at four times, it took 66, 44 to 87, 68.
 - **One wait in vain shortens all waits** at that node, where each segment used to find out by itself. Two seeds on those links went from 79, 58 and 64, 38 to 109, 85 and 85, 58.
 - **Separate windows for reads and writes** took the same links from 168, 58 to 143, 162. The total falls because an edit costs as much as several reads.
@@ -54,6 +54,8 @@ The options for the last were these. A fixed window of eight times for writes le
 
 - **Taking the quickest eighth of all recent peers** made the link blind behind gateways. Members then seldom time each other, and two untimed peers counted as prompt. The links had 106, 64 through gateways, against 189, 176 with the median. Only timed peers count now.
 - **Three times the quickest eighth, for 100 ms,** still closed a link's window 13 to 15 times in the jitter. Now that happens 1 to 7 times, with no miss put down to it. Those were not traced.
+- **Believing a link's delay at once when its bytes surge** was meant for the flood of a large value, whose onset was wrongly blamed. It gave 54 to 63%.
+- **Holding popular pages to their replicas' windows** gave 128, 136 and 102, 101 on the links, against 119, 131 and 89, 90. But a quarter to a third fewer newest pages were on time.
 - **Replacing the gateways' usual load by a fixed curve** would have deleted a file. The best of five curves had 132, 98 against 151, 135.
 - **Ranking overloaded members by how overloaded they are,** and a lower aim for narrow windows, gained nothing clear.
 

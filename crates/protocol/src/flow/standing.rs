@@ -10,8 +10,10 @@ use std::time::Duration;
 const SPAN: Duration = Duration::from_millis(200);
 /// One long stall must not fill the span by itself, so the time between two samples counts as no more than this.
 const MAX_GAP: Duration = Duration::from_millis(70);
-/// A window that works keeps its queue short. So every delay is believed for this long after one has stood.
-const BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// A window that works keeps its queue from standing. So while it is narrowed, every delay is believed for so many times as
+/// long as a queue has stood, up to a limit.
+const BELIEF: u32 = 20;
+const MAX_BELIEF: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
@@ -51,10 +53,13 @@ impl StandingQueue {
         let Sample { delay, least, from_work } = sample;
         let shortest = self.shortest_with(least, gap);
         let is_growing = delay >= std::mem::replace(&mut self.last_delay, delay);
-        self.believed_for = self.believed_for.saturating_sub(gap);
-        if shortest > harmless && !is_calm {
-            self.believed_for = BELIEVED_FOR;
-        }
+        self.believed_for = if is_calm {
+            Duration::ZERO
+        } else if shortest > harmless {
+            (self.believed_for + BELIEF * gap.min(MAX_GAP)).min(MAX_BELIEF)
+        } else {
+            self.believed_for.saturating_sub(gap)
+        };
         if shortest > harmless || !self.believed_for.is_zero() {
             delay
         } else if is_growing || !is_calm {

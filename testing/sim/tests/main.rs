@@ -36,6 +36,7 @@ mod near_replicas;
 mod outages;
 mod overload;
 mod pins;
+mod point_reads;
 mod presplit;
 mod read_memory;
 mod refusals;

@@ -219,6 +219,11 @@ impl World {
         Some(self.schedule.plan(at, WorldEvent::Arrival(envelope)))
     }
 
+    /// Moves the sites, as a change of route does.
+    pub fn set_site_latency(&mut self, latency: Duration) {
+        self.spec.site_latency = latency;
+    }
+
     pub fn least_delay(&self, from: MachineId, to: MachineId) -> Duration {
         let (here, there) = (self.site(from), self.site(to));
         // Sites 0, 1 and 2 lie one, two and three `site_latency` apart.

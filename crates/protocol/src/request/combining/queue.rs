@@ -141,7 +141,7 @@ impl Queue {
     /// Sizes the next batches by how long one has waited for its locks, since other combiners and copies may share the link.
     pub fn note_pace(&mut self, cx: &Context, took: Duration) {
         // Present round trips would include the very queue that is to be kept short.
-        let farthest = cx.peers.detector.distances_of_sites().max().copied().unwrap_or_default();
+        let farthest = cx.peers.detector.distances_of_sites().max().unwrap_or_default();
         let aim = cx.io.tuning.commit_timeout / 8 + farthest + 2 * cx.io.disk.last_wait;
         let next = if took > aim { self.batch_bytes() * 2 / 3 } else { self.batch_bytes() * 9 / 8 };
         self.bytes_held_back = MAX_BATCH_BYTES - next.clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);

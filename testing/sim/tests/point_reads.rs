@@ -1,0 +1,69 @@
+//! Whom a read of one key asks: all replicas between distant sites, and a majority where a hedge would be in time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::{Request, Span};
+use torc_protocol::config::Tuning;
+use torc_protocol::{Kind, ReplyKind, RequestKind};
+use torc_sim::script::*;
+use torc_sim::{Fate, Layout, MachineId, Scenario};
+
+const READS: usize = 50;
+const BETWEEN_SITES: Duration = Duration::from_millis(10);
+
+/// Five replicas of an old value, and a gateway at the far site that knows them.
+fn ring_with_gateway(site_latency: Duration) -> (Scenario, MachineId) {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    ring.set_site_latency(site_latency);
+    let gateway = ring.add_gateway_at(2);
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("old {attempt}"))]));
+    ring.settle();
+    ring.run_for(20 * SECOND);
+    requests_and_values(&mut ring, gateway);
+    (ring, gateway)
+}
+
+/// Counts them for `READS` reads, one after the other.
+fn requests_and_values(ring: &mut Scenario, via: MachineId) -> [usize; 2] {
+    let counts = Rc::new(Cell::new([0; 2]));
+    let counter = counts.clone();
+    ring.intercept(move |packet| {
+        let count = |wanted: Kind| packet.kinds().filter(|&kind| kind == wanted).count();
+        let [requests, values] = counter.get();
+        counter.set([requests + count(RequestKind::Read.into()), values + count(ReplyKind::Newest.into())]);
+        Fate::Deliver
+    });
+    for _ in 0..READS {
+        read(ring, via, Span::key("k"));
+        ring.run_for(SECOND / 10);
+    }
+    counts.get()
+}
+
+#[test]
+fn between_distant_sites_all_five_are_asked_and_one_sends_the_value() {
+    let (mut ring, gateway) = ring_with_gateway(BETWEEN_SITES);
+    assert_eq!(requests_and_values(&mut ring, gateway), [5 * READS, READS]);
+}
+
+#[test]
+fn among_near_replicas_three_are_asked_and_one_sends_the_value() {
+    let (mut ring, gateway) = ring_with_gateway(Duration::ZERO);
+    assert_eq!(requests_and_values(&mut ring, gateway), [3 * READS, READS]);
+}
+
+/// The farthest replica is 60 ms away, to which the network adds up to half.
+#[test]
+fn a_read_at_the_far_site_takes_one_round_trip_whichever_two_replicas_stall() {
+    for stalled in (0..5).flat_map(|one| (0..one).map(move |other| [one, other].map(MachineId))) {
+        let (mut ring, gateway) = ring_with_gateway(BETWEEN_SITES);
+        stalled.into_iter().for_each(|id| ring.pause(id));
+        let call = ring.submit(gateway, 0, Request::of([get("k")]), SECOND);
+        ring.run_for(SECOND);
+        let took = ring.time_to_answer(call);
+        assert!(took.is_some_and(|took| took.as_millis() <= 90), "it took {took:?} without {stalled:?}");
+        ring.judge().unwrap();
+    }
+}

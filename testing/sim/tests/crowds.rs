@@ -1,8 +1,12 @@
 //! Readers who share pages, while packets go astray and nodes restart. Random runs seldom have such a crowd.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rayon::prelude::*;
 use torc_checker::{Read, Request, Span, Step};
-use torc_protocol::config::Tuning;
+use torc_protocol::ReplyKind;
+use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
 use torc_sim::script::{PROMISE, SECOND, heal, put};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
@@ -47,4 +51,51 @@ fn crowd_at_a_tail(seed: u64) -> u64 {
 fn shared_pages_are_right_through_faults() {
     let shared: Vec<_> = (0..10).into_par_iter().map(crowd_at_a_tail).collect();
     assert!(shared.iter().all(|&pages| pages > 0), "pages shared: {shared:?}");
+}
+
+/// Clients of so many gateways at one site read the newest page while others append. Gives how many pages the gateways
+/// got from nodes that shared them, and how many were shared in all, once the page was popular.
+fn crowd_at_gateways(gateways: usize, planted_bug: Option<Bug>) -> Result<(u64, u64), String> {
+    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), Tuning { planted_bug, ..Tuning::default() });
+    let gateways = Vec::from_iter((0..gateways).map(|_| ring.add_gateway_at(2)));
+    ring.settle();
+    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    let (passed_on, mut shared_before) = (Rc::new(Cell::new(0)), 0);
+    for client in 0..4000 {
+        if client == 3600 {
+            shared_before = ring.events().get(Event::PageShared);
+            let (counter, gateways) = (passed_on.clone(), gateways.clone());
+            ring.intercept(move |packet| {
+                let is_page = gateways.contains(&packet.to) && packet.carries(ReplyKind::SharedPage);
+                counter.update(|pages| pages + u64::from(is_page));
+                Fate::Deliver
+            });
+        }
+        let (via, step) = match client % 5 {
+            0 => (MachineId(0), put(&format!("tail/{client:04}"), client.to_string())),
+            _ => (gateways[client % gateways.len()], Step::Read(newest.clone())),
+        };
+        ring.submit(via, client, Request::of([step]), PROMISE);
+        ring.run_for(SECOND / 400);
+    }
+    ring.run_for(SECOND);
+    ring.judge().map(|()| (passed_on.get(), ring.events().get(Event::PageShared) - shared_before))
+}
+
+#[test]
+fn a_few_gateways_share_a_page_among_their_own_clients() {
+    let (passed_on, shared) = crowd_at_gateways(2, None).unwrap();
+    assert!(passed_on == 0 && shared > 200, "{shared} pages were shared, and {passed_on} came from nodes");
+}
+
+#[test]
+fn many_gateways_leave_the_sharing_to_the_replica() {
+    let (passed_on, shared) = crowd_at_gateways(12, None).unwrap();
+    assert!(passed_on > 200 && shared > 200, "{shared} pages were shared, and {passed_on} came from nodes");
+}
+
+/// That read may have begun before a write which was acknowledged before the client asked.
+#[test]
+fn a_gateway_that_lets_a_client_join_a_read_late_is_found_out() {
+    crowd_at_gateways(2, Some(Bug::JoinSharedReadLate)).unwrap_err();
 }

@@ -83,6 +83,10 @@ pub(crate) enum Reply {
         /// Whether the same read answered others too.
         was_shared: bool,
     },
+    /// Answers a gateway's `SharePage` instead: it is one of so few gateways here that each may read for its own clients.
+    ShareAtGateway {
+        gateways: u8,
+    },
 
     // Counts.
     /// It has nothing if there are too many.

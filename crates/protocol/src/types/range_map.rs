@@ -89,7 +89,8 @@ impl<T: Ranged> RangeMap<T> {
 
     /// The item's range must be free.
     pub fn insert(&mut self, item: T) {
-        debug_assert!(self.overlapping(item.range()).next().is_none());
+        #[cfg(any(test, feature = "invariants"))]
+        assert!(self.overlapping(item.range()).next().is_none());
         self.0.insert(item.range().start.clone(), item);
     }
 }

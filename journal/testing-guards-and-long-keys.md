@@ -15,6 +15,9 @@
 beyond a read's limit, and one that is read in the past. To cover those, a guarded page of ten keys would have to read and lock its whole range. No caller needs that, so the documents now say what is covered, and
 `a_guard_covers_every_key_that_its_transaction_names` is an expected failure.
 
+**A revision from the future guarded nothing**, in a `Txn` or a drop. The same model found that with a revision from the other side of a recovered partition. Both now refuse it, and a skipped one, as reads do, after hearing a
+majority's clocks. The largest `int64` stays allowed, since that is how the checker's workload drops without a guard.
+
 **The model** is `guard`, with 18,306 states. It refutes a replica that ignores tombstones, its collection or intents, and a thin base that only one member vouches for.
 
 **The random runs.** In 35% of them, 30% of the writes other than drops carry the revision of an earlier answer, from up to 600 answers ago. The checker demands that a guarded request which has written follows no known write of its

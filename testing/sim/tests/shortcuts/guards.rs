@@ -61,3 +61,16 @@ fn a_guard_covers_every_key_that_its_transaction_names() {
     });
     assert!(!passed.contains(&true), "the guard has passed {passed:?}");
 }
+
+#[test]
+fn a_revision_from_the_future_is_refused_as_a_guard() {
+    let (mut stage, [a, ..], _) = Casting::new(0, None).trio(|_| {});
+    for (ahead, is_taken) in [(3600 * SECOND, false), (SECOND, true)] {
+        let put = guarded_put(&mut stage, a);
+        let since = put.unchanged_since.unwrap() + ahead.as_micros() as i64;
+        let drop = Request::of([Step::Drop { span: Span::new("m", "n"), since }]);
+        for request in [Request { unchanged_since: Some(since), ..put }, drop] {
+            assert_eq!(stage.ask(a, request.clone()).is_some(), is_taken, "{request}");
+        }
+    }
+}

@@ -36,7 +36,7 @@ A rush's result is two percentages: all operations on time, of the capacity, and
 
 With nothing ever refused, the stalls had 99.30%, so A leaves nothing to gain there. But then the links collapsed: offered 1.4 times their capacity, they served 29% of it on time, and were still at 62% some seconds after the rush. A's column comes from several stages of the work, and B2's flood of writes from before the exception for a node's own work, when A had 92%.
 
-**A won.** B1 fails because a declined read has already cost its link and its core nearly everything, and is then sent to another member. B2 holds its own in a general rush of the links. But a share cannot tell a flooded segment from its neighbours, and nothing bounds what is in progress while the share settles. B2 had three settings tried, and A dozens, so B2 could surely do better in a rush, though not beside a flood. B2 is the commit "Try shedding by the age of each queue, in place of windows". B1 differed from it in two lines.
+**A won.** B1 fails because a declined read has already cost its link and its core nearly everything, and is then sent to another member. B2 holds its own in a general rush of the links. But a share cannot tell a flooded segment from its neighbours, and nothing bounds what is in progress while the share settles. B2 had three settings tried, and A dozens, so B2 could surely do better in a rush, though not beside a flood. B2 is a1aa1d28, which was written anew from the trial and only compiled. B1 differed from the trial in two lines, and is not kept.
 
 ## What each part of A gains
 
@@ -59,8 +59,21 @@ The options for the last were these. A fixed window of eight times for writes le
 - **Replacing the gateways' usual load by a fixed curve** would have deleted a file. The best of five curves had 132, 98 against 151, 135.
 - **Ranking overloaded members by how overloaded they are,** and a lower aim for narrow windows, gained nothing clear.
 
+## The finished rule
+
+These are of ef88f4a1, before point reads asked all five members. The jitter had 99.77, 99.76 and 99.83% on time on three seeds. With the test for a standing queue switched off, one seed had 97.82%. On two seeds, the cores served 91 and 99% of their capacity on time. The links at four times served 126 and 97% through the nodes, and 180 and 108% through gateways.
+
+Twelve real nodes in the dev profile had links of 20 Mbit/s, and their traffic rose from 800 to 2,400 operations a second for 20 s. They shared four cores with their clients, on a machine with a load of 100 to 250. Even at 800, only 91 to 92% were on time.
+
+| in the rush | edits saved | all on time, in spans of 5 s |
+|---|--:|--:|
+| 5a8072a8, one run | 13 to 14%, after 32% in the first span | 16 to 22% |
+| ef88f4a1, two runs | 59 and 61%, with 57 and 63% of the reads answered | 11 to 19%, and 13 to 22% |
+
+**So edits keep their share, but the aim of 80% of the capacity on time is missed on real links.** About 450 operations a second were on time, where the calm ring had 730, and two thirds of the answers were late. The likely cause is that a narrow window aims at a queue of 30 ms, which these links' reads cannot spare. That was not tried on real processes. Nor were stalls, full cores or full disks.
+
 ## What remains
 
-- At four times the links' capacity, a quarter of all requests are still answered late, and a second seed had only 74, 50 (88, 20 before). Single links stay full for seconds while their windows are nearly shut. The cause was not found.
+- At four times the links' capacity, a quarter of all requests are still answered late, and an earlier stage had only 74, 50 on a second seed (88, 20 before). Single links stay full for seconds while their windows are nearly shut. The cause was not found.
 - A rush of the cores with stalls for 15% of the time had 50, 28, against 57, 21 before.
 - A flood of writes that comes to share a majority with the tail costs half of the edits, before and after: 96.4 and 96.3% in one run each.

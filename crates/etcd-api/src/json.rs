@@ -315,7 +315,8 @@ where
             let responses = method(Streaming::new(backend, account.clone(), &headers, requests));
             let charged = move |response: Reply<Out>| -> Reply<Bytes> {
                 let _kept = &state;
-                Ok(account.charge_nothing().until_sent(line("result", &response?))?)
+                // A line is shared whole, since some clients take each chunk for one response.
+                Ok(account.share_until_sent(line("result", &response?).into())?)
             };
             let mut lines = responses.map(charged).boxed().peekable();
             let status = match tokio::time::timeout(FIRST_RESPONSE_WITHIN, Pin::new(&mut lines).peek()).await

@@ -5,6 +5,7 @@
 //! that is malformed or over a limit never reaches the backend.
 
 mod advice;
+mod alike;
 mod answer;
 mod backend;
 mod census;

@@ -1,15 +1,19 @@
-//! Tells since when a connection's client has been leaving an answer unread.
+//! Tells since when a connection's client has been leaving an answer unread, and whether it reads slowly.
 //!
 //! A client that has vanished or stopped reading shows at the socket. With HTTP/2 it may also stop reading a single stream.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// It takes so many bytes to count as progress, since pings and renewals go on beside an answer that is stuck.
 const PROGRESS_BYTES: usize = 16 << 10;
+/// A client that takes longer for one answer counts as slow, for so many times as long as it has taken.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
+const SLOW_FACTOR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Outflow {
@@ -24,10 +28,15 @@ struct Waits {
     unmoved_since: Option<Instant>,
     /// How many streams have been waiting for their windows since each moment.
     windows: BTreeMap<Instant, usize>,
+    slow_until: Option<Instant>,
 }
 
-/// Ends when it is dropped. Only the wait for a window has a time of its own.
-pub(crate) struct Wait(Arc<Outflow>, Option<Instant>);
+/// Ends when it is dropped.
+pub(crate) struct Wait {
+    outflow: Arc<Outflow>,
+    since: Instant,
+    is_for_window: bool,
+}
 
 impl Outflow {
     pub fn note_sent(&self, bytes: usize) {
@@ -39,21 +48,25 @@ impl Outflow {
     }
 
     pub fn for_answer(self: &Arc<Self>) -> Wait {
-        let mut waits = self.waits();
+        let (mut waits, since) = (self.waits(), Instant::now());
         waits.answers += 1;
-        waits.unmoved_since.get_or_insert_with(Instant::now);
-        Wait(self.clone(), None)
+        waits.unmoved_since.get_or_insert(since);
+        Wait { outflow: self.clone(), since, is_for_window: false }
     }
 
     pub fn for_window(self: &Arc<Self>) -> Wait {
         let now = Instant::now();
         *self.waits().windows.entry(now).or_default() += 1;
-        Wait(self.clone(), Some(now))
+        Wait { outflow: self.clone(), since: now, is_for_window: true }
     }
 
     pub fn stalled_since(&self) -> Option<Instant> {
         let waits = self.waits();
         waits.windows.keys().next().copied().into_iter().chain(waits.unmoved_since).min()
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.waits().slow_until.is_some_and(|until| Instant::now() < until)
     }
 
     fn waits(&self) -> MutexGuard<'_, Waits> {
@@ -63,14 +76,18 @@ impl Outflow {
 
 impl Drop for Wait {
     fn drop(&mut self) {
-        let Waits { answers, unmoved_since, windows } = &mut *self.0.waits();
-        match self.1 {
-            None => {
-                *answers -= 1;
-                unmoved_since.take_if(|_| *answers == 0);
+        let Waits { answers, unmoved_since, windows, slow_until } = &mut *self.outflow.waits();
+        if !self.is_for_window {
+            *answers -= 1;
+            unmoved_since.take_if(|_| *answers == 0);
+            let took = self.since.elapsed();
+            if took > SLOW_AFTER {
+                *slow_until = Some(Instant::now() + SLOW_FACTOR * took).max(*slow_until);
             }
-            Some(since) if windows[&since] == 1 => _ = windows.remove(&since),
-            Some(since) => _ = windows.entry(since).and_modify(|streams| *streams -= 1),
+        } else if windows[&self.since] == 1 {
+            windows.remove(&self.since);
+        } else {
+            windows.entry(self.since).and_modify(|streams| *streams -= 1);
         }
     }
 }

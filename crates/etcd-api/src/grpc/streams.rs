@@ -25,6 +25,12 @@ use crate::streaming::Streaming;
 
 /// No request of a stream has more than two keys.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// A watch's header and id take no more, and differ between responses that have the same events.
+const HEAD_BYTES: usize = 256;
+/// The end of a response that is shared is a multiple of this, so that heads of different lengths leave the same end.
+const TAIL_UNIT: usize = 1 << 10;
+/// A shorter response is sent in one piece.
+const DIVIDED_BYTES: usize = 16 << 10;
 const UNPOISONED: &str = "no holder of the lock panics";
 
 /// Answers one call with `method`. It fails only if the client has gone away.
@@ -83,19 +89,29 @@ pub(super) async fn send_responses<Out: Message>(
             Poll::Ready(reset) => Poll::Ready(Err(reset.map_or_else(|error| error, h2::Error::from))),
             Poll::Pending => responses.poll_next_unpin(context).map(Ok),
         });
-        let encoded = match next.await? {
-            Some(Ok(response)) => message::encode(&response),
+        let (head, tail) = match next.await? {
+            Some(Ok(response)) => divide(message::encode(&response)),
             Some(Err(status)) => break status,
             None => break Status::ok(""),
         };
-        match account.charge_nothing().until_sent(encoded) {
-            Ok(charged) => send_as_read(account, &mut outgoing, charged).await?,
+        let tail = match account.share_until_sent(tail) {
+            Ok(charged) => charged,
             Err(full) => break full.into(),
+        };
+        for piece in [head, tail] {
+            send_as_read(account, &mut outgoing, piece).await?;
         }
     };
     let mut trailers = HeaderMap::new();
     status.add_header(&mut trailers).map_err(|_| Reason::INTERNAL_ERROR)?;
     outgoing.send_trailers(trailers)
+}
+
+/// Splits a response into a short head and the rest. The head is a copy, so that it does not keep the rest in memory.
+fn divide(mut response: Bytes) -> (Bytes, Bytes) {
+    let length = response.len();
+    let head = if length < DIVIDED_BYTES { 0 } else { HEAD_BYTES + (length - HEAD_BYTES) % TAIL_UNIT };
+    (Bytes::copy_from_slice(&response.split_to(head)), response)
 }
 
 /// Hands the bytes over only as the client makes room for them.

@@ -18,7 +18,7 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
 
 use super::cursor::follow;
-use super::responses::{first_part, with_events};
+use super::responses::{RESPONSE_BYTES, first_part, with_events};
 use super::watcher::{NO_WATCH, Watcher};
 use crate::backend::Backend;
 use crate::error::{COMPACTED, no_leader};
@@ -447,6 +447,9 @@ impl<B: Backend> Session<B> {
         let watch = self.watches.get_mut(&id)?;
         let part_within = |most| first_part(batch, &watch.watcher, most);
         let (mut bytes, mut until) = part_within(watch.most_bytes);
+        if bytes > RESPONSE_BYTES && set_aside.is_none() && !self.call.account.has_room_for_backlog(bytes) {
+            (bytes, until) = part_within(RESPONSE_BYTES);
+        }
         watch.awaited_bytes = None;
         if bytes > SMALL_BATCH_BYTES {
             if let Some(room) = set_aside

@@ -40,6 +40,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -61,6 +62,9 @@ use yielding::Yielding;
 const HTTP2_OPENING: [u8; 4] = *b"PRI ";
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 const HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// The kernel takes no more than this beyond what is in flight. It would otherwise take megabytes at long intervals, so a
+/// slow client would look stalled, and a vanished one prompt.
+const UNSENT_BYTES: u32 = 32 << 10;
 /// Longer than any call may take, with time to spare for the largest answer on a slow link.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
 /// An idle connection to a silent machine ends after a minute. `TCP_USER_TIMEOUT` would also end that of a live
@@ -148,6 +152,7 @@ impl<B: Backend> Client<B> {
         setsockopt(stream.socket(), sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
         setsockopt(stream.socket(), sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_SECS)?;
         setsockopt(stream.socket(), sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
+        SockRef::from(stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         tokio::select! {
             biased;
             outcome = self.converse(stream, &usage, parting, becoming_unfit) => outcome.map_err(io::Error::other),

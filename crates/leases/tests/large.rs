@@ -151,6 +151,13 @@ fn a_closed_lease_is_listed_for_those_who_may_read_one_of_its_keys() {
     }
 }
 
+/// An open bug of the leases that an earlier version has stored: they exceed what one commit may carry.
+#[test]
+#[should_panic(expected = "the keys go in several transactions")]
+fn thousands_of_long_keys_go_together() {
+    assert!(SlowRing::with_keys(5000, 4000).end_lease() == 1, "the keys go in several transactions");
+}
+
 #[test]
 fn the_keys_go_together_up_to_the_stated_limit() {
     assert_eq!(SlowRing::with_keys(10_000, 500).end_lease(), 1);

@@ -105,7 +105,11 @@ mod as_root {
 
         /// Writes a quarter of a MiB at a time until that is refused for want of room. Returns how often it has.
         async fn fill(&self, value_bytes: usize) -> usize {
-            for batch in 0.. {
+            self.fill_from(0, value_bytes).await
+        }
+
+        async fn fill_from(&self, first_batch: usize, value_bytes: usize) -> usize {
+            for batch in first_batch.. {
                 let writes =
                     (0..(256 << 10) / value_bytes).map(|row| put(key(batch, row), noise(value_bytes)));
                 let request = txn(writes);
@@ -114,7 +118,7 @@ mod as_root {
                     reply => Ok(reply.is_err()),
                 });
                 if is_full.await {
-                    return batch;
+                    return batch - first_batch;
                 }
             }
             unreachable!()
@@ -305,20 +309,50 @@ mod as_root {
         ring.write_batches(8).await;
         (0..5).for_each(|number| ring.take_every_byte(number));
         for round in 0..3 {
-            // A checkpoint frees the WAL's room, which may be enough for more writes.
+            // A checkpoint frees the WAL's room, which may be enough for more writes. Those must not hide a loss.
             eventually(async || {
-                ring.fill(16 << 10).await;
+                ring.fill_from(8, 16 << 10).await;
                 let status = ring.fleet.status().to_string();
                 status.contains("refuse all writes but deletes").then_some(()).ok_or(status)
             })
             .await;
             ring.delete(key(round, 0), key(round + 1, 0)).await;
             ring.restart_all().await;
-            assert_eq!((ring.rows_in(round).await, ring.rows_in(7).await), (0, 16));
+            for batch in 0..8 {
+                assert_eq!(ring.rows_in(batch).await, if batch <= round { 0 } else { 16 }, "batch {batch}");
+            }
         }
         ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
         eventually(async || ring.call(&put("more", "value")).await).await;
         ring.fleet.await_whole().await;
+    }
+
+    /// Shows an open bug: at its quota btrfs overwrites no file, so the room for a start cannot be kept in one.
+    async fn starts_under_a_quota_after<Kept>(take: impl FnOnce(&SmallDisks) -> Kept) {
+        let mut ring = SmallDisks::found_under_quotas(5).await;
+        ring.write_batches(8).await;
+        let _kept = take(&ring);
+        for _ in 0..10 {
+            ring.restart_all().await;
+            let rows = tokio::time::timeout(Duration::from_secs(30), ring.rows_in(7)).await;
+            assert_eq!(rows.expect("the nodes cannot start"), 16);
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the nodes cannot start")]
+    async fn nodes_open_while_another_program_keeps_taking_every_byte_of_their_quotas_on_btrfs() {
+        starts_under_a_quota_after(SmallDisks::keep_taking_every_byte).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the nodes cannot start")]
+    async fn nodes_open_although_their_quotas_have_been_lowered_below_their_data_on_btrfs() {
+        starts_under_a_quota_after(|ring| {
+            (0..5).for_each(|number| ring.take_every_byte(number));
+            ring.set_quotas("1M")
+        })
+        .await;
     }
 
     /// That program gets whatever a node frees of its reserve.

@@ -44,6 +44,8 @@ async fn the_largest_request_can_give_its_keys_another_lease() {
     for start in (0..45_000).step_by(5000) {
         write(&client, puts(first, start..start + 5000)).await;
     }
+    // The request is not too large by itself.
+    write(&client, puts(first, 0..45_000)).await;
     let second = leases.lease_grant(600, None).await.unwrap().id();
     let reply = settle(&client, &puts(second, 0..45_000), Code::InvalidArgument).await;
     assert!(reply.is_ok(), "a request of under 8 MiB is too large");

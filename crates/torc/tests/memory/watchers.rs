@@ -86,7 +86,7 @@ async fn trickle(mut stream: h2::RecvStream) {
 async fn nor_do_those_that_read_json_at_a_trickle() {
     a_prompt_watcher_gets_its_events_beside(async |node, _| {
         let head = Request::post(format!("http://{node}/v3/watch")).body(()).unwrap();
-        tokio::spawn(trickle(call_by_http2(head, json_watch(0).into(), node, 8 << 10).await))
+        tokio::spawn(trickle(call_by_http2(head, json_watch(0).into(), node, 8 << 10).await));
     })
     .await;
 }
@@ -99,7 +99,7 @@ async fn nor_do_those_that_read_grpc_at_a_trickle_whatever_their_ids() {
         let body = [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat();
         let head = Request::post(format!("http://{node}/etcdserverpb.Watch/Watch"));
         let head = head.header("content-type", "application/grpc").body(()).unwrap();
-        tokio::spawn(trickle(call_by_http2(head, body.into(), node, 8 << 10).await))
+        tokio::spawn(trickle(call_by_http2(head, body.into(), node, 8 << 10).await));
     })
     .await;
 }

@@ -36,7 +36,7 @@ allocated at once, and the kept files of the WAL are deleted when it has run out
 
 ## What is left
 
-- A program that keeps taking every byte of a btrfs quota gets the whole reserve. The node then waits for room, and cannot start without some.
+- A program that keeps taking every byte of a btrfs quota gets the whole reserve. The node then waits for room, and cannot start without some. A test shows that. In its first run some nodes also stopped on a refused write and started again.
 - A probe near the limit takes all that is left for some milliseconds. The store's own checkpoints and compactions are kept apart from it, but another
   program under the same quota can have a write refused in that moment.
 - A quota that is lowered, or used up by others, shows only at the next refused write.

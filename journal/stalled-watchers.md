@@ -8,7 +8,7 @@ held more than the waiter asked for. These all held the same, and the waiter ask
 
 ## The options
 
-None but the last was built.
+At first only the last was built.
 
 - **`TCP_USER_TIMEOUT`** ends a client that has only paused while there is room for everybody, and does not see an HTTP/2 stream that is left unread.
 - **Close the connection with the oldest unsent answer.** On a link of 100 Mbit/s the budget takes 27 s to drain. Honest watchers would be closed
@@ -37,7 +37,29 @@ rings, so they show only large differences.
 A test with little memory then showed another way to harm the prompt watcher. Its batch had found room, the budget shrank, and its encoded response was refused, which
 ended its stream. The response of such a batch is now always taken, up to twice the size that was paid for.
 
+## Keeping alike responses once
+
+With 2,000 lost watchers the delay was still 51 s. Watchers that read at a trickle stopped a prompt one altogether, and a model testing the fix found that it closed
+honest watchers that read 50 KB/s. Ranking connections by how promptly they have read was not built alone, because watchers that are lost together were
+all prompt until then. Four changes followed.
+
+1. **Encoded responses that are alike are kept, and paid for, once.** They are compared by content, so no wrong one can be sent. With gRPC a short head with the watch's id is
+   split off first. A line of JSON is shared only whole, since some clients take each chunk for a response. Each watcher's response is still encoded separately.
+2. **Backlogs get half of the room.** When they have that, a connection that took over a second for an answer waits, and other watches take one response at a time.
+3. **The kernel takes only 32 KiB beyond what is in flight** (`TCP_NOTSENT_LOWAT`). It had taken several responses for each lost watcher. What this costs a large answer on a fast link was not measured.
+4. **A waiting watch closes no ordinary client that is reading.** The rule against hoarders closed whoever held more than the waiter asked for, which is little for a first part.
+   The first version overlooked that the rule for a client's many connections also applies to a single one.
+
+Each figure is one run, on three cores of a machine with a load of 60 to 400. The first two changes were not measured apart.
+
+| changes | longest delay beside 2,000 lost watchers | closed of 600 slow ones | closed of slow ones whose responses differ |
+|---|--:|--:|--:|
+| none | 51 s | 64 | not run |
+| 1 and 2 | 8.1 s | 0 | 0 of 600 |
+| with 3 and the first version of 4 | 1.8 and 1.9 s | 0 | 44 of 900 |
+| all | not run | not run | 0 of 900 |
+
 ## What is left
 
-The delay still grows with the number of lost watchers. With 2,000 it was 51 s in one run, after which all events had come. Thousands of watchers that read
-at a trickle are never closed, and a prompt one then competes with them for room. Sharing encoded batches would mend both.
+Watchers that become slow together, and whose responses all differ, can still fill the memory once. JSON watches with different ids are such a case. Those that have stopped are then
+closed as above, and the others keep their room until they have read that response. Sharing each event would mend it for overlapping ranges.

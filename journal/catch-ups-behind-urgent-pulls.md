@@ -15,3 +15,8 @@ To leave such catch-ups unpaced was rejected, since an owner's limit would then 
 In its trace the survivor now fetches at its limit throughout. So the simulator's operator rightly waits for as long as groups keep coming back.
 
 **The cost.** During an outage a source may send its limit in addition to what urgent pulls take.
+
+## A thin member's first pull counted as an outage
+
+With [other dice](crowding.md), `it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member` failed again. The source told the needed learner to pause for 24 s, and still for 20 s once it knew that the group had no majority.
+The likely cause is a race: until the heartbeats of a new view have come, any group seems to lack a majority, so the thin member's pulls were charged to the class that was meant to be free of them. A thin member's pulls now never are, and the same seed passes.

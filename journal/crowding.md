@@ -113,9 +113,9 @@ The aims were 1.5, 1.4 for the work, and 1.15 copied. **The worst twelfth misses
 
 ## Stories elsewhere that other dice have failed
 
-Crowding changes every story's dice. These failed in some of its builds, and none has been mended.
+Crowding changes every story's dice. These failed in some of its builds.
 
 - `the_nodes_finish_it_after_a_power_cut_at_any_step` found a fault in recoveries, which also shows without crowding under `TORC_SIM_SALT=1`. The power fails before the arbiter's seal is on its disk, and other nodes sign. Only the arbiter stores the operator's consent, so nobody resumes the recovery, and those nodes stay paused.
-- `a_put_that_was_tried_again_is_kept_whole_by_its_first_intents` tore its commit with two salts of seven, and with none of ten without crowding. The plan had no note that named the first attempt, whose record lay in the healthy segment. Why the note was gone was not traced.
-- `it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member` missed its time with one salt of eight, and with none of eight without crowding. That was not traced.
-- `a_disk_from_an_abandoned_merge_brings_no_votes_back_after_the_next` once waited in vain for its merge.
+- `a_put_that_was_tried_again_is_kept_whole_by_its_first_intents` found that [a commit's notes could be dropped too early](overwrite-that-locked-twice.md#survivors-that-fell-silent-during-the-first-attempt), which is fixed.
+- `it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member` found that [a thin member's pulls could delay a needed catch-up](catch-ups-behind-urgent-pulls.md#a-thin-members-first-pull-counted-as-an-outage), which is fixed.
+- `a_disk_from_an_abandoned_merge_brings_no_votes_back_after_the_next` once waited in vain for its merge. That was not traced, and later builds pass.

@@ -22,3 +22,12 @@ The case that first showed [torn transactions](torn-by-a-recovery.md) then faile
 So the note now names the first blind attempt, whyever that was aborted, if the commit is sure to write the same: it is blind too, or only puts. The test is `a_put_that_was_tried_again_is_kept_whole_by_its_first_intents`.
 Any other transaction may write something else the second time, and one that goes to a combiner is committed by another node. Their first intents are still dropped.
 Naming the attempt was not enough. Notes do not wait for a member that was silent before the transaction began, and that must count from the first attempt.
+
+## Survivors that fell silent during the first attempt
+
+With [other dice](crowding.md), that test tore its commit with two salts of seven. The plan had no note of the commit. By reading, the coordinator could drop its notes without waiting for the survivors in two ways, and the trace does not tell which it took.
+
+- It took a member for silent before the transaction if it was doubtful and had not been heard since. But a coordinator without a seat hears a member only every few seconds, so one that locked and was then cut off looked the same.
+- The second attempt does not ask a doubtful member, and a member that was not asked was not waited for, although it may have locked the first.
+
+A member now counts as a locker if the doubt about it began after the first attempt did, or just before. Both failing salts pass. The cost is that the notes of a few more commits stay after a member's death, until later ones push them out.

@@ -10,6 +10,8 @@ const SLOWEST_TRY: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(crate) struct Unresponsive {
+    /// When the doubt began.
+    pub since: Instant,
     /// When this node sent the first of the probes that the peer has left unanswered, once there have been enough.
     pub unanswered_since: Option<Instant>,
     /// Whether another node has said that it gets no answer either.
@@ -22,6 +24,10 @@ pub(crate) struct Unresponsive {
 }
 
 impl Unresponsive {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, ..Self::default() }
+    }
+
     /// How long this node has gone on asking the peer in vain.
     pub fn length(&self, now: Instant) -> Duration {
         let since = self.first_try.into_iter().chain(self.unanswered_since).min();

@@ -55,15 +55,25 @@ impl Unconfirmed {
         self.prepare.as_ref().is_none_or(|(prepare, _)| prepare.part.changed_key().is_some())
     }
 
-    /// A member that was silent before the transaction began is left out, or one that is down would make every note stay.
-    fn lockers_in(&self, cx: &mut Context, view: &View) -> Lockers {
+    /// A member that was silent before the transaction began is left out, or one that is down would make every note stay. One
+    /// that has fallen silent since may have locked an earlier attempt, even if the last did not ask it.
+    fn lockers_in(&self, cx: &mut Context, id: TxnId, view: &View) -> Lockers {
         let mut lockers = Lockers::from_iter(view.peers().map(|peer| peer.id));
         if let Some((prepare, locked)) = &self.prepare {
             let (now, detector) = (cx.io.now, &cx.peers.detector);
             let age = Duration::from_micros(cx.io.clock.present(now).0.saturating_sub(prepare.first_tried.0));
             let lately = age + cx.io.tuning.commit_timeout;
-            lockers.retain(|node| locked.id() != view.id() || !self.bystanders.contains(node));
-            lockers.retain(|node| !detector.is_doubtful(*node) || detector.heard_within(now, *node, lately));
+            let has_fallen_silent = |node| detector.is_newly_doubtful(now, node, lately);
+            let is_retried = prepare.first_tried < id.at;
+            lockers.retain(|&mut node| {
+                if locked.id() == view.id() && self.bystanders.contains(&node) {
+                    is_retried && has_fallen_silent(node)
+                } else {
+                    !detector.is_doubtful(node)
+                        || detector.heard_within(now, node, lately)
+                        || has_fallen_silent(node)
+                }
+            });
         }
         lockers
     }
@@ -198,7 +208,7 @@ impl Announcement {
                         let prepare = whole.prepare.clone();
                         parts.push(Unconfirmed {
                             note: whole.note.clone(),
-                            lockers: whole.lockers_in(cx, &tile.view),
+                            lockers: whole.lockers_in(cx, *id, &tile.view),
                             scope: tile.range,
                             prepare,
                             bystanders: Bystanders::new(),

@@ -61,7 +61,7 @@ The options for the last were these. A fixed window of eight times for writes le
 
 ## The finished rule
 
-These are of ef88f4a1, before point reads asked all five members. The jitter had 99.77, 99.76 and 99.83% on time on three seeds. With the test for a standing queue switched off, one seed had 97.82%. On two seeds, the cores served 91 and 99% of their capacity on time. The links at four times served 126 and 97% through the nodes, and 180 and 108% through gateways.
+These are of ef88f4a1, before point reads asked all five members. The jitter had 99.77, 99.76 and 99.83% on time on three seeds. With the test for a standing queue and the other changes switched off, one seed had 97.82%. On two seeds, the cores served 91 and 99% of their capacity on time. The links at four times served 126 and 97% through the nodes, and 180 and 108% through gateways.
 
 Twelve real nodes in the dev profile had links of 20 Mbit/s, and their traffic rose from 800 to 2,400 operations a second for 20 s. They shared four cores with their clients, on a machine with a load of 100 to 250. Even at 800, only 91 to 92% were on time.
 
@@ -71,6 +71,16 @@ Twelve real nodes in the dev profile had links of 20 Mbit/s, and their traffic r
 | ef88f4a1, two runs | 59 and 61%, with 57 and 63% of the reads answered | 11 to 19%, and 13 to 22% |
 
 **So edits keep their share, but the aim of 80% of the capacity on time is missed on real links.** About 450 operations a second were on time, where the calm ring had 730, and two thirds of the answers were late. The likely cause is that a narrow window aims at a queue of 30 ms, which these links' reads cannot spare. That was not tried on real processes. Nor were stalls, full cores or full disks.
+
+## Many nodes on full cores
+
+At peak on 25 nodes that fill 32 cores, 5a8072a8 had 92 to 97% on time. With this work and the new reads together, three runs had 44 to 62%. Reading found three causes here, and none was measured by itself.
+
+- A thread that waits for a core still has some prompt timers, so its queue seldom stood. The driver now says when the thread waits for over 40% as long as it runs, and every lag then counts, as before.
+- The old windows ended a mild overload by refusing a third of the edits, which cost 2% of the operations. With writes favoured, the reads' window had to fall below four, where it aims at twice the lag. Full processors now hold writes to a window of four. That gives up part of the edits' share in a rush of the cores, so the figures for the cores above are too high.
+- Dividing the window at each long wait for a core refuses reads, and is left out in that state.
+
+Seven nodes on eight cores of a busy machine could not tell the versions apart. At 14,000, 17,000 and 20,000 operations a second, 5a8072a8 had 81, 75 and 67% on time, and ef88f4a1 had 73, 73 and 75%. With the first two changes, two runs had 67, 68 and 54%, and 87, 74 and 72%.
 
 ## What remains
 

@@ -22,11 +22,13 @@ pub(crate) struct Sample {
     pub least: Duration,
     /// The part of the delay that is known to come from the node's own work.
     pub from_work: Duration,
+    /// Whether a queue is known to stand, although single samples may miss it.
+    pub is_known_to_stand: bool,
 }
 
 impl From<Duration> for Sample {
     fn from(delay: Duration) -> Self {
-        Self { delay, least: delay, from_work: Duration::ZERO }
+        Self { delay, least: delay, from_work: Duration::ZERO, is_known_to_stand: false }
     }
 }
 
@@ -50,7 +52,7 @@ impl Default for StandingQueue {
 impl StandingQueue {
     /// How much of a sample, which came `gap` after the last, is a queue. One of up to `harmless` never counts as standing.
     pub fn length(&mut self, sample: Sample, gap: Duration, harmless: Duration, is_calm: bool) -> Duration {
-        let Sample { delay, least, from_work } = sample;
+        let Sample { delay, least, from_work, is_known_to_stand } = sample;
         let shortest = self.shortest_with(least, gap);
         let is_growing = delay >= std::mem::replace(&mut self.last_delay, delay);
         self.believed_for = if is_calm {
@@ -60,7 +62,7 @@ impl StandingQueue {
         } else {
             self.believed_for.saturating_sub(gap)
         };
-        if shortest > harmless || !self.believed_for.is_zero() {
+        if is_known_to_stand || shortest > harmless || !self.believed_for.is_zero() {
             delay
         } else if is_growing || !is_calm {
             // A flood would multiply its backlog while that is shown to stand, so work that piles up counts at once.

@@ -127,7 +127,7 @@ fn a_longer_route_between_the_sites_is_no_full_link() {
     let mut ring = site();
     let (nodes, before) = (ring.running(), ring.events());
     read_for(&mut ring, 2, &nodes, &[]);
-    ring.move_sites_apart(4);
+    ring.set_site_latency(Duration::from_millis(40));
     read_for(&mut ring, 6, &nodes, &[]);
     assert_eq!(ring.events().get(Event::RequestShed), before.get(Event::RequestShed));
 }

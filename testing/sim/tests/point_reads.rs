@@ -54,6 +54,16 @@ fn among_near_replicas_three_are_asked_and_one_sends_the_value() {
     assert_eq!(requests_and_values(&mut ring, gateway), [3 * READS, READS]);
 }
 
+#[test]
+fn a_reader_notices_that_the_routes_have_become_longer() {
+    let (mut ring, gateway) = ring_with_gateway(Duration::ZERO);
+    ring.set_site_latency(BETWEEN_SITES);
+    for _ in 0..6 {
+        requests_and_values(&mut ring, gateway);
+    }
+    assert_eq!(requests_and_values(&mut ring, gateway), [5 * READS, READS]);
+}
+
 /// The farthest replica is 60 ms away, to which the network adds up to half.
 #[test]
 fn a_read_at_the_far_site_takes_one_round_trip_whichever_two_replicas_stall() {

@@ -133,11 +133,6 @@ impl Network {
 }
 
 impl World {
-    /// From now on the routes between the sites take so many times as long.
-    pub fn move_sites_apart(&mut self, times: u32) {
-        self.spec.site_latency *= times;
-    }
-
     /// Lets `rule` decide the fate of every packet from now on, in place of any earlier rule.
     pub fn intercept(&mut self, rule: impl FnMut(&Envelope) -> Fate + 'static) {
         self.network.rule = Some(Box::new(rule));

@@ -8,7 +8,7 @@ use torc_checker::{Read, Request, Span, Step};
 use torc_protocol::ReplyKind;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
-use torc_sim::script::{PROMISE, SECOND, heal, put};
+use torc_sim::script::{PROMISE, SECOND, heal, lose, put};
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 const NODES: usize = 9;
@@ -98,4 +98,32 @@ fn many_gateways_leave_the_sharing_to_the_replica() {
 #[test]
 fn a_gateway_that_lets_a_client_join_a_read_late_is_found_out() {
     crowd_at_gateways(2, Some(Bug::JoinSharedReadLate)).unwrap_err();
+}
+
+#[test]
+fn the_clients_of_a_read_that_is_held_up_get_the_page_of_the_next() {
+    let mut ring = Scenario::calm(1, Layout::even(NODES, 5), Tuning::default());
+    let gateway = ring.add_gateway_at(0);
+    ring.settle();
+    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    let (has_lost_a_cut, mut pages) = (Rc::new(Cell::new(false)), Vec::new());
+    for client in 0..4000 {
+        if client == 3700 {
+            let has_lost = has_lost_a_cut.clone();
+            lose(&mut ring, move |it| {
+                it.to == gateway && it.carries(ReplyKind::Cut) && !has_lost.replace(true)
+            });
+        }
+        if client % 5 == 0 {
+            let append = put(&format!("tail/{client:04}"), client.to_string());
+            ring.submit(MachineId(0), client, Request::of([append]), PROMISE);
+        } else {
+            pages.push(ring.submit(gateway, client, Request::of([Step::Read(newest.clone())]), PROMISE));
+        }
+        ring.run_for(SECOND / 400);
+    }
+    ring.run_for(SECOND);
+    let slowest = pages.iter().rev().take(300).map(|&call| ring.time_to_answer(call).unwrap()).max().unwrap();
+    assert!(has_lost_a_cut.get() && slowest < SECOND / 5, "{slowest:?}");
+    ring.judge().unwrap();
 }

@@ -358,7 +358,8 @@ impl Ring {
         let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
         cx.peers.detector.note_probe_reply(cx.io.now, node, believed);
         if let Some(sample) = cx.peers.detector.note_round_trip(cx.io.now, node, reply.sent) {
-            cx.peers.detector.note_site(cx.io.now, &reply.descriptor.location.site, sample);
+            let site = &reply.descriptor.location.site;
+            cx.peers.detector.note_site(cx.io.now, site, *site == cx.io.location.site, sample);
         }
         if !believed && cx.peers.detector.declare_dead(cx.io.now, node) {
             cx.io.count(Event::Suspected);

@@ -57,4 +57,10 @@ No cost shows. The likely reason is that the old precautions often asked a fourt
 
 With today's noise and these nodes' share of peak, 0.13 to 0.16% of the reads were still late in two runs, before the last change above, and an ideal read never was. Two in five of them had their value and lacked a third answer. Many traces blame a writer, for which a distant replica has to ask the sequencer.
 
-A queue that stands for six seconds now counts as distance. A node therefore subtracts the round trip within its own site when it judges how central it is, so that the sequencer's own load does not depose it.
+## Load is no distance
+
+At first a queue that stood for six seconds counted as distance. By the code, a ring on one machine with full cores would then take its sites for distant, ask five, shorten its turns, and so add to its own load. Distances now rise only while the round trips within the node's own site are under 6 ms, and that round trip is subtracted from the distances of sites. A unit test shows the rule. The version without it was not measured here.
+
+`scripts/cost 7 16000 26000`, on eight cores and for 6 s each, then had 98.6 and 62.1% on time at 248 and 266 µs an operation. 5a8072a8 had 61.0 and 41.1%, at 310 and 290 µs. Those are single runs on a busy machine, minutes apart, and the first includes other changes to the windows and to placement. So they show no collapse, and no more than that.
+
+The days of breaking news, poor disks and a lost site have no comparison with the old code. With the new code, 24 nodes at their share of peak had 98.0, 99.8 and 98.4% on time in one short run each. Most misses of breaking news were reads behind a writer.

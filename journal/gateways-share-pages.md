@@ -24,4 +24,23 @@ Each is one run of `torc-sim days calm --nodes 24 --links 100 --real-cpu --gatew
 
 So four members are still asked. A first set of runs showed next to no gain, because a mistake in the trial gave them the day's usual mix, with 70 newest pages a second.
 
+## A later read answers earlier callers
+
+With today's noise, 36 nodes and `--mix read=100,page=100,recent=2000,edit=1500` for 8 s, one shared read in fifteen needed a second round, of about 55 ms. Those were most of the slowest. The next batch's read often ends sooner, and began after the earlier callers had come, so it now answers them too. That sends no packet.
+
+| late newest pages, of 16,000 | seed 0 | seed 1 |
+|---|--:|--:|
+| before | 67 | 52 |
+| **a later read answers too** | 274, with a takeover of the sequencer | 7 |
+| gathering for 28 ms, and not 42 | | 75 |
+| both | 29 | |
+
+Shorter gathering costs the tail's replicas a third more bytes, and was not kept.
+
+## At the tail's full load
+
+**Newest pages still miss there.** On 96 nodes with `--gateways 4 --mix read=3000,page=500,recent=2000,edit=4000`, only 91 to 96% of them were on time, before the change above. That ring had four seconds of warm-up, and split 115 times in the six that were measured. The cause was not traced.
+
+The same scene was run without bundling relays, by counting no more than 100 packets a second of any one peer. The tail's replicas then received about 8,500 packets a second and not 6,000 to 8,400. 1,093 operations missed and not 903, with a takeover of the sequencer among the causes. So no gain was shown, and the relays stay as they were. The trial is "Use no relays for the packets of a few gateways", on the branch `reads`.
+
 None of this has run on real processes.

@@ -654,12 +654,15 @@ impl Recovery {
         };
         let awaits_commit =
             matches!(&self.state, State::Installing(it) if !self.has_committed(it.plan.summary.era));
+        let awaits_arbiter = !self.responses.contains_key(&arbiter.peer.id);
         for (&peer, target) in self.targets.iter_mut().filter(|(_, target)| target.next_order <= now) {
             let response = self.responses.get(&peer.id).map(|(it, _)| it);
             let is_deputy = self.deputy.is_some_and(|it| it.peer == peer);
             let action = match (&self.state, response) {
                 (_, Some(response)) if response.peer != peer => continue,
                 (State::Surveying, None) => Action::Survey(self.detailed.clone()),
+                // After a power cut only the arbiter can end the pause, and only if the seal has reached its disk.
+                (State::Sealing(_), None) if awaits_arbiter && peer.id != arbiter.peer.id => continue,
                 (&State::Sealing(seal), None) => {
                     let (era, detailed, deputy) = (self.last.era, self.detailed.clone(), self.deputy);
                     let consent = self.consent.clone().filter(|_| peer.id == arbiter.peer.id);

@@ -116,19 +116,35 @@ fn a_signer_may_be_rebooted_at_any_step() {
 /// A command that dies before it has sealed anybody leaves the ring as it was.
 #[test]
 fn the_nodes_finish_it_after_a_power_cut_at_any_step() {
-    at_every_step(|mut blackout, command| {
-        let ring = &mut blackout.ring;
-        ring.kill_command(command);
-        let nodes = ring.running();
-        nodes.iter().for_each(|&node| ring.crash(node));
-        nodes.iter().for_each(|&node| ring.start(node));
-        ring.run_for(9 * PROMISE);
-        assert!(nodes.iter().all(|&node| !crate::seals::is_sealed(ring, node)), "the ring stays paused");
-        if ring.latest_era() == Some(era::Era::FIRST) {
-            ring.recover_via(blackout.members[0], LOSING_NOTHING);
-        }
-        blackout.assert_nothing_is_lost();
-    });
+    at_every_step(goes_on_after_a_power_cut);
+}
+
+#[test]
+fn so_they_do_if_the_arbiter_has_the_slowest_disk() {
+    for seed in 0..4 {
+        let mut blackout = Blackout::new(seed);
+        let (ring, arbiter) = (&mut blackout.ring, blackout.members[0]);
+        ring.cap_disk(arbiter, 5.0);
+        let command = ring.begin_recovery(arbiter, LOSING_NOTHING);
+        assert!(ring.step_until(PROMISE, |ring| crate::seals::is_sealed(ring, blackout.members[1])));
+        ring.run_for(SECOND / 50);
+        ring.lift_disk_cap(arbiter);
+        goes_on_after_a_power_cut(blackout, command);
+    }
+}
+
+fn goes_on_after_a_power_cut(mut blackout: Blackout, command: CommandId) {
+    let ring = &mut blackout.ring;
+    ring.kill_command(command);
+    let nodes = ring.running();
+    nodes.iter().for_each(|&node| ring.crash(node));
+    nodes.iter().for_each(|&node| ring.start(node));
+    ring.run_for(9 * PROMISE);
+    assert!(nodes.iter().all(|&node| !crate::seals::is_sealed(ring, node)), "the ring stays paused");
+    if ring.latest_era() == Some(era::Era::FIRST) {
+        ring.recover_via(blackout.members[0], LOSING_NOTHING);
+    }
+    blackout.assert_nothing_is_lost();
 }
 
 #[test]

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use torc_checker::Request;
 use torc_protocol::events::Event;
 use torc_protocol::{MessageKind, ReplyKind, RequestKind};
+use torc_sim::Topology;
 
 use crate::shortcuts::TELLINGS;
 use crate::shortcuts::stage::{Casting, Ends, SECOND, Stage, scan, scan_z};
@@ -86,8 +87,12 @@ pub fn a_doubled_request_gets_a_later_cut(casting: Casting) -> Stage {
 
     let request = stage.echo(|packet| packet.carries(MessageKind::Cut));
     let cut = stage.hold(|packet| packet.carries(ReplyKind::Cut));
+    // If the groups share a majority, both queries may go only to those members, and are then lost together.
+    let z = Topology::of(&stage).group_of("z").machines();
+    let shares_majority = z.iter().filter(|node| k.contains(node)).count() > 1;
     let queries = stage.lose(move |packet| {
-        packet.carries(RequestKind::Read) && packet.from == sequencer && !k.contains(&packet.to)
+        let is_for_z = !k.contains(&packet.to) || shares_majority && z.contains(&packet.to);
+        packet.carries(RequestKind::Read) && packet.from == sequencer && is_for_z
     });
     let reading = stage.begin(reader, [scan(), scan_z()]);
     stage.await_catch(&queries);

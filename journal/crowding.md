@@ -71,13 +71,14 @@ Together these took 30 simulated nodes under churn from 1.63 and 1.27 copied to 
 
 ## Small rings and small seats
 
-The constants came from nodes with 55 large seats. The stories have small rings, and found four more faults.
+The constants came from nodes with 55 large seats. The stories have small rings, and found more faults.
 
 - **The price.** At 0.2, puts in a random order on 18 nodes ended with a worst twelfth of 1.51, so it is 0.15. But then `one_small_node_that_is_a_whole_site_refuses_no_write_and_gives_seats_away` still moved seats a minute after its last write. A slight seat rests for 30 s after each change of view, so fine moves trickle on.
   A price of 0.3 for small seats failed one salt of six, and so did 0.45. Now a seat under 32 MiB pays 0.3 more unless its taker is light, and one that is also under 4% of a share pays 1.0 more. That passed six of six, twice.
 - **That surcharge broke the story of the newcomer**, in six salts of six, with 1.4 to 2.0 times the lost bytes. Nodes now rested at exactly 1.25 shares, and a death pushed them over. It took three steps to mend. With the surcharge under churn and in repairs too, two of six passed. With light meaning 0.8 and a leeway of 0.05, three did.
   The last fault was that the giver left itself out of the usual node. Now eight of nine pass, at 1.01 to 1.20, and the ninth copied 1.29. **The rules that this replaced passed 18 of 18**, so a ring of ten is somewhat worse off.
 - **The last of the first five members could fall behind for good** under a load, since it was the only source of its moves, and copies yield to clients. `a_new_ring_evens_out_although_a_load_keeps_it_overloaded` then had a peak of 2.1, and the old rules had 1.8 in one of two salts. An overloaded giver now names another source, as a weak one did. Six salts then had 1.10 to 1.14.
+- **A ring that doubles in seconds could not use the wait.** In `a_tail_that_keeps_splitting_is_filled`, the light nodes declined every offer, probably since the steward's limits came from stale shares, and the tail stayed thin in four salts of eight. The wait is now at most twice the time to copy a node's data, and at least 4 s.
 - **The thin member has a head start** of 0.1 as its seat's filler. In a nearly empty ring, its few recent writes would otherwise send the copy to any spare.
 
 ## What nodes tell each other
@@ -106,6 +107,8 @@ The aims were 1.5, 1.4 for the work, and 1.15 copied. **The worst twelfth misses
 
 ## What remains
 
+- The final rules have not been run on 400 nodes, or after sorted puts with 55 seats a node. Nor has the table above been measured again with them.
+- The change added about 690 lines to the protocol, net of what it replaced.
 - No machine takes more than a full share unless others lack room or speed. A node learns that it is weak from strain, but nothing tells it that it is stronger than the rest, and work comes with the bytes.
 - `torc-sim spread` makes no reads. Its work is computed from the placement, so it does not show how moves for work and for crowding interact. The stories of hot ranges and tails do, on 25 nodes.
 - A giver that is not overloaded is the only source of its moves. After fast puts, one node of 24 needed a quarter of an hour of the fleet's time to pass on its surplus.
@@ -115,7 +118,7 @@ The aims were 1.5, 1.4 for the work, and 1.15 copied. **The worst twelfth misses
 
 Crowding changes every story's dice. These failed in some of its builds.
 
-- `the_nodes_finish_it_after_a_power_cut_at_any_step` found a fault in recoveries, which also shows without crowding under `TORC_SIM_SALT=1`. The power fails before the arbiter's seal is on its disk, and other nodes sign. Only the arbiter stores the operator's consent, so nobody resumes the recovery, and those nodes stay paused.
+- `the_nodes_finish_it_after_a_power_cut_at_any_step` found a fault in recoveries, which also shows without crowding under `TORC_SIM_SALT=1`. The power fails before the arbiter's seal is on its disk, and other nodes sign. Only the arbiter stored the operator's consent, so nobody resumed the recovery, and those nodes stayed paused.
 - `a_put_that_was_tried_again_is_kept_whole_by_its_first_intents` found that [a commit's notes could be dropped too early](overwrite-that-locked-twice.md#survivors-that-fell-silent-during-the-first-attempt), which is fixed.
 - `it_does_not_pay_for_what_its_source_has_sent_to_a_thin_member` found that [a thin member's pulls could delay a needed catch-up](catch-ups-behind-urgent-pulls.md#a-thin-members-first-pull-counted-as-an-outage), which is fixed.
 - `a_disk_from_an_abandoned_merge_brings_no_votes_back_after_the_next` once waited in vain for its merge. That was not traced, and later builds pass.

@@ -147,7 +147,7 @@ impl<'a, 'b> Group<'a, 'b> {
         if !is_due && !is_overdue {
             return None;
         }
-        Some((self.fill_offer(arc, away_for.saturating_sub(self.patience(load)))?, away_for))
+        Some((self.fill_offer(arc, load, away_for.saturating_sub(self.patience(load)))?, away_for))
     }
 
     /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's
@@ -164,7 +164,7 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// A group that lacks only one copy has time to place it well. Otherwise the thin member makes it, since those of a failed
     /// node's seats are scattered, and can all begin at once.
-    fn fill_offer(&self, arc: usize, waited: Duration) -> Option<SeatOffer<'a>> {
+    fn fill_offer(&self, arc: usize, load: u64, waited: Duration) -> Option<SeatOffer<'a>> {
         let member = self.member(arc).peer;
         let copier = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc));
         let takers = self.takers_by_crowding(arc);
@@ -172,7 +172,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let idle = takers.iter().find(|(_, node)| !node.terms.is_copying && is_willing(node));
         let offer = |to| self.offer(arc, to, self.urgency(), OfferCause::Fill);
         // A repair that waits for a new machine spares balance a second copy. It gets less choosy with time.
-        let tolerance = waited.div_duration_f64(self.cx.io.tuning.site_grace / QUEUEING_DIVISOR).powi(2);
+        let tolerance = waited.div_duration_f64(self.longest_queueing(load)).powi(2);
         let Some(&(least, best)) = takers.first().filter(|_| tolerance < 1.0) else {
             let node = copier.map(|it| it.peer).or(idle.map(|(_, it)| it.peer));
             return node.or_else(|| self.filler(arc)).map(offer);
@@ -190,6 +190,13 @@ impl<'a, 'b> Group<'a, 'b> {
         let crowding_permille = rival
             .map(|(crowding, _)| (1000.0 * crowding.max(1.0).max(least + tolerance) * HERD_SLACK) as u32);
         Some(SeatOffer { ceiling: Some(Ceiling { load, crowding_permille }), ..offer(node.peer) })
+    }
+
+    /// In twice the time that a node's `load` takes to copy, a new machine has taken all that it is going to.
+    fn longest_queueing(&self, load: u64) -> Duration {
+        let tuning = &self.cx.io.tuning;
+        let copying = Duration::from_secs(load.saturating_mul(2) / tuning.copy_bandwidth.max(1));
+        copying.max(tuning.repair_after).min(tuning.site_grace / QUEUEING_DIVISOR)
     }
 
     /// The nodes that could keep the seat for good, each with its crowding there, beginning with the least.

@@ -1,11 +1,13 @@
 //! Commands whose way to the ring is slow or long.
 
+use std::net::SocketAddr;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::copy::taps::tapped_ring;
+use crate::copy::taps::{Taps, tapped_ring};
 use crate::copy::{command, contents, run};
 use crate::support::client::{Client, Transport, put, txn};
 use crate::support::fleet::eventually;
@@ -83,10 +85,34 @@ async fn a_late_write_of_a_busy_key_does_nothing() {
 #[should_panic(expected = "some keys were left")]
 async fn a_key_is_deleted_although_it_is_rewritten_in_every_round_trip() {
     let (fleet, proxy, taps) = tapped_ring(&[]).await;
-    let (client, request) = (Client::new(fleet.endpoint()), put("log/busy", ""));
+    let line = ["delete-range", "--prefix=log/", "--yes"];
+    run_overtaken(fleet.endpoint(), proxy, &taps, "log/busy", &line).await;
+}
+
+/// The same open bug.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "some keys were left")]
+async fn a_key_is_restored_although_it_is_rewritten_in_every_round_trip() {
+    let (fleet, proxy, taps) = tapped_ring(&[]).await;
+    let file = &fleet.folder().join("backup").display().to_string();
+    Client::new(fleet.endpoint()).call(Transport::Grpc, &put("log/busy", "restored")).await.unwrap();
+    run(fleet.endpoint(), &["backup", file]).await.unwrap();
+    let line = ["restore", file, "--overwrite", "--yes"];
+    run_overtaken(fleet.endpoint(), proxy, &taps, "restored", &line).await;
+}
+
+/// Runs a command, and writes `log/busy` before each of its requests that has the text `parks` arrives.
+async fn run_overtaken(
+    node: SocketAddr,
+    proxy: SocketAddr,
+    taps: &Mutex<Taps>,
+    parks: &'static str,
+    line: &[&str],
+) {
+    let (client, request) = (Client::new(node), put("log/busy", ""));
     let write = async || client.call(Transport::Grpc, &request).await.map_err(|it| it.message);
     eventually(write).await;
-    taps.lock().unwrap().parks = Some("log/busy");
+    taps.lock().unwrap().parks = Some(parks);
     let overtake = async {
         loop {
             let parked = taps.lock().unwrap().parked;
@@ -96,7 +122,7 @@ async fn a_key_is_deleted_although_it_is_rewritten_in_every_round_trip() {
         }
     };
     tokio::select! {
-        said = run(proxy, &["delete-range", "--prefix=log/", "--yes"]) => drop(said.unwrap()),
+        said = run(proxy, line) => drop(said.unwrap()),
         () = overtake => {}
     }
 }

@@ -48,10 +48,21 @@ async fn count_at(node: SocketAddr, revision: i64) -> usize {
 }
 
 async fn assert_ends_at_once(node: SocketAddr, lease: i64, keys: usize) {
+    let mut before = connect(node).await.get("any", None).await.unwrap().header().unwrap().revision();
     let revoke = patient(pb::LeaseRevokeRequest { id: lease });
     let answer = LeaseClient::new(Client::new(node).channel).lease_revoke(revoke).await.unwrap();
-    let revision = answer.into_inner().header.unwrap().revision;
-    assert_eq!((count_at(node, revision - 1).await, count_at(node, revision).await), (keys, 0));
+    let mut after = answer.into_inner().header.unwrap().revision;
+    // If another node has deleted the keys, the answer has a later revision. So this seeks the first at which any is gone.
+    let mut middle = after - 1;
+    while before < middle {
+        if count_at(node, middle).await == keys {
+            before = middle;
+        } else {
+            after = middle;
+        }
+        middle = before + (after - before) / 2;
+    }
+    assert_eq!((count_at(node, after - 1).await, count_at(node, after).await), (keys, 0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -73,7 +73,7 @@ Together these took 30 simulated nodes under churn from 1.63 and 1.27 copied to 
 
 The constants came from nodes with 55 large seats. The stories have small rings, and found more faults.
 
-- **The price.** At 0.2, puts in a random order on 18 nodes ended with a worst twelfth of 1.51, so it is 0.15. But then `one_small_node_that_is_a_whole_site_refuses_no_write_and_gives_seats_away` still moved seats a minute after its last write. A slight seat rests for 30 s after each change of view, so fine moves trickle on.
+- **The price.** At 0.2, puts in a random order on 18 nodes ended with a worst twelfth of 1.51, so it became 0.15. That gave 1.50, 1.51 and 1.39 in three salts, for 0.42 of the data copied. A large seat now pays 0.1, which gives 1.33 to 1.43 in six salts, for 0.50 to 0.54. At 0.15, `one_small_node_that_is_a_whole_site_refuses_no_write_and_gives_seats_away` still moved seats a minute after its last write. A slight seat rests for 30 s after each change of view, so fine moves trickle on.
   A price of 0.3 for small seats failed one salt of six, and so did 0.45. Now a seat under 32 MiB pays 0.3 more unless its taker is light, and one that is also under 4% of a share pays 1.0 more. That passed six of six, twice.
 - **That surcharge broke the story of the newcomer**, in six salts of six, with 1.4 to 2.0 times the lost bytes. Nodes now rested at exactly 1.25 shares, and a death pushed them over. It took three steps to mend. With the surcharge under churn and in repairs too, two of six passed. With light meaning 0.8 and a leeway of 0.05, three did.
   The last fault was that the giver left itself out of the usual node. Now eight of nine pass, at 1.01 to 1.20, and the ninth copied 1.29. **The rules that this replaced passed 18 of 18**, so a ring of ten is somewhat worse off.

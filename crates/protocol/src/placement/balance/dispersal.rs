@@ -17,11 +17,13 @@ use crate::replica::{Replica, Replicas};
 use crate::types::Key;
 use crate::wire::{Ceiling, Load, NodeDescriptor};
 
-/// In units of crowding: what a move must gain if it copies nothing, and if it does.
-const PRICE_OF_EMPTY: f64 = 0.1;
-const PRICE_OF_FULL: f64 = 0.15;
-/// A node with only a few seats gains much by moving any of them, so the price is at least this part of what one weighs.
-const LEAST_PRICE: f64 = 0.5;
+/// In units of crowding: what a move must gain.
+const PRICE: f64 = 0.1;
+/// A node with only a few seats gains much by moving any of them, so a copy costs at least this part of what one weighs.
+const LEAST_PRICE: f64 = 0.3;
+/// The same two for a seat so small that its change of view matters.
+const SMALL_PRICE: f64 = 0.15;
+const LEAST_SMALL_PRICE: f64 = 0.5;
 /// While machines are being replaced, repairs fill the new ones. A node then gives a seat away only if it is more crowded there
 /// than the usual one by this part of what the seat weighs, and by so much at least.
 const EXCESS_UNDER_CHURN: f64 = 0.3;
@@ -199,13 +201,13 @@ impl<'a> Dispersal<'a> {
         let load = Load { bytes, ..replica.load() };
         // A new position upsets many pointers.
         let gives_position = self.me.position.as_ref().is_some_and(|it| replica.range.contains(&it.key));
+        let weight = here.own_weight() / crowding.shares.of(self.me);
         let highest = match (fullness > 1.0, is_empty) {
             (true, _) => f64::INFINITY,
             _ if gives_position => return None,
-            (false, true) => mine - PRICE_OF_EMPTY,
-            (false, false) => {
-                mine - PRICE_OF_FULL.max(LEAST_PRICE * here.own_weight() / crowding.shares.of(self.me))
-            }
+            (false, true) => mine - PRICE,
+            (false, false) if surcharge > 0.0 => mine - SMALL_PRICE.max(LEAST_SMALL_PRICE * weight),
+            (false, false) => mine - PRICE.max(LEAST_PRICE * weight),
         };
         let allowed = (fullness - if is_empty { 0.0 } else { BYTES_MARGIN }).max(1.0);
         let most_work = |node| if is_empty { u64::MAX } else { scale.for_node(node).easy_work() };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use torc_checker::{Outcome, Request, Span};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::{SpareMemory, Tuning};
 use torc_protocol::keys::KeyRange;
@@ -277,5 +277,18 @@ fn a_node_without_spare_memory_refuses_even_its_only_large_reader_and_serves_sma
     fill(&mut ring, BUDGET / VALUE_BYTES);
     assert!(!matches!(ring.call(VIA, Request::of([range("k", "l")]), PROMISE), Outcome::Answered(_)));
     assert!(matches!(ring.call(VIA, Request::of([get(&key(0))]), PROMISE), Outcome::Answered(_)));
+    ring.judge().unwrap();
+}
+
+#[test]
+fn a_shared_page_reaches_its_caller_although_it_alone_fills_the_room_for_replies() {
+    let mut ring = ring(Tuning { shares_every_page: true, ..Tuning::default() });
+    let keys = BUDGET / 4 / VALUE_BYTES + 1;
+    fill(&mut ring, keys);
+    let page = Step::Read(Read { limit: Some(keys), ..Read::of(Span::new("k", "l")) });
+    let Outcome::Answered(answer) = ring.call(VIA, Request::of([page]), PROMISE) else {
+        panic!("the page was declined until its deadline")
+    };
+    assert_eq!(answer.answers[0].entries().len(), keys);
     ring.judge().unwrap();
 }

@@ -13,3 +13,20 @@
 The simulator and the lints now run in the idle class, and at most four audits run at once. Whether `nice` would have done on a quiet machine was not tried.
 
 Several tests still use `rayon` on all cores, so a test with one thread gets a small share while they run, and ends last.
+
+## The simulator's processor time
+
+The simulator's tests take about four fifths of CI's processor time. Its profile is flat, so I tried the compiler's settings on twelve seeds. These are single runs on a crowded machine, in seconds of CPU:
+
+| setting | twelve seeds | the build |
+|---|--:|--:|
+| as it was | 20.8 | 752 |
+| 16 code units | 21.1 | 759 |
+| that, thin LTO and level 3 | 20.0 | 725 |
+| 16 code units, and no debug assertions | 17.4 | 702 |
+
+I had expected most from LTO, since the profile showed small functions that were not inlined. The gain came instead from the standard library's checks of its own unsafe code, which debug assertions turn on. They are now off in the four crates that have no unsafe code and take the time. Checks for overflow stay, and the protocol's two `debug_assert!`s became assertions that the tests still run.
+
+The stories also used the system's allocator, because only the simulator's binary named another. With both changes, `a_straggling_vote_changes_neither_the_outcome_nor_the_timestamp` went from 152 to 99 s of CPU, in one run each on a crowded machine.
+
+Fat LTO and the single code unit moved to the profile `packaged`, and a release build has thin LTO. What fat LTO gains at run time has still not been measured.

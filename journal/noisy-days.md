@@ -51,7 +51,7 @@ These are single runs of the `ordinary` day of 5a8072a8, on a virtual machine of
 
 The last two rows agree better than the method deserves, but the causes are the same ones. The fullest node had 3.9 to 4.7 times its share of a twelfth of the data, and the busiest disk read 620 to 850 times a second where the mean read 190 to 270. The host withheld up to 8% of the cores in the runs with the lower floors.
 
-Real processes suffer far more from this noise than simulated ones, which had 97.9%. I did not trace why. The simulator has no cold rows, no TCP windows and no rests between turns.
+Real processes suffer far more from this noise than simulated ones, which had 97.9%. The simulator has no cold rows, no TCP windows and no rests between turns, and [the rests](no-rests-between-sites.md) later proved to cost much.
 
 The new days show their faults too. On 12 simulated nodes for 15 s, with the protocol of 5a8072a8:
 
@@ -62,3 +62,37 @@ The new days show their faults too. On 12 simulated nodes for 15 s, with the pro
 | broken-pairs | 99.08% | 0 | 100% |
 | weak-donors | 97.9% | 0 | 99.997% |
 | loss-everywhere | 95.2% | 0 | 99.91% |
+
+The floor shows that some targets are out of reach under this noise without a detour. With the central site lost, the ideal read had 97.9% in one simulated run of 15 s, since it then mostly needs every reply that is left, over 60 ms.
+
+## Before and after
+
+The same bench played `5a8072a8` and `1ed9bb8f` in turn, on 32 cores that ran nothing else. Both were release builds with thin LTO, and each loaded its own ring from the same seed. The day was the default one with 24 nodes, for 116 s. [The manual](../docs/performance.md#the-ordinary-day-on-the-test-bench) has the later commit's operations.
+
+| | 5a8072a8 | 1ed9bb8f |
+|---|--:|--:|
+| on time | 42.4, 58.6, 61.3% | 99.56, 99.76, 99.71% |
+| edits on time | 12.3, 15.9, 12.4% | 99.78, 99.63, 99.60% |
+| floor | 99.69, 99.996, 100% | 99.99, 100, 100% |
+| operations that failed, of 591,000 | 163,000, 107,000, 100,000 | 0 |
+| µs of the nodes' CPU for an answered operation | 1,658, 1,264, 1,002 | 1,796, 1,766, 1,746 |
+| the same at the gateways | 315, 277, 247 | 551, 539, 533 |
+| the fullest node's share of a twelfth | 4.38 | 1.35 |
+| the busiest disk's reads a second | 748, 836, 829 | 584, 558, 569 |
+| seats repaired in the 87 s after the death | 6, 2, 3 | 11, 13, 15 |
+| takeovers of the sequencer | 0 | 3, 8, 7 |
+
+In the first run of `5a8072a8` the host withheld 13% of the cores, and the bench fell behind. That commit refused most edits, so its CPU is for a cheaper mix. No ring was whole by the end, so the runs were too short to time a repair. In two runs of `1ed9bb8f` the worst 10 s began at second 98, which I take to be the repair, and did not trace. The ring has 100,000 articles, which is half of what a reported figure should have.
+
+## Peak on 25 nodes
+
+`scripts/cost 25 85000` ran for 20 s on the same kind of machine, with no distance between the sites. Each pair was played in turn.
+
+| | on time | µs for an operation | median read, ms | edits on time |
+|---|--:|--:|--:|--:|
+| 5a8072a8 | 92.2, 97.0, 93.1% | 295, 279, 284 | 33, 28, 35 | 75, 63, 62% |
+| 9ce3b091, which narrows windows only for standing queues and asks all five | 43.7, 61.9, 49.5% | 328, 316, 296 | 112, 76, 99 | 68, 81, 66% |
+| 5a8072a8 again | 94.7, 92.5% | 281, 284 | 28, 35 | |
+| 1ed9bb8f, which also sheds when the cores are full | 65.7, 68.8% | 292, 302 | 70, 67 | |
+
+**This is a loss, and it is not mended.** Most misses of `9ce3b091` were reads under `outside/client_or_network`, so their queue stood where no node's trace sees it. I did not separate the changes, and did not record the causes at `1ed9bb8f`.

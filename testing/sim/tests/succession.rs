@@ -7,7 +7,7 @@ use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::scenes::assert_seldom_fails;
-use torc_sim::script::{SECOND, heal, lose, put};
+use torc_sim::script::{SECOND, get, heal, lose, put};
 use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
 
 const STEP: Duration = Duration::from_millis(2);
@@ -156,5 +156,40 @@ fn a_listing_is_soon_calm_when_the_office_follows_the_returned_site() {
             assert!(ring.now() < deadline, "the office stays with {:?}", sequencer(ring));
             traffic(ring, SECOND / 20);
         }
+    });
+}
+
+/// Every node reads a key now and then, and so its peers see how late its packets are.
+fn reads_while_some_stall(ring: &mut Scenario, seconds: usize, stalling: &[MachineId]) {
+    for step in 0..50 * seconds {
+        match step % 25 {
+            0 => stalling.iter().for_each(|&id| ring.pause(id)),
+            5 => stalling.iter().for_each(|&id| ring.resume(id)),
+            _ => {}
+        }
+        for via in ring.running() {
+            ring.submit(via, via.0, Request::of([get("k")]), SECOND);
+        }
+        ring.run_for(SECOND / 50);
+    }
+}
+
+#[test]
+fn a_slow_sequencer_is_relieved_once_and_by_the_steadiest_node_at_its_site() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut ring = Scenario::calm(seed, Layout::even(12, 5), Tuning::default());
+        ring.settle();
+        reads_while_some_stall(&mut ring, 10, &[]);
+        let former = sequencer(&ring);
+        let mut shaky =
+            Vec::from_iter(ring.running().into_iter().filter(|&id| ring.site(id) == 0 && id != former));
+        let steady = shaky.remove(seed as usize % shaky.len());
+        reads_while_some_stall(&mut ring, 30, &shaky);
+        // By then nobody is marked as slow any more.
+        reads_while_some_stall(&mut ring, 20, &[]);
+        let before = ring.events().get(Event::SequencerReplaced);
+        reads_while_some_stall(&mut ring, 15, &[former]);
+        let takeovers = ring.events().get(Event::SequencerReplaced) - before;
+        assert_eq!((sequencer(&ring), takeovers), (steady, 1), "seed {seed}");
     });
 }

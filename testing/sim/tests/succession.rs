@@ -177,7 +177,9 @@ fn reads_while_some_stall(ring: &mut Scenario, seconds: usize, stalling: &[Machi
 #[test]
 fn a_slow_sequencer_is_relieved_once_and_by_the_steadiest_node_at_its_site() {
     (0..4).into_par_iter().for_each(|seed| {
-        let mut ring = Scenario::calm(seed, Layout::even(12, 5), Tuning::default());
+        // The key's replicas are not to count as too busy for the office.
+        let mut ring =
+            Scenario::calm(seed, Layout::even(12, 5), Tuning { light_work: 1 << 40, ..Tuning::default() });
         ring.settle();
         reads_while_some_stall(&mut ring, 10, &[]);
         let former = sequencer(&ring);

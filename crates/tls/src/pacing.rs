@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use super::scavenger::Competition;
 use super::scavenger::{Sample, Scavenger};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(10);
@@ -68,22 +69,26 @@ impl Pacer {
         Self {
             written: written.clone(),
             _task: JoinSet::from_iter([async move {
-                keep_pacing(&socket, &written, || is_alone.load(Relaxed)).await
+                let competition = || Competition { is_alone: is_alone.load(Relaxed), copies: None };
+                keep_pacing(&socket, &written, competition).await
             }]),
         }
     }
 }
 
-/// Ends only with an error. `written` must be notified whenever bytes are given to the socket. `is_alone` says that neither end has
-/// clients to yield to.
-pub async fn keep_pacing(socket: &OwnedFd, written: &Notify, is_alone: impl Fn() -> bool) -> io::Result<()> {
+/// Ends only with an error. `written` must be notified whenever bytes are given to the socket.
+pub async fn keep_pacing(
+    socket: &OwnedFd,
+    written: &Notify,
+    competition: impl Fn() -> Competition,
+) -> io::Result<()> {
     loop {
         let mut scavenger = Scavenger::default();
         setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
         written.notified().await;
-        pace_until_delivered(socket, &mut scavenger, &is_alone).await?;
+        pace_until_delivered(socket, &mut scavenger, &competition).await?;
         while timeout(FORGET_AFTER, written.notified()).await.is_ok() {
-            pace_until_delivered(socket, &mut scavenger, &is_alone).await?;
+            pace_until_delivered(socket, &mut scavenger, &competition).await?;
         }
     }
 }
@@ -91,7 +96,7 @@ pub async fn keep_pacing(socket: &OwnedFd, written: &Notify, is_alone: impl Fn()
 async fn pace_until_delivered(
     socket: &OwnedFd,
     scavenger: &mut Scavenger,
-    is_alone: impl Fn() -> bool,
+    competition: impl Fn() -> Competition,
 ) -> io::Result<()> {
     let (mut before, mut sampled_at) = (getsockopt(socket, TcpInfo)?, Instant::now());
     loop {
@@ -106,7 +111,7 @@ async fn pace_until_delivered(
                 delivered_bytes: state.bytes_acked - before.bytes_acked,
                 has_lost: state.total_retrans != before.total_retrans,
                 has_backlog: state.notsent_bytes > 0,
-                is_alone: is_alone(),
+                competition: competition(),
             });
             setsockopt(socket, MaxPacingRate, &(scavenger.rate() as u32))?;
             tracing::trace!(state.rtt, state.min_rtt, state.notsent_bytes, ?socket, ?scavenger);

@@ -9,6 +9,11 @@ use std::time::Duration;
 const TARGET_DELAY: f64 = 0.003;
 /// Each connection may add so many bytes to that. A slow one then bears more delay than a fast one, and so they even out.
 const OWN_QUEUE_BYTES: f64 = 3000.0;
+/// The copies of segments on one link divide these bytes among them instead, if that gives each more. Jitter looks like a queue
+/// that no slowing shortens, and this leaves them about 20 Mbit/s beside 20 ms of it. See `journal/copies-under-jitter.md`.
+const COPIES_QUEUE_BYTES: f64 = 48e3;
+/// In seconds: the most that those bytes add, so that copies still leave a link which clients fill.
+const LONGEST_COPIES_QUEUE: f64 = 0.022;
 /// In bytes a second. Dozens of connections may begin together, or be held at the least rate.
 const FIRST_RATE: f64 = 256e3;
 const LEAST_RATE: f64 = 64e3;
@@ -20,9 +25,18 @@ const LEAST_RATE_ALONE: f64 = 192e3;
 /// The logarithm of the rate rises by this in a second without a queue, and falls by this for each target's worth too much.
 const RISE: f64 = 1.0;
 const FALL: f64 = 1.5;
-const MOST_EXCESS: f64 = 3.0;
+const MOST_EXCESS: f64 = 4.0;
 /// A queue that is shorter than the target shows only in losses.
 const KEPT_AFTER_LOSS: f64 = 0.85;
+
+/// What a connection has to share its path with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Competition {
+    /// Whether neither end has clients to yield to.
+    pub is_alone: bool,
+    /// If it copies segments, how many connections do so at the busier of its ends.
+    pub copies: Option<u16>,
+}
 
 /// What has happened on a connection since the last sample.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +48,7 @@ pub struct Sample {
     pub has_lost: bool,
     /// Whether bytes are waiting to be sent. If not, the rate has not been put to the test.
     pub has_backlog: bool,
-    /// Whether neither end has clients to yield to.
-    pub is_alone: bool,
+    pub competition: Competition,
 }
 
 #[derive(Debug)]
@@ -74,9 +87,13 @@ impl Scavenger {
         self.delivery += (sample.delivered_bytes as f64 / elapsed - self.delivery) * step / (2.0 * feedback);
         self.delays = [delay, self.delays[0], self.delays[1]];
 
-        let (target, least_rate) = match sample.is_alone {
+        let Competition { is_alone, copies } = sample.competition;
+        let guaranteed_bytes = copies.map_or(0.0, |copies| COPIES_QUEUE_BYTES / f64::from(copies.max(1)));
+        let own_queue =
+            (guaranteed_bytes / self.rate).min(LONGEST_COPIES_QUEUE).max(OWN_QUEUE_BYTES / self.rate);
+        let (target, least_rate) = match is_alone {
             true => (TARGET_DELAY_ALONE + OWN_QUEUE_BYTES_ALONE / self.rate, LEAST_RATE_ALONE),
-            false => (TARGET_DELAY + OWN_QUEUE_BYTES / self.rate, LEAST_RATE),
+            false => (TARGET_DELAY + own_queue, LEAST_RATE),
         };
         let excess = (self.delays.into_iter().fold(delay, f64::min) / target - 1.0).min(MOST_EXCESS);
         if excess > 0.0 || sample.has_lost {
@@ -100,7 +117,11 @@ mod tests {
 
     /// Copies with these round trips in milliseconds share a link with clients, behind a queue without a bound. Returns the
     /// longest delay in each second, in milliseconds, and the copies' share of the link in it.
-    fn share_link(round_trips: &[usize], clients_at: impl Fn(usize) -> f64) -> Vec<(f64, f64)> {
+    fn share_link(
+        round_trips: &[usize],
+        is_bulk: bool,
+        clients_at: impl Fn(usize) -> f64,
+    ) -> Vec<(f64, f64)> {
         let mut copies = Vec::from_iter(round_trips.iter().map(|_| Scavenger::default()));
         let (mut delays, mut shares) = (vec![0.0_f64], vec![0.0]);
         for now in 1..MILLIS {
@@ -117,7 +138,10 @@ mod tests {
                     delivered_bytes: (copy.rate() / 100.0) as u64,
                     has_lost: false,
                     has_backlog: true,
-                    is_alone: false,
+                    competition: Competition {
+                        is_alone: false,
+                        copies: (!is_bulk).then_some(round_trips.len() as u16),
+                    },
                 });
             }
         }
@@ -125,16 +149,18 @@ mod tests {
         longest.zip(shares.chunks(1000).map(|second| second.iter().sum::<f64>() / 1e3)).collect()
     }
 
-    fn mixes() -> [Vec<usize>; 5] {
-        [vec![1], vec![60], vec![1, 20, 40, 60], vec![1; 14], [1, 20, 40, 60].repeat(8)]
+    /// Each once as copies of segments, and once as bulk jobs.
+    fn mixes() -> impl Iterator<Item = (Vec<usize>, bool)> {
+        let mixes = [vec![1], vec![60], vec![1, 20, 40, 60], vec![1; 14], [1, 20, 40, 60].repeat(8)];
+        mixes.into_iter().flat_map(|mix| [(mix.clone(), false), (mix, true)])
     }
 
     #[test]
     fn any_number_of_copies_takes_what_clients_leave_and_keeps_the_queue_short() {
         // Every half second, a large value takes all of the link for 20 ms.
         let clients_at = |now| if now % 500 < 20 { 1.0 } else { 0.375 };
-        for round_trips in mixes() {
-            let seconds = share_link(&round_trips, clients_at);
+        for (round_trips, is_bulk) in mixes() {
+            let seconds = share_link(&round_trips, is_bulk, clients_at);
             assert!(seconds.iter().all(|&(delay, _)| delay < 35.0), "{round_trips:?}: {seconds:.2?}");
             assert!(
                 seconds[3..].iter().all(|&(_, share)| share > 0.85 * 0.6),
@@ -145,38 +171,55 @@ mod tests {
 
     #[test]
     fn copies_yield_when_clients_want_more_and_come_back_afterwards() {
-        for round_trips in mixes() {
+        for (round_trips, is_bulk) in mixes() {
             let seconds =
-                share_link(&round_trips, |now| if (5000..12_000).contains(&now) { 0.75 } else { 0.2 });
+                share_link(
+                    &round_trips,
+                    is_bulk,
+                    |now| if (5000..12_000).contains(&now) { 0.75 } else { 0.2 },
+                );
             assert!(seconds[6..].iter().all(|&(delay, _)| delay < 45.0), "{round_trips:?}: {seconds:.2?}");
             assert!(seconds[15..].iter().all(|&(_, share)| share > 0.7), "{round_trips:?}: {seconds:.2?}");
         }
     }
 
+    /// The share of the link that a connection takes after so many seconds, if its round trips always take 20 ms too long.
+    fn share_under_jitter(competition: Competition, seconds: usize) -> f64 {
+        let mut copy = Scavenger::default();
+        for _ in 0..100 * seconds {
+            copy.note(Sample {
+                elapsed: Duration::from_millis(10),
+                round_trip: Duration::from_millis(60),
+                shortest_round_trip: Duration::from_millis(40),
+                delivered_bytes: (copy.rate().min(LINK) / 100.0) as u64,
+                has_lost: false,
+                has_backlog: true,
+                competition,
+            });
+        }
+        copy.rate() / LINK
+    }
+
     #[test]
-    fn jitter_holds_a_copy_back_only_if_there_are_clients() {
-        let rate_after_three_seconds = |is_alone| {
-            let mut copy = Scavenger::default();
-            for _ in 0..300 {
-                copy.note(Sample {
-                    elapsed: Duration::from_millis(10),
-                    round_trip: Duration::from_millis(60),
-                    shortest_round_trip: Duration::from_millis(40),
-                    delivered_bytes: (copy.rate().min(LINK) / 100.0) as u64,
-                    has_lost: false,
-                    has_backlog: true,
-                    is_alone,
-                });
-            }
-            copy.rate() / LINK
-        };
-        let [yielding, alone] = [false, true].map(rate_after_three_seconds);
+    fn jitter_holds_a_bulk_job_back_only_if_there_are_clients() {
+        let [yielding, alone] =
+            [false, true].map(|is_alone| share_under_jitter(Competition { is_alone, copies: None }, 3));
         assert!(yielding < 0.05 && alone >= 1.0, "{yielding}, {alone}");
     }
 
     #[test]
+    fn jitter_leaves_the_copies_on_a_link_a_fifth_of_it_however_many_they_are() {
+        for copies in [1, 2, 8] {
+            let each = share_under_jitter(Competition { is_alone: false, copies: Some(copies) }, 15);
+            assert!((0.2..0.25).contains(&(each * f64::from(copies))), "{copies} have {each} each");
+        }
+    }
+
+    #[test]
     fn a_copy_keeps_a_small_share_of_a_full_link() {
-        let (_, share) = share_link(&[20], |_| 1.01)[19];
-        assert!((0.005..0.01).contains(&share), "{share}");
+        for is_bulk in [false, true] {
+            let (_, share) = share_link(&[20], is_bulk, |_| 1.01)[19];
+            assert!((0.005..0.01).contains(&share), "{share}");
+        }
     }
 }

@@ -10,6 +10,7 @@ mod contention;
 mod coordinator_crash;
 mod copies;
 mod covers;
+mod crowding;
 mod crowds;
 mod damaged_timelines;
 mod days;

@@ -10,13 +10,12 @@ use crate::replica::{Replica, Server};
 use crate::ring::Ring;
 use crate::transfer::{Handoff, is_too_risky};
 use crate::types::Sender;
-use crate::wire::{Expected, Invitation, Load, Message, NodeDescriptor, Reason, Reply};
+use crate::wire::{Expected, Invitation, Message, NodeDescriptor, Reason, Reply};
 
 pub(super) const MAX_HANDOFFS: usize = 32;
-/// Copies share the bandwidth and so end together. A node therefore takes on only so many seconds' worth at once.
-const QUEUED_SECONDS: u64 = 16;
-/// In probe intervals: a repair that has had to wait for its turn is offered again by then.
-const NEXT_REPAIR_WITHIN: u32 = 10;
+/// Copies share the bandwidth and so end together. A node therefore takes on another only while less than so many
+/// seconds' worth is left of those under way.
+const QUEUED_SECONDS: u64 = 4;
 
 impl Maintenance {
     /// A tool has told this member of a bulk load.
@@ -53,25 +52,19 @@ impl Maintenance {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
         self.balancer.expectations.note(&invitation.expected);
-        let others = self.handoffs().map(|handoff| &handoff.invitation);
-        let ahead: Vec<Load> =
-            others.filter(|other| other.reason <= invitation.reason).map(|other| other.load).collect();
+        let ahead = self.handoffs().filter(|other| other.invitation.reason <= invitation.reason).count();
         let is_thin = invitation.base.is_some();
-        let is_needless = invitation.reason == Reason::Balance && io.now < self.filling_until;
-        let is_wanted = (is_thin || !fill_the_queue(io, ahead.iter().copied()))
-            && self.balancer.welcomes(io, &server.replicas, &key, &invitation)
+        let is_wanted = (is_thin || !self.has_full_queue(io, server, invitation.reason))
+            && self.balancer.welcomes(io, &server.replicas, descriptor, replica, &invitation)
             && !descriptor.leaving
             && !is_hopeless
-            && !is_needless
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
         let reconciler =
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
         reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
-            Some(Job::Handoff(handoff))
-                if handoff.is_renewed_by(&invitation) && !(is_needless && handoff.is_copying()) =>
-            {
+            Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
                     // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
                     for peer in BTreeSet::from([from.peer, handoff.invitation.source.peer]) {
@@ -94,37 +87,36 @@ impl Maintenance {
             }
             // So many small copies are soon done, and the invitation will come again. To decline would put off all
             // the steward's other offers too.
-            None | Some(Job::AntiEntropy(_)) if is_wanted && !is_thin && ahead.len() >= MAX_HANDOFFS => {
+            None | Some(Job::AntiEntropy(_)) if is_wanted && !is_thin && ahead >= MAX_HANDOFFS => {
                 return;
             }
             None | Some(Job::AntiEntropy(_)) if is_wanted => {
                 reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
             }
-            _ => return io.send(from.peer, Message::SeatDeclined(key, descriptor.clone())),
+            _ => {
+                // The inviter would otherwise go on taking this node for the best one.
+                let is_copying = self.is_busy_copying(io, server);
+                ring.update_descriptor(io, |descriptor| descriptor.terms.is_copying = is_copying);
+                return io.send(from.peer, Message::SeatDeclined(key, ring.descriptor.clone()));
+            }
         }
         self.balancer.expect(io, key.clone(), &invitation);
         server.replicas.expect_traffic(&key, invitation.load.work);
     }
 
-    /// Runs at every tick. A light node that has a queue of repairs gets its share by those. A copy for balance would wait for them,
-    /// and then be one too many.
-    pub(super) fn note_repairs(&mut self, io: &Io, is_light: bool) {
-        let copies = self.handoffs().filter(|it| it.is_copying()).map(|it| &it.invitation);
-        let mut repairs = copies.filter(|it| matches!(it.reason, Reason::Repair { .. })).map(|it| it.load);
-        let is_filling = if io.now < self.filling_until {
-            repairs.next().is_some()
-        } else {
-            is_light && fill_the_queue(io, repairs.by_ref())
-        };
-        drop(repairs);
-        if is_filling {
-            self.filling_until = io.now + io.tuning.probe_interval * NEXT_REPAIR_WITHIN;
-        }
+    pub(super) fn is_busy_copying(&self, io: &Io, server: &Server) -> bool {
+        self.has_full_queue(io, server, Reason::Leave)
     }
-}
 
-fn fill_the_queue(io: &Io, copies: impl Iterator<Item = Load>) -> bool {
-    copies.map(Load::size).sum::<u64>() / QUEUED_SECONDS >= io.tuning.copy_bandwidth
+    /// Counts the copies that are at least as urgent as one for this `reason`.
+    fn has_full_queue(&self, io: &Io, server: &Server, reason: Reason) -> bool {
+        let ahead = self.handoffs().filter(|it| it.is_copying() && it.invitation.reason <= reason);
+        let left = ahead.map(|Handoff { invitation, .. }| {
+            let stored = server.replicas.get(&invitation.view.range.start).map_or(0, |it| it.load().size());
+            invitation.load.size().saturating_sub(stored)
+        });
+        left.fold(0, u64::saturating_add) / QUEUED_SECONDS >= io.tuning.copy_bandwidth
+    }
 }
 
 fn is_possible(io: &Io, replica: &Replica, invitation: &Invitation) -> bool {

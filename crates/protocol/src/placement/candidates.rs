@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::balance::crowding::Crowding;
 use super::balance::scale::Scale;
 use crate::types::{NodeId, Peer};
 use crate::wire::NodeDescriptor;
@@ -25,6 +26,7 @@ pub(crate) struct Candidates<'a> {
     /// Every live node that is out of room, this one included.
     pub full: Vec<NodeId>,
     pub scale: Scale,
+    pub crowding: Crowding,
 }
 
 impl<'a> Candidates<'a> {

@@ -18,6 +18,8 @@ use crate::wire::{Member, Merging, NodeDescriptor, Reason};
 const SETTLED_AFTER: u32 = 40;
 /// In probe intervals.
 const NEXT_HEARTBEAT_WITHIN: u32 = 4;
+/// Crowding is compared in so many steps to the unit, so that rival stewards mostly agree.
+const CROWDING_STEPS: f64 = 16.0;
 
 pub(crate) struct Group<'a, 'b> {
     pub(super) cx: &'b Context,
@@ -193,12 +195,21 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     /// The best of the willing nodes that are `eligible`. A small segment goes to a spare if there is one. Otherwise a
-    /// failed node's segments scatter over the nodes that are not busy, which can copy them all at once and need not
-    /// pass them on.
+    /// failed node's segments scatter over the nodes that are not busy, which can take them all at once.
     pub(super) fn best_for(
         &self,
         arc: usize,
         eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<&'b Arc<NodeDescriptor>> {
+        self.best_by(arc, eligible, |_| ())
+    }
+
+    /// `rank` decides between nodes that are equally fit.
+    fn best_by<R: Ord>(
+        &self,
+        arc: usize,
+        eligible: impl Fn(NodeId) -> bool,
+        rank: impl Fn(&NodeDescriptor) -> R,
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let load = self.replica.load();
         let is_small = load.size() <= self.cx.io.tuning.copy_bandwidth;
@@ -215,6 +226,7 @@ impl<'a, 'b> Group<'a, 'b> {
                 self.was_out_of_reach(descriptor.peer.id, 1),
                 descriptor.is_weak() && self.candidates.scale.has_tail(self.replica),
                 need,
+                rank(descriptor),
                 self.lot(arc, descriptor.peer.id),
             )
         })
@@ -229,7 +241,19 @@ impl<'a, 'b> Group<'a, 'b> {
     /// better one has turned up.
     pub(super) fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
         let is_free = |node| self.replica.view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc);
-        self.copier(arc).or_else(|| self.best_for(arc, is_free))
+        self.copier(arc).or_else(|| self.best_for_copy(arc, is_free))
+    }
+
+    /// Like [`best_for`](Self::best_for), for a seat that is to stay where it goes.
+    pub(super) fn best_for_copy(
+        &self,
+        arc: usize,
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<&'b Arc<NodeDescriptor>> {
+        let here = self.candidates.crowding.around(self.replica, self.replica.stats.bytes);
+        self.best_by(arc, eligible, |node| {
+            (node.terms.is_copying, (CROWDING_STEPS * here.crowding_of(node)) as u64)
+        })
     }
 
     /// The node that has begun to copy the segment for the seat on `arc`, and may go on.

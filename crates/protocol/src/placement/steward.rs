@@ -122,8 +122,10 @@ impl<'a> Group<'a, '_> {
         full.find_map(|arc| {
             let is_free =
                 |node| view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc) && has_room(node);
-            let candidate =
-                self.copier(arc).or_else(|| self.best_for(arc, is_free)).filter(|_| self.can_spare(arc))?;
+            let candidate = self
+                .copier(arc)
+                .or_else(|| self.best_for_copy(arc, is_free))
+                .filter(|_| self.can_spare(arc))?;
             Some(self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Fullness))
         })
     }

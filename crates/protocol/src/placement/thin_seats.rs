@@ -7,11 +7,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::candidates::Candidates;
 use super::group::Group;
 use crate::reconciler::{SeatOffer, ThinOffer};
 use crate::types::transitions::{Absence, OfferCause};
 use crate::types::{Peer, Timestamp};
-use crate::wire::NodeDescriptor;
+use crate::wire::{Ceiling, Load, NodeDescriptor};
+
+/// `Tuning::site_grace` over this is the longest that a copy waits for a less crowded node than those that have time.
+const QUEUEING_DIVISOR: u32 = 12;
+/// Meanwhile a node takes the seat only if it is at most so many times as crowded as the mean, or as the next best node.
+const HERD_SLACK: f64 = 1.1;
+/// In units of crowding: the thin member's advantage, since it has the recent writes and its readers know it.
+const HEAD_START: f64 = 0.1;
 
 impl<'a, 'b> Group<'a, 'b> {
     /// A holder may have much to fetch before it returns, and a silent member's seat must not wait for that.
@@ -137,7 +145,7 @@ impl<'a, 'b> Group<'a, 'b> {
         if !is_due && !is_overdue {
             return None;
         }
-        Some((self.offer(arc, self.filler(arc, away_for)?, self.urgency(), OfferCause::Fill), away_for))
+        Some((self.fill_offer(arc, away_for.saturating_sub(self.patience(load)))?, away_for))
     }
 
     /// How long a holder is waited for. If only its copy is missing, that is as long as it would take to send a node's
@@ -152,43 +160,73 @@ impl<'a, 'b> Group<'a, 'b> {
             .max(tuning.repair_after)
     }
 
-    /// A node so empty that balance would bring it other seats in place of this one, so that as many bytes moved twice. A
-    /// group that lacks only this copy waits for its turn there. That may be the thin member itself.
-    fn newcomer_for(&self, arc: usize) -> Option<Peer> {
-        let Group { replica, candidates, .. } = self;
-        if self.copies() + 1 < replica.view.members.len() || !self.can_spare(arc) {
-            return None;
-        }
+    /// A group that lacks only one copy has time to place it well. Otherwise the thin member makes it, since those of a failed
+    /// node's seats are scattered, and can all begin at once.
+    fn fill_offer(&self, arc: usize, waited: Duration) -> Option<SeatOffer<'a>> {
         let member = self.member(arc).peer;
-        let is_free = |peer: Peer| {
-            !replica.view.mentions(peer.id) || peer == member && self.reconciler.is_healthy(self.cx, peer.id)
+        let copier = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc));
+        let takers = self.takers_by_crowding(arc);
+        let is_willing = |node: &NodeDescriptor| self.candidates.is_willing(node.peer.id);
+        let idle = takers.iter().find(|(_, node)| !node.terms.is_copying && is_willing(node));
+        let offer = |to| self.offer(arc, to, self.urgency(), OfferCause::Fill);
+        // A repair that waits for a new machine spares balance a second copy. It gets less choosy with time.
+        let tolerance = waited.div_duration_f64(self.cx.io.tuning.site_grace / QUEUEING_DIVISOR).powi(2);
+        let Some(&(least, best)) = takers.first().filter(|_| tolerance < 1.0) else {
+            let node = copier.map(|it| it.peer).or(idle.map(|(_, it)| it.peer));
+            return node.or_else(|| self.filler(arc)).map(offer);
         };
-        let newcomers = candidates.present.iter().filter(|it| {
-            candidates.scale.is_light(it)
-                && candidates.scale.has_room_for(it, replica.load())
-                && !(it.leaving || it.is_full || it.is_sick || it.keeps_restarting || it.is_weak())
-                && it.terms.room.suits(replica.load())
+        let node = match (copier, idle) {
+            (Some(copier), _) => copier,
+            (_, Some(&(crowding, idle))) if crowding <= least + tolerance => idle,
+            _ if is_willing(best) => best,
+            _ => return None,
+        };
+        // The stewards of all the failed node's groups may have picked the same node.
+        let load =
+            Load { bytes: self.candidates.crowding.most_bytes(node) as u64, history: 0, work: u64::MAX };
+        let rival = takers.iter().find(|(_, it)| it.peer != node.peer);
+        let crowding_permille = rival
+            .map(|(crowding, _)| (1000.0 * crowding.max(1.0).max(least + tolerance) * HERD_SLACK) as u32);
+        Some(SeatOffer { ceiling: Some(Ceiling { load, crowding_permille }), ..offer(node.peer) })
+    }
+
+    /// The nodes that could keep the seat for good, each with its crowding there, beginning with the least.
+    fn takers_by_crowding(&self, arc: usize) -> Vec<(f64, &'b NodeDescriptor)> {
+        let Group { cx, replica, candidates, .. } = *self;
+        let Candidates { scale, crowding, .. } = candidates;
+        if self.copies() + 1 < replica.view.members.len() || !self.can_spare(arc) || scale.has_tail(replica) {
+            return Vec::new();
+        }
+        let (member, load) = (self.member(arc).peer, replica.load());
+        let is_free = |peer: Peer| {
+            !replica.view.mentions(peer.id) || peer == member && self.reconciler.is_healthy(cx, peer.id)
+        };
+        let mut takers = Vec::from_iter(candidates.present.iter().map(|&it| &**it).filter(|it| {
+            // The thin member has the seat's work already.
+            let work = it.terms.prospect.work + if it.peer == member { 0 } else { load.work };
+            !(it.leaving || it.is_full || it.is_sick || it.keeps_restarting || scale.is_saturated(it))
+                && !cx.peers.detector.suspects(it.peer.id)
+                && !cx.health_of(it.peer.id).has_slow_disk
+                && it.terms.room.suits(load)
+                && it.terms.final_bytes().saturating_add(load.bytes) as f64 <= crowding.most_bytes(it)
+                && work as f64 <= scale.for_node(it).most_work()
                 && is_free(it.peer)
-                && self.drawbacks_of(arc, it) <= self.drawbacks_of_member(arc)
-        });
-        let best = newcomers.min_by_key(|it| (!candidates.is_willing(it.peer.id), self.lot(arc, it.peer.id)));
-        best.map(|it| it.peer)
+        }));
+        let fittest =
+            takers.iter().map(|it| self.drawbacks_of(arc, it)).fold(self.drawbacks_of_member(arc), Ord::min);
+        takers.retain(|it| self.drawbacks_of(arc, it) == fittest);
+        let here = crowding.around(replica, load.bytes);
+        let head_start = |it: &NodeDescriptor| if it.peer == member { HEAD_START } else { 0.0 };
+        let mut takers =
+            Vec::from_iter(takers.into_iter().map(|it| (here.crowding_of(it) - head_start(it), it)));
+        takers.sort_by_cached_key(|(_, it)| self.lot(arc, it.peer.id));
+        takers.sort_by(|a, b| a.0.total_cmp(&b.0));
+        takers
     }
 
     /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
-    fn filler(&self, arc: usize, away_for: Duration) -> Option<Peer> {
+    fn filler(&self, arc: usize) -> Option<Peer> {
         let member = self.member(arc).peer;
-        if let Some(copier) = self.copier(arc).filter(|copier| copier.peer == member || self.can_spare(arc)) {
-            return Some(copier.peer);
-        }
-        let is_light =
-            self.candidates.descriptor_of(member).is_some_and(|it| self.candidates.scale.is_light(it));
-        if !(is_light && self.candidates.is_willing(member.id))
-            && away_for < self.cx.io.tuning.site_grace / 2
-            && let Some(newcomer) = self.newcomer_for(arc)
-        {
-            return self.candidates.is_willing(newcomer.id).then_some(newcomer);
-        }
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
         let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
         let is_preferred = |other: &&Arc<NodeDescriptor>| {

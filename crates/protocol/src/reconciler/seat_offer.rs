@@ -3,7 +3,7 @@
 use crate::replica::Replica;
 use crate::types::transitions::OfferCause;
 use crate::types::{Peer, Timestamp};
-use crate::wire::{Load, Reason};
+use crate::wire::{Ceiling, Reason};
 
 pub(crate) struct SeatOffer<'a> {
     pub replica: &'a Replica,
@@ -13,8 +13,7 @@ pub(crate) struct SeatOffer<'a> {
     pub reason: Reason,
     /// The same in more detail, for this node's log.
     pub cause: OfferCause,
-    /// The candidate is to decline if the seat would bring its load above this.
-    pub ceiling: Option<Load>,
+    pub ceiling: Option<Ceiling>,
 }
 
 /// An offer that needs no bulk copy, and so is made beside any other.

@@ -6,7 +6,7 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 
 use crate::types::presplit::Phase;
-use crate::types::{KeyRange, Ranged, Timestamp};
+use crate::types::{Key, KeyRange, Ranged, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -80,6 +80,60 @@ pub(crate) struct BalanceHints {
     pub bytes_to_come: u64,
     /// The most that it can hold.
     pub limit: u64,
+    /// Whether it has as many repairs under way as it takes at once.
+    pub is_copying: bool,
+    /// That of its present [`Holdings`].
+    pub holdings_version: u32,
+}
+
+impl BalanceHints {
+    /// What it will hold once the moves and the planned loads are over.
+    pub fn final_bytes(&self) -> u64 {
+        self.prospect.bytes.saturating_add(self.bytes_to_come)
+    }
+}
+
+/// A node's seats once the moves and the planned loads are over.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// It is drawn at random, and is zero for a node that holds next to nothing.
+    pub version: u32,
+    /// The first key and the bytes of each, in order.
+    pub seats: Vec<(Key, u64)>,
+}
+
+impl Holdings {
+    pub fn bytes(&self) -> u64 {
+        self.seats.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+    }
+
+    pub fn bytes_at(&self, start: &Key) -> u64 {
+        self.seats.binary_search_by_key(&start, |(key, _)| key).map_or(0, |index| self.seats[index].1)
+    }
+
+    /// The bytes that only one of the two has.
+    pub fn difference_from(&self, other: &Self) -> u64 {
+        let beyond = |one: &Self, other: &Self| {
+            let excesses = one.seats.iter().map(|(start, bytes)| bytes.saturating_sub(other.bytes_at(start)));
+            excesses.fold(0, u64::saturating_add)
+        };
+        beyond(self, other).saturating_add(beyond(other, self))
+    }
+}
+
+/// Many nodes may offer seats to the same one, from the same old descriptor. It declines those that would take it beyond this.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ceiling {
+    /// For a seat that a planned load is yet to fill, this counts the bytes to come too.
+    pub load: Load,
+    /// Its crowding at the seat's keys.
+    pub crowding_permille: Option<u32>,
+}
+
+impl From<Load> for Ceiling {
+    fn from(load: Load) -> Self {
+        Self { load, crowding_permille: None }
+    }
 }
 
 /// A range that is to be a segment of its own, and to get `bytes` from a bulk load.

@@ -3,11 +3,15 @@
 //! The data is scaled down and the bandwidth with it, so that copying a node's share takes as long as
 //! 200 MB would with the default settings. Rings of over 200 nodes share 40 GB between them instead.
 
+mod fleet;
+mod holdings;
 mod workload;
 
 use std::fmt;
 use std::time::Duration;
 
+pub use fleet::{Churn, Evenness, Fleet, Loading};
+use holdings::Holdings;
 use torc_checker::{Operation, Outcome, Request, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
@@ -37,6 +41,8 @@ pub struct Reading {
     /// Of the node with the most, as a multiple of the mean.
     pub peak_bytes: f64,
     pub peak_work: f64,
+    /// The same for the bytes of one twelfth of the keys, whichever has the highest.
+    pub peak_twelfth: f64,
     /// As a multiple of all the bytes that the ring holds.
     pub copied: f64,
     pub moves: u64,
@@ -104,6 +110,7 @@ impl Trial {
             at: self.ring.now(),
             peak_bytes: peak(|report| report.bytes),
             peak_work: peak(|report| report.ops_per_second),
+            peak_twelfth: Holdings::of(&self.ring).worst_peak(),
             copied: events.get(Event::BytesCopied) as f64 / total(|report| report.bytes),
             moves: events.get(Event::SeatMoved),
             segments: Topology::of(&self.ring).groups.len(),
@@ -126,13 +133,24 @@ fn is_late(call: &Operation) -> bool {
 
 impl Reading {
     pub const HEADING: &str =
-        "second  peak bytes  peak work  copied   moves  segments  spares    late  unanswered";
+        "second  peak bytes  peak work  peak twelfth  copied   moves  segments  spares    late  unanswered";
 }
 
 impl fmt::Display for Reading {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { at, peak_bytes, peak_work, copied, moves, segments, spares, late, unanswered } = self;
-        write!(f, "{:6} {peak_bytes:11.2} {peak_work:10.2} {copied:7.2} ", at.as_secs())?;
+        let Self {
+            at,
+            peak_bytes,
+            peak_work,
+            peak_twelfth,
+            copied,
+            moves,
+            segments,
+            spares,
+            late,
+            unanswered,
+        } = self;
+        write!(f, "{:6} {peak_bytes:11.2} {peak_work:10.2} {peak_twelfth:13.2} {copied:7.2} ", at.as_secs())?;
         write!(f, "{moves:7} {segments:9} {spares:7} {late:7} {unanswered:11}")
     }
 }

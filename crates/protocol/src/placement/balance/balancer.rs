@@ -3,27 +3,27 @@
 //! Segments are kept to a fraction of a node's share, and a heavy node gives single seats straight to
 //! light ones, like the virtual servers of Rao et al. (2003). So a byte is copied once, and a busy range
 //! moves without the cold ones beside it. Each move is an ordinary change of view and never worsens
-//! placement. `journal/balancing.md` has the reasons and the measurements.
+//! placement. `journal/balancing.md` and `journal/crowding.md` have the reasons and the measurements.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use super::choice::{Choice, Giver, Motive, OVERFULL};
+use super::crowding::{Crowding, Shares};
 use super::expectations::Expectations;
 use super::scale::Scale;
-use super::spreading::{DISK_FILLED, Outlook, Spreading};
 use crate::io::Io;
 use crate::membership::fits;
 use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::{Replica, Replicas};
+use crate::ring::Ring;
 use crate::transfer::invitation_lifetime;
 use crate::types::transitions::OfferCause;
-use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer, Space};
-use crate::wire::{
-    BalanceHints, Expected, Headroom, Invitation, Load, Merging, NodeDescriptor, Reason, Reply,
-};
+use crate::types::{Event, Instant, Key, KeyRange, NodeId, Peer};
+use crate::wire::{BalanceHints, Ceiling, Expected, Holdings, Load, Merging, NodeDescriptor, Reason, Reply};
 
 /// How many seats may be on their way from one node. The higher limit holds while all can be copied in a few seconds,
 /// and the node keeps up with its ticks.
@@ -39,13 +39,13 @@ const PRICE_OF_CHANGE: f64 = 8.0;
 const PRICE_OF_COPYING: f64 = 250.0;
 /// In probe intervals.
 const STAMPING_MEMORY: f64 = 8.0;
+/// In shares: a seat with less is hardly worth a change of view. All are that small on a full node.
+const SMALL_SEAT: f64 = 0.04;
 /// In units of the smallest segment: such a seat is worth moving, however large a share is.
 const LARGE_SEAT: u64 = 32;
 /// In probe intervals: a smaller seat moves once its view is so old, and only while it is idle. Hundreds of new views would hold
 /// up wide reads.
 const SMALL_SEAT_RESTS: u32 = 60;
-/// How many empty seats may be on their way from one node before a bulk load.
-const SPREAD_AT_ONCE: usize = 64;
 /// A node cuts a planned range into at least so many parts before it gives any away. Their recipients cut them further, so
 /// that no node has to make all the segments, or to pass all the seats on.
 const FAN_OUT: u64 = 32;
@@ -53,40 +53,95 @@ const FAN_OUT: u64 = 32;
 const SPREAD_SETTLES_IN: u32 = 6;
 /// In probe intervals: how long the members have to offer a part of a planned range, before it is cut further.
 const OFFERS_ARE_HEARD_IN: u32 = 3;
+/// In shares: a node with less is likely to be offered seats, so it matters where its own lie.
+const LIGHT: f64 = 0.75;
 /// Above this fraction of its limit, the node gives seats away whatever its share.
 const DISK_CROWDED: f64 = 0.9;
 
 /// A seat that this node has decided to give away.
 #[derive(Debug)]
-struct Move {
-    range: KeyRange,
-    recipient: Peer,
-    load: Load,
+pub(super) struct Move {
+    pub(super) range: KeyRange,
+    pub(super) recipient: Peer,
+    pub(super) load: Load,
     /// Zero unless it moves for a bulk load.
-    bytes_to_come: u64,
-    ceiling: Load,
-    last_offer: Instant,
+    pub(super) bytes_to_come: u64,
+    pub(super) ceiling: Ceiling,
+    pub(super) last_offer: Instant,
+    /// Whether it was planned in a calm ring, for a gain that repairs would bring for nothing.
+    pub(super) yields_to_repairs: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Balancer {
-    moves: Vec<Move>,
+    pub(super) moves: Vec<Move>,
     /// The seats on their way here for whatever reason, by their first key, and when each was last offered.
-    incoming: BTreeMap<Key, (Load, Instant)>,
+    pub(super) incoming: BTreeMap<Key, (Load, Instant)>,
     /// A running balance of the work that this node has done above its share and the slack. Moves for the sake of
     /// work are paid from it, so that they never cost much more than the imbalance already has.
     overwork: f64,
-    strained_until: Instant,
+    pub(super) strained_until: Instant,
     /// The stamps a second that this node gives as the sequencer. Each counts as one read, so that it sheds busy seats.
     stamping: f64,
     stamps_seen: u64,
     pub expectations: Expectations,
     spreading_until: Instant,
+    pub(super) crowding: Crowding,
+    /// Machines have lately been replaced, and further repairs will probably fill the light nodes.
+    churns_until: Instant,
+    pub(super) dispersal_rests_until: Instant,
 }
 
 impl Balancer {
+    /// Runs first at every tick. Brings the nodes' shares and the map of their seats up to date.
+    pub fn survey(
+        &mut self,
+        io: &mut Io,
+        replicas: &Replicas,
+        ring: &Ring,
+        live: &[&Arc<NodeDescriptor>],
+        scale: &Scale,
+    ) -> Crowding {
+        let live = Vec::from_iter(live.iter().map(|&node| &**node));
+        let nodes = live.iter().copied().chain([&*ring.descriptor]);
+        let takes_seats = |node: &NodeDescriptor| !(node.leaving || node.is_sick || scale.is_saturated(node));
+        let shares = Shares::new(&io.tuning, nodes.map(|node| (node, takes_seats(node))));
+        let holdings =
+            Vec::from_iter(self.holdings(io, replicas).map(|(start, bytes)| (start.clone(), bytes)));
+        let map = Arc::make_mut(&mut self.crowding.map);
+        map.publish(io, holdings);
+        map.review(io, &live, |node| {
+            ring.partners.contains_key(&node.peer.id)
+                || node.terms.holdings_version != 0
+                    && (node.terms.final_bytes() as f64) < LIGHT * shares.of(node)
+        });
+        self.crowding.shares = shares;
+        if live.iter().any(|node| node.terms.is_copying)
+            || replicas.seats(io).any(|(it, _)| it.view.has_thin_seat())
+        {
+            self.churns_until = io.now + io.tuning.site_grace;
+        }
+        self.crowding.note_churn(io.now < self.churns_until, &live);
+        self.moves.retain(|planned| !(planned.yields_to_repairs && io.now < self.churns_until));
+        self.crowding.clone()
+    }
+
+    pub fn published_holdings(&self, io: &Io) -> Arc<Holdings> {
+        self.crowding.map.holdings_of(io.me.peer.id).cloned().unwrap_or_default()
+    }
+
+    pub fn learn_holdings(&mut self, io: &Io, node: NodeId, holdings: Arc<Holdings>) {
+        Arc::make_mut(&mut self.crowding.map).learn(io.now, node, holdings);
+    }
+
     /// Runs at every tick. Forgets the moves that are over, and returns what others need to know of this node.
-    pub fn terms(&mut self, cx: &mut Context, replicas: &Replicas, candidates: &Candidates) -> BalanceHints {
+    pub fn terms(
+        &mut self,
+        cx: &mut Context,
+        replicas: &Replicas,
+        candidates: &Candidates,
+        is_copying: bool,
+    ) -> BalanceHints {
         // On a crowded machine even idle nodes lag, and nothing would ever be moved to them.
         let has_work =
             replicas.load_of_seats(&cx.io).work > cx.io.tuning.light_work || cx.flow.open_requests.len() > 0;
@@ -111,7 +166,11 @@ impl Balancer {
             replicas.seat_at(&cx.io, &planned.range.start).is_some_and(is_due)
                 && cx.io.now - planned.last_offer < cx.io.tuning.probe_interval * MOVE_TIMEOUT
         });
-        self.incoming.retain(|_, (_, at)| cx.io.now - *at < invitation_lifetime(&cx.io));
+        self.incoming.retain(|key, (_, at)| {
+            let has_arrived =
+                replicas.seat_at(&cx.io, key).is_some_and(|(it, arc)| it.view.members[arc].thin.is_none());
+            !has_arrived && cx.io.now - *at < invitation_lifetime(&cx.io)
+        });
         self.expectations.review(&mut cx.io, replicas, |key| self.incoming.contains_key(key));
         BalanceHints {
             prospect: self.prospect(&cx.io, replicas),
@@ -119,6 +178,8 @@ impl Balancer {
             room: self.room(&cx.io, replicas),
             bytes_to_come: self.bytes_to_come(&cx.io, replicas),
             limit: capacity(&cx.io, replicas),
+            is_copying,
+            holdings_version: self.published_holdings(&cx.io).version,
         }
     }
 
@@ -152,7 +213,7 @@ impl Balancer {
         // Heavy nodes should not all pick the same one among equally good recipients.
         cx.io.rng.shuffle(&mut recipients);
         if me.terms.bytes_to_come > 0 {
-            self.spread(cx, replicas, reconcilers, me, &recipients);
+            self.disperse(cx, replicas, reconcilers, me, candidates, &recipients);
         }
         // Balance can wait for a queue to drain.
         recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
@@ -170,9 +231,14 @@ impl Balancer {
                 recipient: recipient.peer,
                 load,
                 bytes_to_come: 0,
-                ceiling,
+                ceiling: ceiling.into(),
                 last_offer: cx.io.now,
+                yields_to_repairs: false,
             });
+        }
+        // While a load comes in, what nodes hold says only whose turn came first.
+        if me.terms.bytes_to_come == 0 && self.may_move_more(cx) {
+            self.disperse(cx, replicas, reconcilers, me, candidates, &recipients);
         }
         let offers = self.moves.iter_mut().filter_map(|planned| {
             let (replica, arc) = replicas.seat_at(&cx.io, &planned.range.start)?;
@@ -192,52 +258,7 @@ impl Balancer {
         offers.collect()
     }
 
-    /// Gives away the empty seats that would make this node hold more than others after a bulk load.
-    fn spread(
-        &mut self,
-        cx: &mut Context,
-        replicas: &Replicas,
-        reconcilers: &BTreeMap<Key, Reconciler>,
-        me: &NodeDescriptor,
-        recipients: &[&NodeDescriptor],
-    ) {
-        let heading_for = |node: &NodeDescriptor| {
-            let moves = self.moves.iter().filter(|planned| planned.recipient == node.peer);
-            let mut outlook = Outlook::of(node);
-            outlook.bytes += moves.map(|planned| planned.bytes_to_come as f64).sum::<f64>();
-            outlook
-        };
-        let recipients = recipients.iter().map(|&node| (node, heading_for(node))).collect();
-        let mut spreading = Spreading::new(Outlook::of(me), recipients);
-        let is_ripe = |(seat, _): &(&Replica, usize)| self.is_ripe_for_spreading(&cx.io, seat, me);
-        let mut seats = Vec::from_iter(self.kept(&cx.io, replicas).filter(is_ripe));
-        // The members of a group should not all pick the same seats, since its changes of view take turns.
-        cx.io.rng.shuffle(&mut seats);
-        seats.sort_by_cached_key(|(seat, _)| {
-            let is_calm = reconcilers.get(&seat.range.start).is_some_and(|it| it.is_calm(cx, &seat.view));
-            (me.position.as_ref().is_some_and(|position| seat.range.contains(&position.key)), !is_calm)
-        });
-        for (seat, arc) in seats {
-            let bytes_to_come = self.expectations.bytes_to_come(seat);
-            if self.moves.len() < SPREAD_AT_ONCE
-                && let Some((recipient, bytes)) = spreading.give(seat, arc, bytes_to_come + seat.stats.bytes)
-            {
-                self.moves.push(Move {
-                    range: seat.range.clone(),
-                    recipient: recipient.peer,
-                    load: seat.load(),
-                    bytes_to_come,
-                    ceiling: Load { bytes, history: 0, work: u64::MAX },
-                    last_offer: cx.io.now,
-                });
-            }
-        }
-        if self.moves.iter().any(|planned| planned.bytes_to_come > 0) {
-            self.note_spreading(&cx.io);
-        }
-    }
-
-    fn is_ripe_for_spreading(&self, io: &Io, seat: &Replica, me: &NodeDescriptor) -> bool {
+    pub(super) fn is_ripe_for_spreading(&self, io: &Io, seat: &Replica, me: &NodeDescriptor) -> bool {
         let expectations = &self.expectations;
         expectations.is_spreadable(seat)
             && (expectations.bytes_to_come(seat) <= me.terms.bytes_to_come / FAN_OUT
@@ -277,8 +298,7 @@ impl Balancer {
         }
         let may_move = self.expectations.is_spreadable(seat)
             && (io.now < self.spreading_until || self.is_moving(&seat.range));
-        let fullness =
-            (me.terms.prospect.bytes as f64 + me.terms.bytes_to_come as f64) / me.terms.limit.max(1) as f64;
+        let fullness = me.terms.final_bytes() as f64 / me.terms.limit.max(1) as f64;
         Reply::Expecting {
             is_settled: !may_move && self.expectations.border(io, seat).is_none(),
             fullness_percent: (100.0 * fullness) as u32,
@@ -287,14 +307,12 @@ impl Balancer {
     }
 
     /// What the planned loads will add to this node, once the moves under way are over.
-    fn bytes_to_come(&self, io: &Io, replicas: &Replicas) -> u64 {
-        let awaited = self.incoming.keys().filter(|key| replicas.seat_at(io, key).is_none());
-        let seats =
-            self.kept(io, replicas).map(|(seat, _)| seat).chain(awaited.filter_map(|key| replicas.get(key)));
-        seats.map(|seat| self.expectations.bytes_to_come(seat)).fold(0, u64::saturating_add)
+    pub(super) fn bytes_to_come(&self, io: &Io, replicas: &Replicas) -> u64 {
+        let seats = self.outlook(io, replicas);
+        seats.map(|(seat, _)| self.expectations.bytes_to_come(seat)).fold(0, u64::saturating_add)
     }
 
-    fn may_move_more(&self, cx: &Context) -> bool {
+    pub(super) fn may_move_more(&self, cx: &Context) -> bool {
         let is_quick = self.moves.iter().map(|planned| planned.load.size()).sum::<u64>() / 3
             < cx.io.tuning.copy_bandwidth;
         let limit = if is_quick && cx.flow.tick_overrun.is_zero() {
@@ -326,37 +344,25 @@ impl Balancer {
         let load = self.prospect(&cx.io, replicas);
         let own_scale = scale.for_node(me);
         let weight = own_scale.weigh(load);
-        // The copies that thin seats are waiting for will fill the light nodes anyway.
-        let awaits_repair = kept().any(|(seat, _)| seat.view.has_thin_seat());
         let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
         // While a load comes in, what nodes hold says only whose turn came first.
         let is_complete = me.terms.bytes_to_come == 0;
         let motives = [
             (Motive::Room, is_disk_crowded || is_complete && weight.bytes > OVERFULL),
             (Motive::Work, load.work as f64 > own_scale.most_work()),
-            (Motive::Bytes, is_complete && weight.bytes > if awaits_repair { scale.large() } else { 1.0 }),
         ];
         // A tail is as much work anywhere else, and a copy may never catch up with it. So it moves only
         // to get away from another tail, or from a weak node.
         let has_two_tails = kept().filter(|(seat, _)| scale.has_tail(seat)).count() > 1;
         let is_movable = |seat: &Replica| {
-            let is_ready = |reconciler: &Reconciler| {
-                reconciler.is_calm(cx, &seat.view) && scale.is_ripe(&cx.io, seat, reconciler)
-            };
-            reconcilers.get(&seat.range.start).is_some_and(is_ready)
+            reconcilers.get(&seat.range.start).is_some_and(|it| is_ready(cx, scale, seat, it))
                 && (is_disk_crowded || !self.expectations.governs(&cx.io, seat))
                 && (has_two_tails || me.is_weak() || !scale.has_tail(seat))
         };
         let seats = kept().filter(|(seat, _)| is_movable(seat)).collect();
         let sheds_all = scale.is_swamped_by(spot_work(&cx.io, replicas));
-        let is_worth_moving = |seat: &Replica| {
-            let (Load { bytes, work, .. }, tuning) = (seat.load(), &cx.io.tuning);
-            let rest = cx.io.now - reconcilers[&seat.range.start].opened;
-            // Smaller ones will rather be merged.
-            let is_grown = bytes > scale.segment.bytes / 4;
-            bytes > tuning.min_segment_bytes.saturating_mul(LARGE_SEAT)
-                || is_grown && work == 0 && rest > tuning.probe_interval * SMALL_SEAT_RESTS
-        };
+        let is_worth_moving =
+            |seat: &Replica| is_worth_moving(&cx.io, &own_scale, seat, &reconcilers[&seat.range.start]);
         let giver = Giver {
             scale: own_scale,
             full_scale: *scale,
@@ -387,79 +393,69 @@ impl Balancer {
             })
     }
 
-    /// Whether to take a seat, or go on taking it. Only an offer for balance has a `ceiling`.
-    pub fn welcomes(&self, io: &Io, replicas: &Replicas, key: &Key, invitation: &Invitation) -> bool {
-        let has_space = io.disk.space() == Space::Enough;
-        if self.incoming.contains_key(key) {
-            return has_space;
-        }
-        let Invitation { load, ceiling, reason, .. } = *invitation;
-        // A seat that only improves the spread would soon have to go again, if it took the room for growth.
-        let share = if reason == Reason::Placement { DISK_FILLED } else { 1.0 };
-        // A thin member copies only the last few seconds of the history, and a holder that returns has most of it.
-        let stored = replicas.get(key).map_or(0, |replica| replica.load().history);
-        let history = if invitation.base.is_some() { 0 } else { load.history.saturating_sub(stored) };
-        let load = Load { history, ..load };
-        let fits = self.headroom(io, replicas, share).holds(load)
-            && ceiling.is_none_or(|ceiling| {
-                let after = self.prospect(io, replicas) + load;
-                match replicas.get(key).filter(|seat| self.expectations.is_spreadable(seat)) {
-                    Some(seat) => {
-                        let bytes = self
-                            .bytes_to_come(io, replicas)
-                            .saturating_add(self.expectations.bytes_to_come(seat));
-                        (after + Load { bytes, ..Load::default() }).is_within(ceiling)
-                    }
-                    None => after.is_within(ceiling) && self.room(io, replicas).suits(load),
-                }
-            });
-        has_space && fits
-    }
-
-    /// Notes that a seat which was welcomed is on its way.
-    pub fn expect(&mut self, io: &Io, key: Key, invitation: &Invitation) {
-        self.incoming.insert(key, (invitation.load, io.now));
-        if !invitation.expected.is_empty() {
-            self.note_spreading(io);
-        }
-    }
-
     pub fn note_spreading(&mut self, io: &Io) {
         self.spreading_until = io.now + io.tuning.probe_interval * SPREAD_SETTLES_IN;
     }
 
-    fn kept<'a>(&self, io: &Io, replicas: &'a Replicas) -> impl Iterator<Item = (&'a Replica, usize)> {
+    pub(super) fn kept<'a>(
+        &self,
+        io: &Io,
+        replicas: &'a Replicas,
+    ) -> impl Iterator<Item = (&'a Replica, usize)> {
         replicas.seats(io).filter(|(seat, _)| !self.is_moving(&seat.range))
     }
 
-    fn awaited(&self, io: &Io, replicas: &Replicas) -> Load {
-        let awaited = self.incoming.iter().filter(|(key, _)| replicas.seat_at(io, key).is_none());
-        awaited.map(|(_, (load, _))| *load).sum()
+    /// The seats that this node has or awaits, in order, each with its load once it has been copied.
+    pub(super) fn commitments<'a>(
+        &self,
+        io: &Io,
+        replicas: &'a Replicas,
+    ) -> impl Iterator<Item = (&'a Replica, Load)> {
+        replicas.iter().filter_map(|replica| {
+            let arc = replica.view.arc_of(io.me.peer.id);
+            let is_full = arc.is_some_and(|arc| replica.view.members[arc].thin.is_none());
+            let awaited = self.incoming.get(&replica.range.start).filter(|_| !is_full);
+            Some((replica, awaited.map(|(load, _)| *load).or(arc.map(|_| replica.load()))?))
+        })
     }
 
-    /// This node's load once the moves under way are over.
-    fn prospect(&self, io: &Io, replicas: &Replicas) -> Load {
-        self.kept(io, replicas).map(|(seat, _)| seat.load()).sum::<Load>()
-            + self.awaited(io, replicas)
+    /// Those that it will have once the moves under way are over.
+    fn outlook<'a>(&self, io: &Io, replicas: &'a Replicas) -> impl Iterator<Item = (&'a Replica, Load)> {
+        self.commitments(io, replicas).filter(|(seat, _)| !self.is_moving(&seat.range))
+    }
+
+    /// Their first keys, and their bytes once the planned loads are in too.
+    pub(super) fn holdings<'a>(
+        &self,
+        io: &Io,
+        replicas: &'a Replicas,
+    ) -> impl Iterator<Item = (&'a Key, u64)> {
+        let seats = self.outlook(io, replicas);
+        let seats = seats.map(|(seat, load)| {
+            (&seat.range.start, load.bytes.saturating_add(self.expectations.bytes_to_come(seat)))
+        });
+        seats.filter(|(_, bytes)| *bytes > 0)
+    }
+
+    pub(super) fn prospect(&self, io: &Io, replicas: &Replicas) -> Load {
+        self.outlook(io, replicas).map(|(_, load)| load).sum::<Load>()
             + Load { work: self.stamping as u64, ..Load::default() }
     }
+}
 
-    /// What is left of this `part` of the quota and of the disk, if every seat arrives before any leaves.
-    fn headroom(&self, io: &Io, replicas: &Replicas, part: f64) -> Headroom {
-        let held = replicas.load_of_seats(io);
-        let committed = held + self.awaited(io, replicas);
-        let left = |limit: u64, used| ((limit as f64 * part) as u64).saturating_sub(used);
-        Headroom {
-            in_quota: left(io.tuning.max_bytes, committed.bytes),
-            on_disk: left(held.size().saturating_add(io.disk.store().room().spare), committed.size()),
-        }
-    }
+pub(super) fn is_ready(cx: &Context, scale: &Scale, seat: &Replica, reconciler: &Reconciler) -> bool {
+    reconciler.is_calm(cx, &seat.view) && scale.is_ripe(&cx.io, seat, reconciler)
+}
 
-    /// What balance may still bring to this node. An overloaded one takes nothing: in a ring that is
-    /// overloaded everywhere, measured work means little and copying only adds to it.
-    fn room(&self, io: &Io, replicas: &Replicas) -> Headroom {
-        self.headroom(io, replicas, if io.now < self.strained_until { 0.0 } else { DISK_FILLED })
-    }
+/// Whether the seat's bytes justify a change of view.
+pub(super) fn is_worth_moving(io: &Io, scale: &Scale, seat: &Replica, reconciler: &Reconciler) -> bool {
+    let Load { bytes, work, .. } = seat.load();
+    let has_rested = work == 0 && io.now - reconciler.opened > io.tuning.probe_interval * SMALL_SEAT_RESTS;
+    // Smaller ones will rather be merged.
+    let is_grown = bytes > scale.segment.bytes / 4;
+    scale.weigh(seat.load()).bytes > SMALL_SEAT
+        || bytes > io.tuning.min_segment_bytes.saturating_mul(LARGE_SEAT)
+        || is_grown && has_rested
 }
 
 /// The most that this node can hold, by its quota and by the room on its disk.

@@ -1,9 +1,9 @@
-//! Which seat a node should give away, and to whom.
+//! Which seat a node that is far too full or too busy should give away, and to whom.
 //!
-//! There are three motives for a move, listed from the most urgent down. A move never gives its recipient a more
+//! The motives for such a move are listed from the most urgent down, and crowding comes after them. A move never gives its recipient a more
 //! urgent motive, and leaves it better off than the giver was. So under a steady load the moves come to an end.
 
-use super::scale::{LARGE, SMALL, Scale, Weight};
+use super::scale::{Scale, Weight};
 use crate::membership::fits;
 use crate::replica::Replica;
 use crate::wire::{Load, NodeDescriptor, Position};
@@ -12,8 +12,8 @@ use crate::wire::{Load, NodeDescriptor, Position};
 const FULL: f64 = 1.6;
 /// In shares of bytes: above this a node gives seats away before it considers its work.
 pub(super) const OVERFULL: f64 = 1.75;
-/// In shares of bytes: how far below the giver's present load the recipient must stay.
-const BYTES_MARGIN: f64 = 0.08;
+/// In shares of bytes: a recipient may be filled up to this, even if other givers have picked it too.
+const EASY: f64 = 1.25;
 /// In shares: a seat with less is not worth a change of view, which costs as much as copying that much.
 const SLIGHT: f64 = 0.02;
 
@@ -23,8 +23,6 @@ pub(super) enum Motive {
     Room,
     /// The busiest node sets the capacity of the whole ring.
     Work,
-    /// The giver holds more bytes than its share.
-    Bytes,
 }
 
 pub(super) struct Choice<'a> {
@@ -46,7 +44,6 @@ pub(super) struct Giver<'a, 'b> {
     pub is_disk_crowded: bool,
     /// A hot spot needs all of the node's time, so even idle seats are worth moving.
     pub sheds_all: bool,
-    /// Asked of a seat that is slight beside the share, as all are on a full node or with small segments.
     pub is_worth_moving: &'b dyn Fn(&Replica) -> bool,
 }
 
@@ -66,7 +63,7 @@ impl<'a> Giver<'a, '_> {
             let offers = recipients.iter().filter_map(|&(recipient, load)| {
                 let scale = self.full_scale.for_node(recipient);
                 let after = scale.weigh(load + seat.load());
-                let ceiling = self.ceiling(motive, scale.weigh(load), after)?;
+                let ceiling = self.ceiling(motive, after)?;
                 let is_possible = recipient.terms.room.suits(seat.load())
                     && fits(seat, arc, recipient)
                     && !(recipient.is_weak() && scale.has_tail(seat));
@@ -90,25 +87,21 @@ impl<'a> Giver<'a, '_> {
             Motive::Work => {
                 (seat.work > SLIGHT || self.sheds_all).then(|| relief(seat.work, mine.work) / (cost + 0.1))
             }
-            Motive::Room | Motive::Bytes => (seat.bytes > 2.0 * SLIGHT || is_worth_moving)
+            Motive::Room => is_worth_moving
                 .then(|| relief(seat.bytes, mine.bytes) + relief(seat.work, mine.work.max(1.0)) / 2.0),
         }
     }
 
-    /// The most that a recipient may end up with, given its load `before` and `after` the move. Returns nothing if the
+    /// The most that a recipient may end up with, given its load `after` the move. Returns nothing if the
     /// move is not a good one.
-    fn ceiling(&self, motive: Motive, before: Weight, after: Weight) -> Option<Weight> {
+    fn ceiling(&self, motive: Motive, after: Weight) -> Option<Weight> {
         let mine = self.scale.weigh(self.load);
         let slack = self.scale.work_slack;
-        let easy = Weight { bytes: LARGE, work: 1.0 + slack / 2.0 };
+        let easy = Weight { bytes: EASY, work: 1.0 + slack / 2.0 };
         let most = match motive {
             Motive::Room if self.is_disk_crowded => Weight { bytes: f64::INFINITY, work: f64::INFINITY },
             Motive::Room => Weight { bytes: FULL, work: f64::INFINITY },
             Motive::Work => Weight { bytes: FULL, work: easy.work.max(mine.work - slack / 2.0) },
-            Motive::Bytes if mine.bytes > self.scale.large() || before.bytes < SMALL && mine.bytes > 1.0 => {
-                Weight { bytes: FULL.min(mine.bytes - BYTES_MARGIN), work: easy.work }
-            }
-            Motive::Bytes => return None,
         };
         let allowed = |after: f64, easy: f64, most: f64| {
             (after <= most).then_some((after + slack / 2.0).max(easy).min(most))

@@ -15,10 +15,6 @@ const MIN_SHARE: u64 = 5;
 const WORK_SLACK: f64 = 0.1;
 /// Measured work varies by about its square root, and the slack grows by this multiple of that.
 const NOISE_SLACK: f64 = 2.0;
-/// In shares of bytes: a node with less is worth filling.
-pub(super) const SMALL: f64 = 0.7;
-/// In shares of bytes: a move is worth its copy if the giver is above `LARGE` or the recipient below `SMALL`.
-pub(super) const LARGE: f64 = 1.25;
 
 /// A load in shares, so that the mean node has 1 in both.
 #[derive(Clone, Copy, Debug)]
@@ -36,9 +32,6 @@ pub(crate) struct Scale {
     /// In shares: how far above its share a node's work may be.
     pub(super) work_slack: f64,
     mean_work: u64,
-    total_bytes: u64,
-    /// What nodes held that have lately failed.
-    missing_bytes: u64,
 }
 
 impl Scale {
@@ -75,35 +68,16 @@ impl Scale {
             work: share.work / SEGMENTS_PER_SHARE,
         };
         let work_slack = WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt();
-        Self { share, segment, work_slack, mean_work, total_bytes: total.bytes, missing_bytes: 0 }
-    }
-
-    pub fn with_failed<'a>(self, descriptors: impl Iterator<Item = &'a NodeDescriptor>) -> Self {
-        Self { missing_bytes: descriptors.map(|descriptor| descriptor.load).sum::<Load>().bytes, ..self }
-    }
-
-    /// In shares: a node with more bytes is large, and will still be once the missing ones have been made again.
-    pub(super) fn large(&self) -> f64 {
-        LARGE * (1.0 + self.missing_bytes as f64 / self.total_bytes.max(1) as f64)
+        Self { share, segment, work_slack, mean_work }
     }
 
     /// A weak node's share is smaller.
-    pub(super) fn for_node(&self, descriptor: &NodeDescriptor) -> Self {
+    pub(in crate::placement) fn for_node(&self, descriptor: &NodeDescriptor) -> Self {
         let part = |share: u64| (share.saturating_mul(descriptor.capacity.into()) / 100).max(1);
         Self {
             share: Load { bytes: part(self.share.bytes), work: part(self.share.work), history: 0 },
             ..*self
         }
-    }
-
-    /// Whether balance would bring the node more seats.
-    pub fn is_light(&self, descriptor: &NodeDescriptor) -> bool {
-        self.for_node(descriptor).weigh(descriptor.load).bytes < SMALL
-    }
-
-    /// Whether the node would stay within its share of the bytes.
-    pub fn has_room_for(&self, descriptor: &NodeDescriptor, seat: Load) -> bool {
-        self.for_node(descriptor).weigh(descriptor.terms.prospect + seat).bytes <= 1.0
     }
 
     pub(super) fn weigh(&self, load: Load) -> Weight {
@@ -120,8 +94,13 @@ impl Scale {
         }
     }
 
-    pub(super) fn most_work(&self) -> f64 {
+    pub(in crate::placement) fn most_work(&self) -> f64 {
         self.share.work as f64 * (1.0 + self.work_slack)
+    }
+
+    /// A node takes a seat for the sake of another's bytes only up to this, so that it need not pass any on.
+    pub(in crate::placement) fn easy_work(&self) -> u64 {
+        (self.share.work as f64 * (1.0 + self.work_slack / 2.0)) as u64
     }
 
     /// Whether one hot spot gives the node all the work that it should have.

@@ -25,7 +25,7 @@ That is little evidence, and the ring at full size was not run again.
 
 **The wait by the record alone broke a story.** In one of the 48 seeds of `a_listing_is_always_calm_when_the_central_site_returns`, a steady node at the far site won the race, and had to be relieved three seconds later. Only 89% were on time then, where 90 are required. The wait for distance mends that.
 
-**The steadiest node does not always win, and that is not mended.** In a story on 12 nodes, two of the three candidates at the central site had stalled for a fifth of half a minute. The steady one was chosen in three of four seeds. Late packets count the peers' stalls too, and an idle node gets too few to show its own. Counting late ticks instead chose the steady node in all four, but once only after a node at another site. Doubling the wait for distance then chose a shaky node in that seed. Both changes and the story are on the branch `reads`, unmerged. Under heavy noise every node waits the full 3 s, so the gain in the table may come from the wait alone.
+**The steadiest node does not always win, and that is not mended.** In a story on 12 nodes, two of the three candidates at the central site had stalled for a fifth of half a minute. The steady one was chosen in three of four seeds. Late packets count the peers' stalls too, and an idle node gets too few to show its own. Counting late ticks instead chose the steady node in all four, but once only after a node at another site. Doubling the wait for distance then chose a shaky node in that seed. Both changes and the story are in the commits up to 6ba9e32d, which are not in effect. Under heavy noise every node waits the full 3 s, so the gain in the table may come from the wait alone.
 
 ## The sequencer's highest rate
 

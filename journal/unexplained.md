@@ -60,5 +60,5 @@ The machine was heavily overloaded.
 
 These fail since the changes of placement, admission and reads, with "short of copies" after 140 s, and so do the two large tests of seeds. Neither has been traced.
 
-- `torc-sim replay 2088`. All seven members of `[c0008..)` have restarted. Six are complete but do not vote, and the thin one is incomplete and empty. Nothing happens in that group after second 20.
+- `torc-sim replay 2088`. All seven members of `[c0008..)` have restarted. Six are complete but do not vote, and the thin one is incomplete and empty. The thin member had not caught up when the power failed, and another member mended a damaged range at second 20. Nothing happens in that group afterwards, so the roll call may be what is stuck, and not placement.
 - `torc-sim replay 2373 --without garbled-write,narrow-link,narrow-disk,stall,twin,crash-loop,clock-jump,stranding,survivors,old-survivor,usurper,recovery,mistaken-recovery,disaster`.

@@ -1,10 +1,14 @@
 //! A bulk file is one transaction, which each replica stores as a whole if it can.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use torc_checker::{Outcome, Request, Span};
+use torc_protocol::config::{SpareMemory, Tuning};
 use torc_protocol::events::Event;
 use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario};
+use torc_sim::{Fate, Layout, MachineId, Scenario};
 
 const KEYS: [&str; 3] = ["b", "c", "d"];
 
@@ -96,6 +100,35 @@ fn a_file_waits_for_a_member_whose_disk_is_behind() {
     ring.step_until(PROMISE, |ring| ring.outcome(later).is_some());
     assert_eq!(read(&mut ring, spares[0], Span::new("b", "z")), KEYS);
     ring.judge().unwrap();
+}
+
+/// The files are half as much again as the members have room for.
+#[test]
+fn a_member_without_room_asks_for_a_file_again_only_when_it_has_some() {
+    const FILES: usize = 60;
+    let tuning = Tuning { spare_memory: SpareMemory(0), upload_bytes: 64 << 10, ..always_relaying() };
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), tuning);
+    let members = ring.settle().group_of("b").machines();
+    let spares = Vec::from_iter(ring.running().into_iter().filter(|node| !members.contains(node)));
+    let (behind, uploads) = (members[0], Rc::new(Cell::new(0)));
+    let counter = uploads.clone();
+    ring.intercept(move |it| {
+        counter.update(|count| count + usize::from(it.to == behind && it.carries(MessageKind::Upload)));
+        Fate::Deliver
+    });
+    ring.hang_disk(behind, 8 * SECOND);
+    write(&mut ring, spares[0], |attempt| Request::of([put("a", attempt.to_string())]));
+    ring.run_for(SECOND);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let calls = Vec::from_iter((0..FILES).map(|number| {
+        let value = String::from_iter((0..800_000).map(|_| rng.alphanumeric()));
+        let file = Request::load(vec![(format!("b{number:02}"), value)]).unwrap();
+        ring.submit(spares[number % 3], number, file, 12 * PROMISE)
+    }));
+    ring.step_until(12 * PROMISE, |ring| calls.iter().all(|&call| ring.outcome(call).is_some()));
+    let failed = calls.iter().map(|&call| ring.outcome(call)).filter(|it| !matches!(it, Some(Outcome::Answered(_))));
+    assert_eq!(Vec::from_iter(failed), []);
+    assert!((FILES + 1..=2 * FILES).contains(&uploads.get()), "{} uploads", uploads.get());
 }
 
 #[test]

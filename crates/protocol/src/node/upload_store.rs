@@ -41,9 +41,19 @@ struct AwaitingUpload {
     until: Instant,
 }
 
+/// A bulk file for which there was no room. Asking for it again before there is would drown a member that is behind.
+#[derive(Debug)]
+struct TurnedAway {
+    bytes: usize,
+    /// It has been asked for again, and its room is kept.
+    is_expected: bool,
+    until: Instant,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct UploadStore {
     stored: BTreeMap<UploadId, Stored>,
+    turned_away: BTreeMap<UploadId, TurnedAway>,
     waiting: Vec<AwaitingUpload>,
 }
 
@@ -61,8 +71,12 @@ impl UploadStore {
             released.extend(waiting.decision);
         }
         // A refused file would come with its prepare, out of turn. One that is missing is uploaded again.
-        let file_bytes: usize = self.stored.values().map(|it| it.payload.file_bytes()).sum();
-        if file_bytes + payload.file_bytes() > spare.budget(MAX_FILE_BYTES) {
+        self.turned_away.remove(&id);
+        if let bytes @ 1.. = payload.file_bytes()
+            && !self.stored.contains_key(&id)
+            && !self.has_room_for_file(cx, bytes)
+        {
+            self.turned_away.insert(id, TurnedAway { bytes, is_expected: false, until: now + KEPT_FOR });
             return (None, released);
         }
         let bytes = Write::weigh(&payload.writes) + OVERHEAD_BYTES;
@@ -82,6 +96,11 @@ impl UploadStore {
         {
             oldest.queued_at = None;
         }
+        if let Some(TurnedAway { bytes, .. }) = self.turned_away.remove(&id) {
+            let is_expected = self.has_room_for_file(cx, bytes);
+            self.turned_away.insert(id, TurnedAway { bytes, is_expected, until: cx.io.now + KEPT_FOR });
+            return is_expected.then_some(Reply::WritesMissing);
+        }
         let Some(stored) = self.stored.get_mut(&id) else { return Some(Reply::WritesMissing) };
         stored.until = cx.io.now + KEPT_FOR;
         stored.queued_at.is_none().then_some(Reply::Uploaded)
@@ -90,11 +109,13 @@ impl UploadStore {
     /// Returns the decisions that were behind prepares whose writes will now never come.
     pub fn remove(&mut self, id: UploadId) -> Vec<Incoming> {
         self.stored.remove(&id);
+        self.turned_away.remove(&id);
         self.waiting.extract_if(.., |waiting| waiting.upload == id).filter_map(|it| it.decision).collect()
     }
 
     pub fn forget_old(&mut self, now: Instant) {
         self.stored.retain(|_, stored| now < stored.until);
+        self.turned_away.retain(|_, file| now < file.until);
         self.waiting.retain(|waiting| now < waiting.until);
     }
 
@@ -139,6 +160,12 @@ impl UploadStore {
             }
             _ => Some(incoming),
         }
+    }
+
+    fn has_room_for_file(&self, cx: &Context, bytes: usize) -> bool {
+        let expected = self.turned_away.values().filter(|it| it.is_expected).map(|it| it.bytes);
+        let held: usize = self.stored.values().map(|it| it.payload.file_bytes()).chain(expected).sum();
+        held + bytes <= cx.io.tuning.spare_memory.budget(MAX_FILE_BYTES)
     }
 
     fn has_room_for(&self, bytes: usize, most: usize) -> bool {

@@ -71,3 +71,19 @@ tests:
       - expr: count(ALERTS{alertname="TorcSiteCannotBeLost"})
         eval_time: 42m
         exp_samples: []
+
+  # A gateway is at another site than the only one with nodes, and two more are down.
+  - interval: 5m
+    input_series:
+      - { series: 'up{job="torc", instance="a"}', values: 1x9 }
+      - { series: 'up{job="torc", instance="b", role="gateway"}', values: 1x9 }
+      - { series: 'up{job="torc", instance="c", role="gateway"}', values: 0x9 }
+      - { series: 'up{job="torc", instance="d", role="gateway"}', values: 0x9 }
+      - { series: 'torc_segments_needing_site{instance="a"}', values: 1x9 }
+      - { series: 'torc_node_info{instance="a", site="north", folded_site="north"}', values: 1x9 }
+      - { series: 'torc_node_info{instance="b", site="east", folded_site="east"}', values: 1x9 }
+      - { series: 'torc_gateway{instance="b"}', values: 1x9 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 42m
+        exp_samples: [{ labels: '{alertname="TorcGatewayDown"}', value: 2 }]

@@ -1,5 +1,5 @@
-# Prometheus rules for the nodes of one ring, scraped as the job "torc". docs/use/operating.md says what to
-# do about each. One machine coming or going raises none of them, if the ring has a spare.
+# Prometheus rules for the nodes and gateways of one ring, scraped as the job "torc". Gateways have the label role="gateway".
+# docs/use/operating.md says what to do about each rule. One machine coming or going raises none of them, if the ring has a spare.
 #
 # After a change: promtool test rules deploy/alerts.test.yml
 groups:
@@ -28,10 +28,17 @@ groups:
         annotations: { summary: "{{ $value | humanizePercentage }} of requests get no answer." }
 
       - alert: TorcManyNodesDown
-        expr: avg(up{job="torc"}) < 0.75 or absent(up{job="torc"})
+        expr: avg(up{job="torc", role!="gateway"}) < 0.75 or absent(up{job="torc"})
         for: 5m
         labels: { severity: page }
         annotations: { summary: More than a quarter of the nodes do not answer. }
+
+      # The requests of its application then fail where no other rule sees them.
+      - alert: TorcGatewayDown
+        expr: up{job="torc", role="gateway"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The gateway {{ $labels.instance }} does not answer." }
 
       # By node, because a large ring always has some repair under way.
       - alert: TorcShortOfReplicas
@@ -96,7 +103,7 @@ groups:
       - alert: TorcSiteCannotBeLost
         expr: |
           sum by (site) (min_over_time(torc_segments_needing_site[10m]) * on (instance) group_left (site) torc_node_info) > 0
-            and on () count(count by (folded_site) (torc_node_info)) > 1
+            and on () count(count by (folded_site) (torc_node_info unless on (instance) torc_gateway == 1)) > 1
         for: 20m
         labels: { severity: ticket }
         annotations: { summary: "Some keys would have no majority without the site {{ $labels.site }}." }
@@ -128,4 +135,4 @@ groups:
       - alert: TorcCertificateExpiring
         expr: torc_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: ticket }
-        annotations: { summary: "The certificate of {{ $labels.instance }} ends within two weeks." }
+        annotations: { summary: "A certificate of {{ $labels.instance }} ends within two weeks." }

@@ -34,7 +34,7 @@ use crate::pb;
 use crate::service::{ETCD_VERSION, Reply, Service};
 use crate::streaming::Streaming;
 use crate::translate::Call;
-use crate::unserved::unimplemented;
+use crate::unserved::not_served;
 use crate::watch::watch;
 
 /// Room for the largest request in base64, with its field names.
@@ -127,7 +127,7 @@ pub fn routes<B: Backend>(backend: B) -> Router {
         )
         .merge(lease_calls.clone())
         .nest("/kv", lease_calls)
-        .route("/{*not_served}", post(async |uri: Uri| failure(&unimplemented(uri.path()))));
+        .route("/{*not_served}", post(async |uri: Uri| failure(&not_served(uri.path()))));
     let version = async || Json(json!({ "etcdserver": ETCD_VERSION, "etcdcluster": "3.4.0" }));
     ["/v3", "/v3beta", "/v3alpha"]
         .into_iter()

@@ -3,7 +3,7 @@
 //! The protocol knows only socket addresses, so host names are looked up here.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use nix::ifaddrs::getifaddrs;
@@ -154,4 +154,14 @@ fn check_dialable(address: SocketAddr) -> Result<(), Error> {
         return Err(Error::Undialable(address));
     }
     Ok(())
+}
+
+/// Where to dial a port of this machine that is bound to `address`.
+pub fn from_this_machine(mut address: SocketAddr) -> SocketAddr {
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    address
 }

@@ -25,6 +25,18 @@ pub enum Error {
     Seed(Address, #[source] Box<Error>),
     #[error(transparent)]
     Invitation(anyhow::Error),
+    #[error(transparent)]
+    PlainCertificate(anyhow::Error),
+    #[error("--plain-cert needs --invitation; in a ring without TLS, every client may do anything")]
+    PlainCertificateWithoutTls,
+    #[error("--plain-socket needs --plain-cert and --plain-key, which say what its clients may do")]
+    NoPlainCertificate,
+    #[error(
+        "plain clients come by way of loopback, where --client {0} does not listen; give it 0.0.0.0, or give --plain-socket"
+    )]
+    NoLoopback(SocketAddr),
+    #[error("cannot listen at {0}")]
+    ListenAtPath(PathBuf, #[source] io::Error),
     #[error(
         "this node has no data, and knows of no ring: give --join with the peer addresses of some members. If there is \
          no ring yet, run `torc found` once, with the same settings"
@@ -71,5 +83,6 @@ impl Error {
     pub(crate) fn may_pass(&self) -> bool {
         use Error::*;
         matches!(self, Lookup(..) | Undialable(_) | OtherFamily(_) | Exposed(_) | Invitation(_) | Listen(..))
+            || matches!(self, PlainCertificate(_) | ListenAtPath(..))
     }
 }

@@ -38,12 +38,12 @@ mod transport;
 mod usage;
 mod way_back;
 
-pub use addresses::Addresses;
+pub use addresses::{Addresses, from_this_machine};
 pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};
 pub use error::Error;
 pub use founding::found;
 pub use restart::{keep_settings, kept_settings};
 pub use run::{Ending, allow_many_sockets, run};
-pub use settings::{Role, Settings, has_data};
+pub use settings::{PlainClients, Role, Settings, has_data};
 pub use signals::{NOT_HANDED_OVER, exit_at_once, ignore_hangups};
 pub use surroundings::Surroundings;

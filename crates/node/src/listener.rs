@@ -1,5 +1,6 @@
 //! A listening socket that outlasts failed accepts, such as a spell without free descriptors.
 
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-const BACKLOG: u32 = 4096;
+pub const BACKLOG: u32 = 4096;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub struct Listener {
@@ -39,12 +40,19 @@ impl Listener {
     }
 
     pub async fn accept(&self) -> (TcpStream, SocketAddr) {
-        loop {
-            match self.socket.accept().await {
-                Ok(connection) => return connection,
-                Err(error) => tracing::warn!("cannot accept on {}: {error}", self.address),
-            }
-            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        accept_patiently(self.address, || self.socket.accept()).await
+    }
+}
+
+pub async fn accept_patiently<T, Accepting: Future<Output = io::Result<T>>>(
+    place: impl Display,
+    accept: impl Fn() -> Accepting,
+) -> T {
+    loop {
+        match accept().await {
+            Ok(connection) => return connection,
+            Err(error) => tracing::warn!("cannot accept on {place}: {error}"),
         }
+        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
     }
 }

@@ -17,7 +17,7 @@ use torc_protocol::report::{ClientTraffic, Trouble};
 use torc_protocol::time::Timestamp;
 
 use crate::client_history::ClientHistory;
-use crate::gate::Trust;
+use crate::gate::{PlainCertificate, Trust};
 use crate::holders::Holders;
 use crate::recent_trouble::{RecentTrouble, Totals};
 use crate::usage::UsageMeter;
@@ -36,6 +36,7 @@ pub struct Meters {
     /// When a client's write was last refused for want of room.
     pub refused_for_space: Mutex<Option<Instant>>,
     pub trust: Option<Arc<Trust>>,
+    pub plain_certificate: Option<Arc<PlainCertificate>>,
     /// The memory that clients hold, which also counts the calls that it refuses.
     pub budget: Budget,
     /// Their number and their time.
@@ -106,6 +107,7 @@ impl Meters {
             last_backup: Mutex::default(),
             refused_for_space: Mutex::default(),
             trust,
+            plain_certificate: None,
             budget: Budget::default(),
             syncs: Mutex::default(),
             recent_trouble: Mutex::default(),

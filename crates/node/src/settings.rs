@@ -1,5 +1,6 @@
 //! What a node is started with, and which combinations are refused before anything is touched.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -7,6 +8,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::identity::Location;
 use torc_protocol::time::Timestamp;
 use torc_storage::Folder;
+use torc_tls::ClientFiles;
 
 use crate::drill_file::Overrides;
 use crate::gateway_store::GatewayStore;
@@ -32,6 +34,28 @@ impl Role {
     }
 }
 
+/// How a gateway takes clients on its own machine that speak no TLS.
+#[derive(Clone, Debug, Default)]
+pub struct PlainClients {
+    /// The certificate that they count as. A ring with TLS refuses them without one.
+    pub files: Option<ClientFiles>,
+    /// They come here, and not to the client port.
+    pub socket: Option<PathBuf>,
+}
+
+impl PlainClients {
+    /// Refuses settings with which no plain client could come in.
+    pub fn check(&self, client: SocketAddr, has_tls: bool) -> Result<(), Error> {
+        let is_on_loopback = client.ip().is_unspecified() || client.ip().is_loopback();
+        match (&self.files, &self.socket) {
+            (Some(_), _) if !has_tls => Err(Error::PlainCertificateWithoutTls),
+            (Some(_), None) if !is_on_loopback => Err(Error::NoLoopback(client)),
+            (None, Some(_)) if has_tls => Err(Error::NoPlainCertificate),
+            _ => Ok(()),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub role: Role,
@@ -52,6 +76,7 @@ pub struct Settings {
     pub log_slow_requests: Option<Duration>,
     /// The file of this node's certificate. With it, both ports speak only TLS.
     pub invitation: Option<PathBuf>,
+    pub plain_clients: PlainClients,
     /// Whether a launcher has started it, and will stop it.
     pub has_launcher: bool,
     /// Shifts the wall clock, for fault drills.
@@ -69,6 +94,7 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.addresses.check(!self.has_run_before())?;
+        self.plain_clients.check(self.addresses.client, self.invitation.is_some())?;
         match &self.role {
             _ if !self.addresses.seeds.is_empty() || self.has_run_before() => Ok(()),
             Role::Member { .. } => Err(Error::NoRing),

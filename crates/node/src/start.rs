@@ -13,7 +13,7 @@ use torc_protocol::location_in_views;
 use torc_storage::{DiskStore, Folder, Scrubber, Sizes, Syncer};
 
 use crate::driver::{Driver, Handle, Storage, cpu_time};
-use crate::gate::{ConnectionGate, Port, Trust};
+use crate::gate::{ConnectionGate, PlainEntrance, Port, Trust};
 use crate::gateway_store::GatewayStore;
 use crate::listener::Listener;
 use crate::meters::Meters;
@@ -55,6 +55,9 @@ pub async fn start(
     let mut seeds = Seeds::resolve(addresses, advertised.peer, is_new).await?;
     let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data(), surroundings);
     let trust = settings.invitation.as_deref().map(open).transpose().map_err(Error::Invitation)?;
+    let plain = threads
+        .for_clients(|| PlainEntrance::open(&settings.plain_clients, clients.address(), trust.as_ref()))?;
+    let plain_certificate = plain.certificate.clone();
 
     let mut config = Config {
         address: advertised.peer,
@@ -90,12 +93,13 @@ pub async fn start(
     surroundings.save();
     let peers = ConnectionGate::new(peers, Port::Peers, trust.clone());
     let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
-    let meters = Arc::new(Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone()));
+    let mut meters = Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone());
+    meters.plain_certificate = plain_certificate.clone();
     let (driver, node) =
-        Driver::start(config, former_ring, settings, surroundings, storage, transport, meters)?;
+        Driver::start(config, former_ring, settings, surroundings, storage, transport, meters.into())?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
-    let clients = ConnectionGate::new(clients, Port::Clients, trust.clone());
+    let clients = ConnectionGate::new(clients, Port::Clients, trust.clone()).with(plain);
     let (open_port, closing) = oneshot::channel();
     let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick, closing);
     threads.for_clients(|| drop(tokio::spawn(serving)));
@@ -112,6 +116,9 @@ pub async fn start(
     tokio::spawn(keep_vitals_fresh(node.clone()));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
+    }
+    if let Some(certificate) = plain_certificate {
+        tokio::spawn(certificate.keep_up());
     }
     Ok(Started { driver, node, syncer, open_port })
 }

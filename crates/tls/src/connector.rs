@@ -11,11 +11,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use hyper::Uri;
 use hyper_util::rt::TokioIo;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tonic::transport::{Channel, Endpoint};
 
+use crate::client_files::{chain_in, key_in};
 use crate::refusal::is_wrong_name;
 use crate::{Credentials, Dialler, Invitation, Protocol, Stream, Visit, files};
 
@@ -38,21 +37,15 @@ impl Flags {
     pub const VARIABLES: [&str; 3] = ["TORC_CACERT", "TORC_CERT", "TORC_KEY"];
 
     pub fn connector(&self) -> Result<Connector> {
-        let chain = |text: &str| {
-            let chain: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
-            ensure!(!chain.is_empty(), "there is no certificate in it");
-            Ok(chain)
-        };
-        let secret = |text: &str| PrivateKeyDer::from_pem_slice(text.as_bytes()).context("it holds no key");
         let credentials = match (&self.cacert, &self.cert, &self.key) {
             (None, None, None) => return Ok(Connector::default()),
             (None, Some(invitation), None) => Invitation::read(invitation)
                 .context("--cert needs --cacert and --key, unless it is an invitation")?
                 .credentials(&[])?,
             (Some(cacert), Some(cert), Some(key)) => Credentials::new(
-                files::read(cacert, chain)?.remove(0),
-                files::read(cert, chain)?,
-                files::read(key, secret)?,
+                files::read(cacert, chain_in)?.remove(0),
+                files::read(cert, chain_in)?,
+                files::read(key, key_in)?,
             ),
             _ => bail!("give --cacert, --cert and --key together"),
         };

@@ -40,7 +40,7 @@ impl Protocol {
 
 /// Whom one side trusts, and what it shows.
 pub struct Credentials {
-    authority: CertificateDer<'static>,
+    pub(crate) authority: CertificateDer<'static>,
     pub(crate) chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 }

@@ -10,6 +10,7 @@
 mod address;
 mod authority;
 mod certificate;
+mod client_files;
 mod connector;
 mod credentials;
 pub mod files;
@@ -28,6 +29,7 @@ mod visit;
 pub use address::Address;
 pub use authority::Authority;
 pub use certificate::{Certificate, Name, Role};
+pub use client_files::ClientFiles;
 pub use connector::{Connector, Flags, is_https, refuse_https};
 pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;

@@ -1,8 +1,9 @@
-//! A TCP connection, plain or with TLS. TLS runs inside the caller's own reads and writes, and needs no
+//! A TCP connection, plain or with TLS, or one to a Unix socket. TLS runs inside the caller's own reads and writes, and needs no
 //! more system calls for them than plain text does. What is written must be flushed.
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,8 +11,9 @@ use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsStream;
 
 use crate::pacing::Pacer;
@@ -27,6 +29,7 @@ pub struct Stream(Kind, Option<Pacer>);
 enum Kind {
     Plain(TcpStream),
     Tls(Box<TlsStream<ReadAhead>>),
+    Unix(UnixStream),
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Unpin {}
@@ -35,6 +38,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 impl Stream {
     pub fn plain(socket: TcpStream) -> Self {
         Self(Kind::Plain(socket), None)
+    }
+
+    pub fn unix(socket: UnixStream) -> Self {
+        Self(Kind::Unix(socket), None)
     }
 
     pub(crate) fn tls(mut tls: TlsStream<ReadAhead>) -> Self {
@@ -51,18 +58,31 @@ impl Stream {
     }
 
     /// The socket underneath, for setting its options.
-    pub fn socket(&self) -> &TcpStream {
+    pub fn socket(&self) -> SockRef<'_> {
         match &self.0 {
-            Kind::Plain(socket) => socket,
-            Kind::Tls(tls) => &tls.get_ref().0.socket,
+            Kind::Plain(socket) => socket.into(),
+            Kind::Tls(tls) => (&tls.get_ref().0.socket).into(),
+            Kind::Unix(socket) => socket.into(),
         }
+    }
+
+    pub fn is_tcp(&self) -> bool {
+        !matches!(self.0, Kind::Unix(_))
+    }
+
+    /// A Unix socket has none.
+    pub fn own_ip(&self) -> Option<IpAddr> {
+        Some(self.socket().local_addr().ok()?.as_socket()?.ip().to_canonical())
+    }
+
+    pub fn other_ip(&self) -> Option<IpAddr> {
+        Some(self.socket().peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
 
     /// From now on it sends only at the rate that other traffic leaves of its path.
     pub(crate) fn yielding(self, is_alone: Arc<AtomicBool>) -> io::Result<Self> {
         // Within one machine there is no link to share, and a busy receiver would pass for a queue.
-        let peer = self.socket().peer_addr()?.ip();
-        if peer.is_loopback() || peer == self.socket().local_addr()?.ip() {
+        if self.other_ip().is_none_or(|other| other.is_loopback() || Some(other) == self.own_ip()) {
             return Ok(self);
         }
         let pacer = Pacer::start(self.socket().as_fd().try_clone_to_owned()?, is_alone);
@@ -74,6 +94,7 @@ impl Stream {
         match &mut self.0 {
             Kind::Plain(socket) => Pin::new(socket),
             Kind::Tls(tls) => Pin::new(&mut **tls),
+            Kind::Unix(socket) => Pin::new(socket),
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Flags and values that several commands share.
 
 use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use clap::ArgMatches;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use torc_protocol::api::MAX_KEY_BYTES;
-use torc_tls::Address;
+use torc_tls::{Address, ClientFiles};
 
 pub const DEFAULT_REPLICAS: u8 = 5;
 pub const NO_SITE: &str = "the invitation names no site, and a wrong guess could put most copies of a key in one \
@@ -20,6 +21,32 @@ pub struct Entrance {
     pub endpoint: Vec<String>,
     #[command(flatten)]
     pub certificates: torc_tls::Flags,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Clients without TLS")]
+pub struct PlainClients {
+    // Lets in the clients that have no TLS. It is off because every program on the machine then has that certificate's
+    // rights. Turn it on where the machine runs only the application. See journal/plain-clients.md.
+    /// Take plain clients on loopback, as if they had shown this certificate. Replacing the files renews it
+    #[arg(long, value_name = "FILE", requires = "plain_key")]
+    pub plain_cert: Option<PathBuf>,
+    /// The key of that certificate
+    #[arg(long, value_name = "FILE", requires = "plain_cert")]
+    pub plain_key: Option<PathBuf>,
+    // Keeps the machine's other users out. It is off because many clients cannot dial a Unix socket. Turn it on where
+    // the machine is shared. See journal/plain-clients.md.
+    /// Take them at this Unix socket instead, which the gateway's user and group may use
+    #[arg(long, value_name = "PATH")]
+    pub plain_socket: Option<PathBuf>,
+}
+
+impl PlainClients {
+    pub fn settings(&self) -> torc_node::PlainClients {
+        let files = self.plain_cert.clone().zip(self.plain_key.clone());
+        let files = files.map(|(cert, key)| ClientFiles { cert, key });
+        torc_node::PlainClients { files, socket: self.plain_socket.clone() }
+    }
 }
 
 /// Fails if a command that takes certificates has none, but has an `https://` endpoint. Its parsed addresses no longer show that.

@@ -99,6 +99,8 @@ pub struct GatewayArgs {
     data: Option<PathBuf>,
     #[command(flatten)]
     common: CommonArgs,
+    #[command(flatten)]
+    plain: flags::PlainClients,
 }
 
 #[derive(clap::Args)]
@@ -214,9 +216,12 @@ fn become_owner_of(folder: &Path) -> nix::Result<()> {
     setuid(folder.uid().into())
 }
 
-pub fn run_gateway(GatewayArgs { data, common }: GatewayArgs) -> Result<()> {
+pub fn run_gateway(GatewayArgs { data, common, plain }: GatewayArgs) -> Result<()> {
     as_a_service(&common, || {
-        torc_node::run(common.settings(Role::Gateway { data })?)?;
+        torc_node::run(Settings {
+            plain_clients: plain.settings(),
+            ..common.settings(Role::Gateway { data })?
+        })?;
         tracing::info!("stopped");
         Ok(|| signal_hook::low_level::exit(0))
     })
@@ -357,6 +362,7 @@ impl CommonArgs {
             keeps_clients_when_sick: true,
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation.clone(),
+            plain_clients: Default::default(),
             clock_offset_ms: self.clock_offset_ms,
             after_power_cut: false,
             has_launcher: self.die_with_parent.is_some(),

@@ -11,13 +11,7 @@ use nix::sys::signal::Signal;
 use torc_cluster::Process;
 
 use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
-use crate::support::{etcdctl, free_ports, torc};
-
-fn said_by(command: &mut Command) -> Result<String, String> {
-    let output = command.output().unwrap();
-    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    if output.status.success() { Ok(said) } else { Err(said) }
-}
+use crate::support::{etcdctl, free_ports, said_by, torc};
 
 /// A client address, and the flags for both ports.
 fn addresses() -> (SocketAddr, [String; 2]) {

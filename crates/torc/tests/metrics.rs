@@ -1,9 +1,18 @@
 //! What a node tells Prometheus, while all is well and while it is not.
 
-use crate::support::fleet::{Fleet, Node, eventually};
+use std::fs;
+use std::process::Command;
+
 use regex::Regex;
+use torc_cluster::{Process, child_command};
+
+use crate::support::fleet::{Fleet, Node, eventually};
+use crate::support::gateway::Gateway;
+use crate::support::{TORC, etcdctl, free_ports, said_by};
 
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+const PROMETHEUS: &str = include_str!("../../../deploy/prometheus.yml");
+const MANUAL: &str = include_str!("../../../docs/use/operating.md");
 const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
 
 async fn metrics(node: &Node) -> String {
@@ -75,9 +84,7 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
 
     assert_labels_exist(&text);
 
-    assert!(
-        crate::support::etcdctl(fleet[0].client).args(["put", "k", "v"]).output().unwrap().status.success()
-    );
+    assert!(etcdctl(fleet[0].client).args(["put", "k", "v"]).output().unwrap().status.success());
     await_sample(&fleet[0], r#"torc_requests_total{kind="write",outcome="answered"} 1"#).await;
     await_sample(&fleet[0], "torc_segments_short 0").await;
 
@@ -88,8 +95,7 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
     await_sample(&fleet[0], "torc_segments_without_majority 1").await;
 
     let before = fleet[0].refusals("deadline").await;
-    let get =
-        crate::support::etcdctl(fleet[0].client).args(["--command-timeout=1s", "get", "k"]).output().unwrap();
+    let get = etcdctl(fleet[0].client).args(["--command-timeout=1s", "get", "k"]).output().unwrap();
     assert!(!get.status.success());
     eventually(async || {
         let has_risen = fleet[0].refusals("deadline").await > before;
@@ -107,5 +113,53 @@ async fn a_scraper_that_knows_only_the_classic_format_gets_it() {
     let page = answer.text().await.unwrap();
     for line in ["# TYPE torc_node_info gauge", "# TYPE torc_requests_total counter"] {
         assert!(page.lines().any(|its| its == line), "no {line} in {page}");
+    }
+}
+
+#[test]
+fn the_alerts_pass_their_own_tests() {
+    let cases = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.test.yml");
+    said_by(Command::new("promtool").args(["test", "rules", cases])).unwrap();
+}
+
+#[tokio::test]
+async fn prometheus_as_the_manual_sets_it_up_sees_the_requests_of_a_gateway() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    fleet.authority("certify monitor --role monitor");
+    let folder = fleet.folder();
+    for key in 0..10 {
+        eventually(async || said_by(etcdctl(gateway.client).args(["put", &key.to_string(), "value"]))).await;
+    }
+
+    let (_, rest) = MANUAL.split_once("torc status --endpoint 192.0.2.11:2379 --json").unwrap();
+    let (filter, _) = rest.split_once("\nprometheus ").unwrap();
+    let list = format!("{TORC} status --endpoint {} --json{filter}", fleet.endpoint());
+    eventually(async || {
+        let files = torc_tls::Flags::VARIABLES.into_iter().zip(["ca.crt", "monitor.crt", "monitor.key"]);
+        said_by(Command::new("sh").current_dir(folder).envs(files).args(["-c", &list]))?;
+        let targets = fs::read_to_string(folder.join("nodes.json")).unwrap();
+        targets.contains(&gateway.client.to_string()).then_some(()).ok_or(targets)
+    })
+    .await;
+    fs::write(folder.join("alerts.yml"), ALERTS).unwrap();
+    fs::write(folder.join("prometheus.yml"), PROMETHEUS.replace("interval: 30s", "interval: 2s")).unwrap();
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut prometheus = child_command(&[], "prometheus");
+    prometheus.current_dir(folder).args(["--config.file=prometheus.yml", "--web.listen-address", &address]);
+    let _prometheus = Process::spawn(&mut prometheus, &folder.join("prometheus.log")).unwrap();
+
+    for claim in [
+        r#"sum(torc_requests_total{kind="write", outcome="answered"}) >= 10"#,
+        r#"sum(up{role="gateway"}) == 1"#,
+        r#"sum(up{role!="gateway"}) == 5"#,
+        r#"torc_room_bytes{role="gateway"} == 0"#,
+    ] {
+        eventually(async || {
+            let mut query = Command::new("promtool");
+            let found = said_by(query.args(["query", "instant", &format!("http://{address}"), claim]))?;
+            found.contains("=>").then_some(()).ok_or(format!("not {claim}"))
+        })
+        .await;
     }
 }

@@ -31,4 +31,4 @@ pub use seat::Seat;
 pub use server::{Server, TIMEOUT, free_ports};
 pub use small_disk::SmallDisk;
 pub use status::{Borders, Browser, Segment, Status};
-pub use tools::child_command;
+pub use tools::{admin_tool, child_command};

@@ -57,7 +57,7 @@ pub struct Routes {
 }
 
 impl Access {
-    /// In plain text there is no certificate, and anybody may do anything.
+    /// In a ring without TLS there is no certificate, and anybody may do anything.
     pub fn of(certificate: Option<&Certificate>) -> Self {
         let role = certificate.map_or(Role::Admin, |certificate| certificate.role);
         let prefixes = certificate.and_then(|certificate| certificate.prefixes.as_ref());

@@ -118,8 +118,11 @@ fn describe_meters(registry: &mut Registry, meters: &Meters) {
     );
     gauge(registry, "disk_used_bytes", "The size of the data folder", meters.folder_bytes());
     if let Some(trust) = &meters.trust {
-        let expiry = trust.tls().certificate.expires.duration_since(UNIX_EPOCH).unwrap_or_default();
-        gauge(registry, "certificate_expiry_timestamp_seconds", "When its invitation ends", expiry.as_secs());
+        let own = trust.tls().certificate.expires;
+        let expiry = meters.plain_certificate.as_ref().map_or(own, |plain| plain.current().expires.min(own));
+        let expiry = expiry.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let help = "When its invitation ends, or the certificate of its plain clients if that is sooner";
+        gauge(registry, "certificate_expiry_timestamp_seconds", help, expiry.as_secs());
         registry.register("handshakes_refused", "Callers without a good certificate", trust.refusals.clone());
     }
 }
@@ -258,7 +261,9 @@ fn describe_place(registry: &mut Registry, report: &Report) {
     let offset = ConstGauge::new(report.clock_offset_ms as f64 / 1000.0);
     registry.register("clock_offset_seconds", "How far the wall clock is ahead of its peers' median", offset);
     gauge(registry, "stored_bytes", "Estimated size of the replicas held here", report.bytes);
-    gauge(registry, "room_bytes", "What it can still take, by its quota and its disk", report.room_left());
+    // A gateway's room is unlimited, and would hide that its site is full.
+    let room = if report.is_gateway { 0 } else { report.room_left() };
+    gauge(registry, "room_bytes", "What it can still take, by its quota and its disk", room);
     gauge(registry, "work_per_second", "Work as a replica, in reads of one key", report.ops_per_second);
     if let Some(DiskSpace { free, total }) = report.vitals.disk {
         gauge(registry, "disk_free_bytes", "The room left on its file system", free);

@@ -40,7 +40,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
-use socket2::SockRef;
+use socket2::Socket;
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -89,9 +89,9 @@ pub async fn serve(
     let parting = parting_of(&node);
     // There are only as many kinds of access as the authority has certified.
     let by_access = Mutex::new(BTreeMap::new());
-    let host = move |Admitted { stream, certificate, slot, .. }| {
+    let host = move |Admitted { stream, certificate, plain_url, slot, .. }| {
         let access = Access::of(certificate.as_ref());
-        let node = node.on_behalf_of(access.rights.clone());
+        let node = node.on_behalf_of(access.rights.clone()).reached_at(plain_url.clone());
         let routes = access.routes;
         let build = || {
             let by_rights = json::routes(node.clone())
@@ -101,7 +101,7 @@ pub async fn serve(
                 .merge(given_up::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };
-        let routes = by_access.lock().entry(access).or_insert_with(build).clone();
+        let routes = by_access.lock().entry((access, plain_url)).or_insert_with(build).clone();
         let parting = parting_of(&node);
         let account = node.meters.budget.open_account_for(name_of(&stream, certificate.as_ref()));
         let becoming_unfit = if keeps_clients_when_sick {
@@ -110,9 +110,7 @@ pub async fn serve(
             node.becoming_unfit().right_future()
         };
         let usage = node.meters.usage.client(name_of(&stream, certificate.as_ref()));
-        let is_local =
-            stream.socket().local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
-        let checks_host = is_local && !stream.is_encrypted();
+        let checks_host = stream.own_ip().is_none_or(|ip| ip.is_loopback()) && !stream.is_encrypted();
         usage.clone().own(Client { node, routes, slot, account, checks_host }.attend(
             stream,
             usage,
@@ -127,8 +125,16 @@ pub async fn serve(
 }
 
 fn name_of(stream: &Stream, certificate: Option<&Certificate>) -> String {
-    let address = || stream.socket().peer_addr().map(|address| address.ip().to_canonical().to_string());
-    certificate.map_or_else(|| address().unwrap_or_default(), |certificate| certificate.name.to_string())
+    let address = || stream.other_ip().map_or("localhost".into(), |ip| ip.to_string());
+    certificate.map_or_else(address, |certificate| certificate.name.to_string())
+}
+
+fn set_tcp_options(socket: &Socket) -> io::Result<()> {
+    setsockopt(socket, sockopt::KeepAlive, &true)?;
+    setsockopt(socket, sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
+    setsockopt(socket, sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_SECS)?;
+    setsockopt(socket, sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
 /// One connection, with the node and the routes as its certificate lets it see them.
@@ -148,11 +154,9 @@ impl<B: Backend> Client<B> {
         parting: impl Future<Output = ()>,
         becoming_unfit: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        setsockopt(stream.socket(), sockopt::KeepAlive, &true)?;
-        setsockopt(stream.socket(), sockopt::TcpKeepIdle, &KEEPALIVE_IDLE_SECS)?;
-        setsockopt(stream.socket(), sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_SECS)?;
-        setsockopt(stream.socket(), sockopt::TcpKeepCount, &KEEPALIVE_PROBES)?;
-        SockRef::from(stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        if stream.is_tcp() {
+            set_tcp_options(&stream.socket())?;
+        }
         tokio::select! {
             biased;
             outcome = self.converse(stream, &usage, parting, becoming_unfit) => outcome.map_err(io::Error::other),

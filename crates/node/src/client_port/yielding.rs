@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use torc_tls::Stream;
 use torc_tls::pacing::Pacer;
@@ -27,7 +26,7 @@ impl<'a> Yielding<'a> {
     }
 
     fn begin_pacing(&mut self) -> io::Result<()> {
-        SockRef::from(self.stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        self.stream.socket().set_tcp_notsent_lowat(UNSENT_BYTES)?;
         self.pacing =
             Some(Pacer::start(self.stream.socket().as_fd().try_clone_to_owned()?, Default::default()));
         Ok(())
@@ -42,7 +41,7 @@ impl AsyncRead for Yielding<'_> {
 
 impl AsyncWrite for Yielding<'_> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        if self.pacing.is_none() && self.is_told.load(Relaxed) {
+        if self.pacing.is_none() && self.is_told.load(Relaxed) && self.stream.is_tcp() {
             self.begin_pacing()?;
         }
         if let Some(pacer) = &self.pacing {

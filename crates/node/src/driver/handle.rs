@@ -81,6 +81,8 @@ pub struct Handle {
     unfitness: watch::Receiver<Option<Unfitness>>,
     /// The rights of the client on whose behalf this handle is used.
     rights: Arc<Rights>,
+    /// Where that client has reached this node, if it could not use the advertised address.
+    own_url: Option<Arc<str>>,
     /// Whether its requests count as those of clients.
     is_metered: bool,
     member_checks: Arc<MemberChecks>,
@@ -109,6 +111,7 @@ impl Handle {
             backlog: Backlog::default(),
             quiet_ranges: None,
             rights: Arc::new(Rights::everything()),
+            own_url: None,
             meters,
             transport,
         }
@@ -122,6 +125,10 @@ impl Handle {
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
         Self { rights: Arc::new(rights), ..self.clone() }
+    }
+
+    pub fn reached_at(self, own_url: Option<Arc<str>>) -> Self {
+        Self { own_url, ..self }
     }
 
     pub fn for_own_use(&self) -> Self {
@@ -355,6 +362,13 @@ impl Backend for Handle {
         let Some(Snapshot { report, .. }) = self.inspect().await else { return Vec::new() };
         let connector = self.meters.trust.as_ref().map(|trust| trust.tls().to_client_ports.clone());
         let is_fit = self.unfitness().is_none();
-        self.as_members(self.member_checks.recommend(&report, is_fit, &connector.unwrap_or_default()).await)
+        let mut members = self
+            .as_members(self.member_checks.recommend(&report, is_fit, &connector.unwrap_or_default()).await);
+        if let Some(url) = &self.own_url
+            && let Some(own) = members.iter_mut().find(|member| member.id == report.peer.id.0)
+        {
+            own.client_url = url.to_string();
+        }
+        members
     }
 }

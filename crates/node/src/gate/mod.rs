@@ -1,27 +1,30 @@
 //! The connection gate decides which connections are admitted, on either port, and for how long.
 //!
-//! On a ring with TLS, nothing but the handshake reads what an unauthenticated connection sends. Connections that
-//! wait for admission and those that are admitted are each limited in number. At the limit, the source address with
-//! the most connections loses one.
+//! On a ring with TLS, nothing but the handshake reads what an unauthenticated connection sends, unless `plain.rs` gives
+//! it a certificate. Connections that wait for admission and those that are admitted are each limited in number. At the
+//! limit, the source address with the most connections loses one.
 
 mod handshake_limiter;
 mod log;
+mod plain;
 mod slots;
 mod trust;
 
+use std::future::pending;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::time::timeout;
 use torc_tls::{Certificate, Stream};
 
-use crate::listener::Listener;
+use crate::listener::{Listener, accept_patiently};
 use handshake_limiter::HandshakeLimiter;
 pub use log::log_failure;
+pub use plain::{PlainCertificate, PlainEntrance};
 pub use slots::{Slot, Slots};
 pub use trust::Trust;
 
@@ -30,6 +33,10 @@ const WAITING_CONNECTIONS: u64 = 1024;
 /// Room for both lanes of 1,000 peers, even while all of them dial anew.
 const PEER_CONNECTIONS: u64 = 8192;
 const CLIENT_CONNECTIONS: u64 = 4096;
+/// How a TLS handshake begins, and neither version of HTTP.
+const TLS_OPENING: u8 = 0x16;
+/// What stands for the address of a caller at the Unix socket.
+const THIS_MACHINE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Port {
@@ -41,13 +48,16 @@ pub enum Port {
 pub struct Admitted {
     pub stream: Stream,
     pub from: SocketAddr,
-    /// None in plain text, where anybody may do anything.
+    /// None in a ring without TLS, where anybody may do anything.
     pub certificate: Option<Certificate>,
+    /// Set if it has come by the [`PlainEntrance`].
+    pub plain_url: Option<Arc<str>>,
     pub slot: Arc<Slot>,
 }
 
 pub struct ConnectionGate {
     listener: Listener,
+    unix_socket: Option<UnixListener>,
     keeper: Gatekeeper,
 }
 
@@ -58,6 +68,14 @@ struct Gatekeeper {
     waiting: Arc<Slots>,
     admitted: Arc<Slots>,
     limiter: HandshakeLimiter,
+    plain_certificate: Option<Arc<PlainCertificate>>,
+    plain_url: Option<Arc<str>>,
+    takes_plain_on_loopback: bool,
+}
+
+enum Socket {
+    Tcp(TcpStream),
+    Unix(UnixStream),
 }
 
 impl ConnectionGate {
@@ -67,10 +85,27 @@ impl ConnectionGate {
         let admitted = if port == Port::Peers { PEER_CONNECTIONS } else { CLIENT_CONNECTIONS };
         let waiting = Slots::new(WAITING_CONNECTIONS.min(descriptors / 16) as usize);
         let admitted = Slots::new(admitted.min(descriptors / 4) as usize);
-        Self {
-            listener,
-            keeper: Gatekeeper { port, trust, waiting, admitted, limiter: HandshakeLimiter::new() },
-        }
+        let keeper = Gatekeeper {
+            port,
+            trust,
+            waiting,
+            admitted,
+            limiter: HandshakeLimiter::new(),
+            plain_certificate: None,
+            plain_url: None,
+            takes_plain_on_loopback: false,
+        };
+        Self { listener, unix_socket: None, keeper }
+    }
+
+    pub fn with(self, PlainEntrance { socket, certificate, url }: PlainEntrance) -> Self {
+        let keeper = Gatekeeper {
+            takes_plain_on_loopback: certificate.is_some() && socket.is_none(),
+            plain_certificate: certificate,
+            plain_url: url,
+            ..self.keeper
+        };
+        Self { unix_socket: socket, keeper, ..self }
     }
 
     /// None in plain text.
@@ -90,7 +125,14 @@ impl ConnectionGate {
     {
         let shared = Arc::new((self.keeper, handler));
         loop {
-            let (socket, from) = self.listener.accept().await;
+            let at_unix_socket = async {
+                let Some(listener) = &self.unix_socket else { return pending().await };
+                accept_patiently("the Unix socket", || listener.accept()).await
+            };
+            let (socket, from) = tokio::select! {
+                (socket, from) = self.listener.accept() => (Socket::Tcp(socket), from),
+                (socket, _) = at_unix_socket => (Socket::Unix(socket), THIS_MACHINE),
+            };
             let shared = shared.clone();
             tokio::spawn(async move {
                 let (keeper, handler) = &*shared;
@@ -103,7 +145,7 @@ impl ConnectionGate {
 impl Gatekeeper {
     async fn receive<Session: Future<Output = io::Result<()>>>(
         &self,
-        socket: TcpStream,
+        socket: Socket,
         from: SocketAddr,
         handler: impl Fn(Admitted) -> Session,
     ) -> io::Result<()> {
@@ -113,24 +155,59 @@ impl Gatekeeper {
             slot.hold(timeout(HANDSHAKE_TIMEOUT, Box::pin(self.admit(socket, &slot)))).await???
         };
         let slot = Arc::new(self.admitted.take(from.ip()));
+        let is_plain_client = !stream.is_tcp() || certificate.is_some() && !stream.is_encrypted();
         let session = Box::pin(handler(Admitted {
             stream,
             from,
             certificate: certificate.clone(),
+            plain_url: self.plain_url.clone().filter(|_| is_plain_client),
             slot: slot.clone(),
         }));
-        slot.hold(while_valid(self.trust.as_deref().zip(certificate), session)).await?
+        let withdrawal = async {
+            match (&certificate, &self.plain_certificate, &self.trust) {
+                (Some(admitted), Some(plain), _) if is_plain_client => plain.withdrawal_of(admitted).await,
+                (Some(shown), _, Some(trust)) => trust.withdrawal_of(shown).await,
+                _ => pending().await,
+            }
+        };
+        slot.hold(until(withdrawal, session)).await?
     }
 
-    async fn admit(&self, socket: TcpStream, slot: &Slot) -> io::Result<(Stream, Option<Certificate>)> {
-        if socket.peek(&mut [0]).await? == 0 {
+    async fn admit(&self, socket: Socket, slot: &Slot) -> io::Result<(Stream, Option<Certificate>)> {
+        let socket = match socket {
+            Socket::Tcp(socket) => socket,
+            Socket::Unix(socket) => return self.admit_plain(Stream::unix(socket)),
+        };
+        let mut opening = [0];
+        if socket.peek(&mut opening).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let Some(trust) = &self.trust else { return Ok((Stream::plain(socket), None)) };
-        self.limiter.wait(slot.queue()).await;
-        let (stream, certificate) = trust.accept(self.port, socket).await?;
-        self.limiter.refund();
-        Ok((stream, Some(certificate)))
+        match &self.trust {
+            Some(trust) if !self.is_plain_client(&socket, opening[0])? => {
+                self.limiter.wait(slot.queue()).await;
+                let (stream, certificate) = trust.accept(self.port, socket).await?;
+                self.limiter.refund();
+                Ok((stream, Some(certificate)))
+            }
+            _ => self.admit_plain(Stream::plain(socket)),
+        }
+    }
+
+    /// Both ends count, since a machine can be set to route its neighbours' packets to its loopback addresses.
+    fn is_plain_client(&self, socket: &TcpStream, opening: u8) -> io::Result<bool> {
+        let is_loopback = |address: SocketAddr| address.ip().to_canonical().is_loopback();
+        Ok(self.takes_plain_on_loopback
+            && opening != TLS_OPENING
+            && is_loopback(socket.peer_addr()?)
+            && is_loopback(socket.local_addr()?))
+    }
+
+    fn admit_plain(&self, stream: Stream) -> io::Result<(Stream, Option<Certificate>)> {
+        match (&self.trust, &self.plain_certificate) {
+            (None, _) => Ok((stream, None)),
+            (Some(_), Some(certificate)) => Ok((stream, Some(certificate.if_valid()?))),
+            (Some(_), None) => Err(io::ErrorKind::PermissionDenied.into()),
+        }
     }
 }
 
@@ -140,9 +217,16 @@ pub async fn while_valid(
     conversation: impl Future<Output = io::Result<()>>,
 ) -> io::Result<()> {
     let Some((trust, certificate)) = other_side else { return conversation.await };
+    until(trust.withdrawal_of(&certificate), conversation).await
+}
+
+async fn until(
+    withdrawal: impl Future<Output = io::Error>,
+    conversation: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
     tokio::select! {
         biased;
-        error = trust.withdrawal_of(&certificate) => Err(error),
+        error = withdrawal => Err(error),
         outcome = conversation => outcome,
     }
 }

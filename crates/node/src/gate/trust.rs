@@ -17,16 +17,17 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use torc_tls::{
-    Acceptor, Certificate, Connector, Credentials, Dialler, Invitation, Protocol, Revocations, Role, Stream,
+    Acceptor, Certificate, ClientFiles, Connector, Credentials, Dialler, Invitation, Protocol, Revocations,
+    Role, Stream,
 };
 
 use super::Port;
 use crate::Surroundings;
 
 const STORED_LIST: &str = "revoked.crl";
-const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
-const DAY: Duration = Duration::from_hours(24);
-const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
+pub(super) const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
+pub(super) const DAY: Duration = Duration::from_hours(24);
+pub(super) const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
 
 pub struct Trust {
     invitation: PathBuf,
@@ -148,10 +149,28 @@ impl Trust {
         &self,
         (stream, certificate): (Stream, Certificate),
     ) -> io::Result<(Stream, Certificate)> {
-        if self.tls().revocations.contains(&certificate) {
-            return Err(refusal(&certificate, "has been revoked"));
-        }
+        self.check(&certificate)?;
         Ok((stream, certificate))
+    }
+
+    pub(super) fn check(&self, certificate: &Certificate) -> io::Result<()> {
+        if self.tls().revocations.contains(certificate) {
+            Err(refusal(certificate, "has been revoked"))
+        } else if certificate.time_left().is_zero() {
+            Err(refusal(certificate, "has expired"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Reads the files, and fails unless a client that showed them would be admitted.
+    pub(super) fn check_client(&self, files: &ClientFiles) -> Result<Certificate> {
+        // A slow disk must not hold the lock.
+        let (credentials, revocations) = {
+            let tls = self.tls();
+            (tls.credentials.clone(), tls.revocations.clone())
+        };
+        files.check(&credentials, &revocations)
     }
 
     /// Returns once `certificate` is no longer good.
@@ -286,6 +305,6 @@ fn only_a_node((stream, certificate): (Stream, Certificate)) -> io::Result<(Stre
     }
 }
 
-fn refusal(certificate: &Certificate, flaw: &str) -> io::Error {
+pub(super) fn refusal(certificate: &Certificate, flaw: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the certificate of {} {flaw}", certificate.name))
 }

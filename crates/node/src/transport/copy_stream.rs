@@ -9,7 +9,6 @@ use std::io;
 use std::os::fd::AsFd;
 
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, split};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -37,7 +36,7 @@ pub async fn carry(
     users: &watch::Sender<LinkUsers>,
 ) -> io::Result<()> {
     // The kernel must not run dry while the next block is being compressed.
-    SockRef::from(stream.socket()).set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
+    stream.socket().set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
     let socket = stream.socket().as_fd().try_clone_to_owned()?;
     widen_receive_buffer(&socket)?;
     let is_encrypted = stream.is_encrypted();

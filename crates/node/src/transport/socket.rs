@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -43,12 +43,12 @@ async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     if stream.local_addr()? == to {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
-    limit_stalls(&stream)?;
+    limit_stalls(&SockRef::from(&stream))?;
     Ok(stream)
 }
 
 /// Keeps what has to wait in the outbox, and breaks the connection when bytes stay unacknowledged for too long.
-pub fn limit_stalls(stream: &TcpStream) -> io::Result<()> {
-    SockRef::from(stream).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
-    Ok(setsockopt(stream, sockopt::TcpUserTimeout, &LONGEST_STALL_MS)?)
+pub fn limit_stalls(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
+    Ok(setsockopt(socket, sockopt::TcpUserTimeout, &LONGEST_STALL_MS)?)
 }

@@ -8,12 +8,14 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use nix::unistd::User;
 use tempfile::NamedTempFile;
-use torc_tls::Invitation;
+use torc_tls::{ClientFiles, Invitation};
 
 pub struct Layout {
     folder: PathBuf,
     pub settings: PathBuf,
     pub invitation: PathBuf,
+    /// The certificate that a gateway's plain clients count as.
+    pub plain: ClientFiles,
     pub data: PathBuf,
 }
 
@@ -34,7 +36,8 @@ impl Layout {
         let names =
             if is_gateway { ["gateway.toml", "gateway.invitation"] } else { ["torc.toml", "invitation"] };
         let [settings, invitation] = names.map(|name| folder.join(name));
-        Self { settings, invitation, folder, data }
+        let plain = ClientFiles { cert: folder.join("plain.crt"), key: folder.join("plain.key") };
+        Self { settings, invitation, plain, folder, data }
     }
 
     /// Refuses to spoil what an earlier join has set up.
@@ -57,14 +60,16 @@ impl Layout {
         Ok(())
     }
 
-    /// The invitation and the data are for the eyes of `owner` only, or of the caller if there is none.
-    pub fn write(&self, settings: &str, invitation: &str, owner: Option<&User>) -> Result<()> {
+    /// The files in `secrets` and the data are for the eyes of `owner` only, or of the caller if there is none.
+    pub fn write(&self, settings: &str, secrets: &[(&Path, String)], owner: Option<&User>) -> Result<()> {
         let write_all = || -> io::Result<()> {
             if !self.folder.exists() {
                 fs::create_dir_all(&self.folder)?;
                 fs::set_permissions(&self.folder, Permissions::from_mode(0o755))?;
             }
-            self.replace_file(&self.invitation, invitation, 0o600, owner)?;
+            for (file, text) in secrets {
+                self.replace_file(file, text, 0o600, owner)?;
+            }
             // A node that has run may have put a link in its folder's place, to be given what that leads to.
             let is_behind_link = self.data.canonicalize().is_ok_and(|real| real != self.data);
             if !self.settings.exists() || !is_behind_link {
@@ -111,18 +116,18 @@ mod tests {
     fn a_later_join_gives_nothing_away_that_a_link_leads_to() {
         let (dir, owner) = (tempfile::tempdir().unwrap(), User::from_uid(Uid::current()).unwrap().unwrap());
         let (layout, foreign) = (Layout::within(dir.path(), false).unwrap(), dir.path().join("foreign"));
-        layout.write("", "", Some(&owner)).unwrap();
+        layout.write("", &[], Some(&owner)).unwrap();
         fs::create_dir(&foreign).unwrap();
         fs::remove_dir(&layout.data).unwrap();
         symlink(&foreign, &layout.data).unwrap();
         let changed = || fs::metadata(&foreign).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
         let before = changed();
         std::thread::sleep(std::time::Duration::from_millis(50));
-        layout.write("", "", Some(&owner)).unwrap();
+        layout.write("", &[], Some(&owner)).unwrap();
         assert_eq!(changed(), before);
 
         let plain = Layout { data: foreign.canonicalize().unwrap(), ..layout };
-        plain.write("", "", Some(&owner)).unwrap();
+        plain.write("", &[], Some(&owner)).unwrap();
         assert_ne!(changed(), before, "a new disk at the folder's place is given to the node");
     }
 }

@@ -13,7 +13,7 @@ use nix::sys::statvfs::statvfs;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::sleep;
-use torc_node::Addresses;
+use torc_node::{Addresses, from_this_machine};
 use torc_tls::{Address, Connector, Invitation};
 
 use self::layout::Layout;
@@ -43,9 +43,8 @@ pub struct Args {
     /// Where this node listens for other nodes
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2380")]
     listen: SocketAddr,
-    /// Where this node listens for clients. A gateway's default is 127.0.0.1:2379
+    /// Where this node listens for clients
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2379")]
-    #[arg(default_value_if("gateway", "true", "127.0.0.1:2379"))]
     client: SocketAddr,
     /// The site that this machine is at [default: the invitation's]
     #[arg(long, value_name = "NAME", value_parser = flags::name)]
@@ -72,6 +71,8 @@ pub struct Args {
     /// How long to wait for the service to serve; 0 does not wait
     #[arg(long, value_name = "N", default_value_t = 30)]
     wait_secs: u32,
+    #[command(flatten)]
+    plain: flags::PlainClients,
 }
 
 /// The file for `--config`.
@@ -89,6 +90,9 @@ struct Settings<'a> {
     max_data_gib: Option<u64>,
     copy_mib_per_second: Option<u64>,
     link_mbit: Option<u64>,
+    plain_cert: Option<&'a Path>,
+    plain_key: Option<&'a Path>,
+    plain_socket: Option<PathBuf>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -99,6 +103,16 @@ pub async fn run(args: Args) -> Result<()> {
         "this invitation names no node to join; ask for one that was made with --join"
     );
     let site = args.site.as_ref().or(invitation.site.as_ref()).context(flags::NO_SITE)?;
+
+    let plain = args.plain.settings();
+    ensure!(
+        args.gateway || plain.files.is_none() && plain.socket.is_none(),
+        "only a gateway takes plain clients; give --gateway"
+    );
+    plain.check(args.client, true)?;
+    if let Some(files) = &plain.files {
+        files.check(&invitation.credentials(&[])?, &invitation.revocations)?;
+    }
 
     let (kind, unit) = if args.gateway { ("gateway", "torc-gateway") } else { ("node", "torc") };
     let mut layout = match &args.dir {
@@ -141,6 +155,9 @@ pub async fn run(args: Args) -> Result<()> {
         max_data_gib: args.max_data_gib,
         copy_mib_per_second: args.copy_mib_per_second,
         link_mbit: args.link_mbit,
+        plain_cert: plain.files.is_some().then_some(&layout.plain.cert),
+        plain_key: plain.files.is_some().then_some(&layout.plain.key),
+        plain_socket: plain.socket.as_ref().map(std::path::absolute).transpose()?,
     };
     let mut table = toml::Table::try_from(&settings)?;
     let kept = settings_to_keep(earlier, &table);
@@ -148,12 +165,16 @@ pub async fn run(args: Args) -> Result<()> {
     let text = format!(
         "# Written by `torc join`. Any flag of `torc {kind} --help` may be added, and takes effect at the next start.\n\n{table}"
     );
-    let invitation_text = torc_tls::files::read(&args.invitation, |text| Ok(text.to_owned()))?;
+    let read = |file| torc_tls::files::read(file, |text| Ok(text.to_owned()));
+    let mut secrets = vec![(&*layout.invitation, read(&args.invitation)?)];
+    if let Some(given) = &plain.files {
+        secrets.extend([(&*layout.plain.cert, read(&given.cert)?), (&*layout.plain.key, read(&given.key)?)]);
+    }
     let owner = match args.dir {
         Some(_) => None,
         None => Some(service::account()?),
     };
-    layout.write(&text, &invitation_text, owner.as_ref())?;
+    layout.write(&text, &secrets, owner.as_ref())?;
     println!(
         "This machine is {} at the site {site}, and other nodes will dial it at {advertise}.",
         settings.host
@@ -176,7 +197,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("The {unit} service is started, and will start again at every boot.");
         if args.wait_secs > 0 {
             let timeout = Duration::from_secs(args.wait_secs.into());
-            await_health(&invitation, network::from_this_machine(addresses.client), timeout, unit).await?;
+            await_health(&invitation, from_this_machine(addresses.client), timeout, unit).await?;
             println!("The {kind} has joined the ring, and serves.");
         }
     }

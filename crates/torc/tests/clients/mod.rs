@@ -18,6 +18,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
+use crate::support::fleet::Fleet;
+use crate::support::gateway::Gateway;
 use crate::support::{Etcd, Ring};
 
 fn run_script(folder: &str, interpreter: &str, script: &str) {
@@ -44,9 +46,13 @@ fn grpcs_c_core_gets_health_checks_reflection_and_gzip_through_a_list_of_address
     run_against(("torc", Ring::start(5).endpoints[0]), "python", "venv/bin/python", "front_door.py");
 }
 
-#[test]
-fn the_code_of_the_guide_to_applications_works() {
-    run_against(("torc", Ring::start(5).endpoints[0]), "python", "venv/bin/python", "building.py");
+#[tokio::test]
+async fn the_code_of_the_guide_to_applications_works_on_a_ring_with_tls() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    for script in ["with_aetcd.py", "building.py"] {
+        run_against(("torc", gateway.client), "python", "venv/bin/python", script);
+    }
 }
 
 #[test]

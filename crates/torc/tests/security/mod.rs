@@ -8,6 +8,7 @@ mod leaks;
 mod leases;
 mod lifecycle;
 mod monitors;
+mod plain;
 mod prefixes;
 mod refusals;
 mod top;

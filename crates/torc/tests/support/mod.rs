@@ -3,6 +3,7 @@
 pub mod client;
 pub mod cuts;
 pub mod fleet;
+pub mod gateway;
 pub mod receipts;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,7 +11,7 @@ use std::ops::Deref;
 use std::path::Path;
 use std::process::Command;
 
-use torc_cluster::{LocalRing, Server, child_command};
+use torc_cluster::{LocalRing, Server, admin_tool, child_command};
 pub use torc_cluster::{TIMEOUT, free_ports};
 
 pub const TORC: &str = env!("CARGO_BIN_EXE_torc");
@@ -69,6 +70,18 @@ impl Etcd {
     }
 }
 
+/// All that it has printed, as an error if it has failed.
+pub fn said_by(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+/// Gives the test's own network an address that is not one of loopback.
+pub fn add_address(address: Ipv4Addr) {
+    said_by(admin_tool("ip").args(["address", "add", &format!("{address}/32"), "dev", "lo"])).unwrap();
+}
+
 pub fn torc() -> Command {
     Command::new(TORC)
 }
@@ -85,7 +98,7 @@ fn with_hosts(hosts: &Path) -> Vec<String> {
         .into()
 }
 
-pub fn etcdctl(endpoint: SocketAddr) -> Command {
+pub fn etcdctl(endpoint: impl ToString) -> Command {
     let mut command = Command::new("etcdctl");
     command.env("ETCDCTL_API", "3").args(["--endpoints", &endpoint.to_string(), "--command-timeout", "30s"]);
     command

@@ -72,3 +72,5 @@ The idle member was at another site than the three nodes that needed copies. `ch
 `a_repair_draws_on_other_sites_while_its_only_near_source_is_crowded` shows this without the seed, and is expected to fail. It costs time and no data.
 
 A fix would have heartbeats say that a member is crowded, and rank that before its distance. It was not built, because it moves copies onto the links between sites just when nodes are overloaded, and that trade needs measuring on the days with churn.
+
+Copies have since learned to [leave a queue of more than 5 s](crowded-sources.md). A shorter one still keeps them at their own site.

@@ -55,10 +55,3 @@ The machine was heavily overloaded.
 
 - Two of 24 runs ended with a range that had no majority. In each, folders had been emptied or deleted, and two nodes had stopped on SIGTERM without a handover and kept their folders. The script did not start those again, as the manual asks.
   Status named them. It was not tried whether that would have brought the range back. In one of these runs the checker also could not match two refusals of atomic operations to a state.
-
-## Two seeds in which a thin seat is never filled
-
-These fail since the changes of placement, admission and reads, with "short of copies" after 140 s, and so do the two large tests of seeds. Neither has been traced.
-
-- `torc-sim replay 2088`. All seven members of `[c0008..)` have restarted. Six are complete but do not vote, and the thin one is incomplete and empty. The thin member had not caught up when the power failed, and another member mended a damaged range at second 20. Nothing happens in that group afterwards, so the roll call may be what is stuck, and not placement.
-- `torc-sim replay 2373 --without garbled-write,narrow-link,narrow-disk,stall,twin,crash-loop,clock-jump,stranding,survivors,old-survivor,usurper,recovery,mistaken-recovery,disaster`.

@@ -1,16 +1,20 @@
 //! Ordinary clients that load as fast as they can. Sizes and speeds are a tenth of a real ring's.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use torc_checker::{Outcome, Request};
+use torc_protocol::ReplyKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_sim::scenes::UNTIL_IT_SHOWS;
 use torc_sim::script::{SECOND, put, write};
-use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
+use torc_sim::{CallId, Fate, Layout, MachineId, Processor, Scenario, Topology};
 
 const KEYS: usize = 16;
 const VALUE_BYTES: usize = 640;
+/// In bytes a second: what a node may copy during a repair.
+const CEILING: u64 = 2000;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -179,8 +183,8 @@ fn leave_while_newcomers_are_filled(seed: u64) {
     assert!(copied < held * 3 / 2, "the leave has waited for other copies: {copied} bytes for {held}");
 }
 
-/// A member dies, and three spares at its site take its seats. Gives how many ceilings' worth of copies they get together.
-fn sources_busy_in_a_repair(sites: &'static [u8]) -> f64 {
+/// One of five members has died, and `spares` at its site have begun to take its seats.
+fn ring_in_repair(sites: &'static [u8], spares: usize, restarted: &[MachineId]) -> Scenario {
     let tuning =
         Tuning { sample_bytes: 64, min_segment_bytes: 64, max_segment_bytes: 16 << 10, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout { sites, ..Layout::even(5, 5) }, tuning);
@@ -188,15 +192,54 @@ fn sources_busy_in_a_repair(sites: &'static [u8]) -> f64 {
         Request::of((0..700).map(|number| put(&format!("{number:03}"), format!("{attempt:500}"))))
     });
     ring.settle();
-    let ceiling = 2000;
-    ring.retune(move |tuning| (tuning.chunk_bytes, tuning.copy_bandwidth) = (1000, ceiling));
+    for &member in restarted {
+        ring.kill(member);
+        ring.start(member);
+        ring.settle();
+    }
+    ring.retune(|tuning| (tuning.chunk_bytes, tuning.copy_bandwidth) = (1000, CEILING));
     ring.destroy(MachineId(3));
-    (0..3).for_each(|_| _ = ring.add_machine_at(0));
+    (0..spares).for_each(|_| _ = ring.add_machine_at(0));
     let before = ring.events().get(Event::BytesCopied);
     assert!(ring.step_until(900 * SECOND, |ring| ring.events().get(Event::BytesCopied) > before + 100_000));
+    ring
+}
+
+/// How many ceilings' worth of copies three spares get together.
+fn sources_busy_in_a_repair(sites: &'static [u8]) -> f64 {
+    let mut ring = ring_in_repair(sites, 3, &[]);
     let before = ring.events().get(Event::BytesCopied);
     ring.run_for(30 * SECOND);
-    (ring.events().get(Event::BytesCopied) - before) as f64 / (30 * ceiling) as f64
+    (ring.events().get(Event::BytesCopied) - before) as f64 / (30 * CEILING) as f64
+}
+
+/// Bytes in all would hide a lone source, since no copy pauses for more than 5 s, and twenty then exceed its ceiling.
+fn assert_sources_share_twenty_copies(sites: &'static [u8], restarted: &[MachineId]) {
+    let mut ring = ring_in_repair(sites, 20, restarted);
+    let (sender, senders) = mpsc::channel();
+    ring.intercept(move |it| {
+        if it.to.0 >= 5 && it.carries(ReplyKind::Chunk) {
+            _ = sender.send(it.from);
+        }
+        Fate::Deliver
+    });
+    ring.run_for(15 * SECOND);
+    let senders = Vec::from_iter(senders.try_iter());
+    let chunks = [0, 1, 2, 4].map(|member| senders.iter().filter(|from| from.0 == member).count());
+    assert!(
+        chunks.iter().all(|&count| 2 * count < senders.len()),
+        "one member sends most chunks: {chunks:?}"
+    );
+}
+
+#[test]
+fn copies_leave_a_long_queue_at_the_only_member_that_has_not_restarted() {
+    assert_sources_share_twenty_copies(&[0], &[0, 1, 2].map(MachineId));
+}
+
+#[test]
+fn copies_leave_a_long_queue_at_the_only_member_of_their_site() {
+    assert_sources_share_twenty_copies(&[0, 1, 2], &[]);
 }
 
 #[test]
@@ -205,7 +248,7 @@ fn a_repair_draws_on_several_sources_at_its_own_site() {
     assert!(busy > 1.5, "{busy}");
 }
 
-/// An open bug: the only member at the spares' site sends everything (`journal/slow-seeds.md`).
+/// An open bug: the only member at the spares' site sends everything while its queue is short (`journal/crowded-sources.md`).
 #[test]
 #[should_panic(expected = "the other sites' members send nothing")]
 fn a_repair_draws_on_other_sites_while_its_only_near_source_is_crowded() {

@@ -80,6 +80,12 @@ impl Maintenance {
                     // The lines may be to blame, and they are seldom probed otherwise.
                     invitation.view.peers().for_each(|peer| ring.watch(peer));
                 }
+                if let Some((source, pause)) = handoff.crowded_source(io.now)
+                    && source == invitation.source.peer.id
+                    && invitation.reason != Reason::Balance
+                {
+                    io.send(from.peer, Message::SourceCrowded { source, pause });
+                }
                 handoff.renew(io.now, &invitation)
             }
             Some(Job::Handoff(handoff)) if is_wanted && handoff.gives_way_to(&invitation) => {

@@ -67,6 +67,12 @@ impl Handoff {
         self.invitation.base.is_some() || self.pull.has_advanced_since(self.renewed)
     }
 
+    /// The source that has lately asked for too long a pause, and what is left of that.
+    pub fn crowded_source(&self, now: Instant) -> Option<(NodeId, Duration)> {
+        let (source, until) = self.pull.crowded.filter(|&(_, until)| now < until && !self.has_copied)?;
+        Some((source, until - now))
+    }
+
     /// A member that gives its seat away for balance must not slow a copy that the steward wants for a better reason.
     pub fn is_renewed_by(&self, other: &Invitation) -> bool {
         let own = &self.invitation;

@@ -9,7 +9,7 @@ use super::download::Download;
 use crate::io::{Io, Precedence, Prefetch};
 use crate::quorum::Context;
 use crate::replica::{Contents, Failed, Ingest, Replica};
-use crate::types::{Event, Instant, Sender, Store, Timestamp};
+use crate::types::{Event, Instant, NodeId, Sender, Store, Timestamp};
 use crate::wire::{Chunk, Load, MAX_SCALE, Reply, Request, Row, View};
 
 /// However long a pause the source asks for, it gets no longer one than this.
@@ -94,8 +94,8 @@ pub(crate) struct Pull {
     most_scale: u8,
     /// Set when the source has failed in the middle of a full copy, which another could finish.
     is_interrupted: bool,
-    /// Set while the source owes others more than a pause can make up for.
-    is_source_crowded: bool,
+    /// Set if the last chunk's source owes others more than a pause can make up for: who that is, and when it will have paid.
+    pub crowded: Option<(NodeId, Instant)>,
     /// The request that is out.
     download: Option<Download>,
     /// A chunk that waits until the rows which it will replace are in memory.
@@ -158,7 +158,7 @@ impl Pull {
             has_spent_nothing: false,
             most_scale: 1,
             is_interrupted: false,
-            is_source_crowded: false,
+            crowded: None,
             download: None,
             arrived: None,
         }
@@ -253,7 +253,8 @@ impl Pull {
                     );
                     // The round trip counts towards the pause that the source asks for.
                     self.not_before = asked_at + chunk.pause.min(MAX_PAUSE);
-                    self.is_source_crowded = chunk.pause > MAX_PAUSE;
+                    self.crowded =
+                        (chunk.pause > MAX_PAUSE).then(|| (self.source.peer.id, asked_at + chunk.pause));
                     self.arrived = Some(Box::new((chunk, rows)));
                 }
                 Reply::ChangeIndexTruncated if self.ingest.may_replace_disk => self.ingest.begin_full_copy(),
@@ -294,7 +295,7 @@ impl Pull {
 
     /// Whether it is only waiting for its turn at a crowded source, and another could send the rest.
     pub fn is_queueing(&self) -> bool {
-        self.is_source_crowded
+        self.crowded.is_some()
             && self.download.is_none()
             && self.arrived.is_none()
             && self.ingest.is_half_way()

@@ -179,6 +179,10 @@ impl Disk {
         measurement.room_after(written.saturating_sub(as_of))
     }
 
+    pub fn is_checkpointing(&self) -> bool {
+        self.tables.backlog.is_running()
+    }
+
     pub fn is_purging(&self) -> bool {
         self.tables.is_purging.load(Ordering::Relaxed)
     }

@@ -29,6 +29,11 @@ impl Meter {
         DiskSpace { free, total }
     }
 
+    /// Whether no checkpoint or compaction is under way.
+    pub fn is_at_rest(&self) -> bool {
+        !self.0.is_checkpointing() && !self.0.engine().is_compacting()
+    }
+
     pub fn read(&self) -> Figures {
         Figures {
             scrubbed_bytes: self.0.scrubbed_bytes.load(Relaxed),

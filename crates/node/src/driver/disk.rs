@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use parking_lot::Mutex;
 use torc_protocol::{BootToken, SyncTicket};
 
+use super::sync_budget::SyncBudget;
 use super::sync_pace::SyncPace;
 
 pub struct Disk<Ticket = (SyncTicket, BootToken)> {
@@ -22,6 +23,7 @@ pub struct Disk<Ticket = (SyncTicket, BootToken)> {
 
 struct Requests<Ticket> {
     newest: Option<Ticket>,
+    gap: Duration,
     /// The second half of the pause after the last sync, and how many have come in it.
     late_in_pause: Range<Instant>,
     late: usize,
@@ -41,12 +43,18 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
     pub fn start(mut sync: impl FnMut(Ticket) + Send + 'static) -> io::Result<Self> {
         let (bell, rings) = sync_channel(1);
         let now = Instant::now();
-        let requests = Arc::new(Mutex::new(Requests { newest: None, late_in_pause: now..now, late: 0 }));
-        let (shared, mut pace) = (requests.clone(), SyncPace::new());
+        let requests = Arc::new(Mutex::new(Requests {
+            newest: None,
+            gap: Duration::ZERO,
+            late_in_pause: now..now,
+            late: 0,
+        }));
+        let (shared, mut pace, mut budget) = (requests.clone(), SyncPace::new(), SyncBudget::new(now));
         let work = move || {
             while rings.recv().is_ok() {
-                let Range { start, end } = shared.lock().late_in_pause;
-                thread::sleep(end.saturating_duration_since(Instant::now()));
+                let Requests { late_in_pause: Range { start, end }, gap, .. } = *shared.lock();
+                let now = Instant::now();
+                thread::sleep(end.saturating_duration_since(now).max(budget.wait(now, gap)));
                 let mut requests = shared.lock();
                 if start < end {
                     pace.note_late_requests(mem::take(&mut requests.late), end - start);
@@ -55,6 +63,7 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
                 let Some(ticket) = requests.newest.take() else { continue };
                 drop(requests);
                 let began = Instant::now();
+                budget.spend(began, gap);
                 sync(ticket);
                 let (ended, pause) = (Instant::now(), pace.pause_after(began.elapsed()));
                 if !pause.is_zero() {
@@ -66,9 +75,10 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
         Ok(Self { requests, bell, _thread: Joined(Some(thread)) })
     }
 
-    pub fn request(&self, ticket: Ticket) {
+    /// In the long run, syncs are to begin at least `gap` apart.
+    pub fn request(&self, ticket: Ticket, gap: Duration) {
         let mut requests = self.requests.lock();
-        requests.newest = Some(ticket);
+        (requests.newest, requests.gap) = (Some(ticket), gap);
         requests.late += usize::from(requests.late_in_pause.contains(&Instant::now()));
         drop(requests);
         // If a wake-up is pending already, the thread will find this ticket when it wakes.
@@ -90,13 +100,24 @@ mod tests {
         })
         .unwrap();
 
-        disk.request(1);
+        disk.request(1, Duration::ZERO);
         assert_eq!(begun.recv(), Ok(1));
-        (2..=5).for_each(|ticket| disk.request(ticket));
+        (2..=5).for_each(|ticket| disk.request(ticket, Duration::ZERO));
         finish.send(()).unwrap();
         assert_eq!(begun.recv(), Ok(5));
         finish.send(()).unwrap();
         drop(disk);
         assert!(begun.recv().is_err());
+    }
+
+    #[test]
+    fn a_busy_disk_keeps_to_its_budget_and_leaves_no_request_out() {
+        let (gap, began, (end, ended)) = (Duration::from_millis(10), Instant::now(), sync_channel(1));
+        let disk = Disk::start(move |ticket: u32| end.send(ticket).unwrap()).unwrap();
+        for ticket in 0..13 {
+            disk.request(ticket, gap);
+            assert_eq!(ended.recv(), Ok(ticket));
+        }
+        assert!(began.elapsed() >= 10 * gap);
     }
 }

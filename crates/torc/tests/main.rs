@@ -7,6 +7,7 @@ mod command_line;
 mod copy;
 mod etcd_parity;
 mod faults;
+mod functions;
 mod gateway;
 mod install;
 mod leases;

@@ -61,7 +61,11 @@ impl Fleet {
 
     /// The nodes are invited as `node0`, `node1` ... and join with nothing but that file.
     pub async fn found_with_tls(nodes: usize) -> Self {
-        let fleet = Self::without_nodes(&[]);
+        Self::found_with_tls_and(nodes, &[]).await
+    }
+
+    pub async fn found_with_tls_and(nodes: usize, options: &[&str]) -> Self {
+        let fleet = Self::without_nodes(options);
         fleet.authority("create");
         fleet.grow_to(nodes).await
     }

@@ -1,0 +1,8 @@
+"""Transactions of torc as functions. docs/use/functions.md in torc's repository is the manual."""
+
+from ._connection import Error, OutcomeUnknown, Refused
+from ._database import Database, transactional
+from ._keys import prefix
+from ._transaction import Numbered, Transaction
+
+__all__ = ["Database", "Error", "Numbered", "OutcomeUnknown", "Refused", "Transaction", "prefix", "transactional"]

@@ -1,0 +1,155 @@
+//! What a function reads and writes in one attempt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::Instant;
+
+use crate::pb::request_op::Request;
+use crate::pb::response_op::Response;
+use crate::snapshot::{Ending, Page, Reads, Snapshot};
+use crate::span::Span;
+use crate::{Error, Numbered, Row, pb, prefix};
+
+const AFTER_ATOMIC: &str =
+    "a transaction cannot read, put or delete what its add, append or next has changed";
+
+pub struct Attempt {
+    snapshot: Snapshot,
+    deadline: Instant,
+    reads: Reads,
+    /// They take effect in the order of these three. `None` deletes a key.
+    deleted: Vec<Span>,
+    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    atomics: Vec<(pb::PutRequest, Option<Numbered>)>,
+    /// What the atomic operations change, which is known only after the commit.
+    unknown: BTreeSet<Span>,
+    /// Writes give no errors of their own, so the commit does.
+    has_written_unknown: bool,
+}
+
+impl Attempt {
+    pub fn new(snapshot: Snapshot, deadline: Instant) -> Self {
+        let (reads, deleted, writes, atomics, unknown) = Default::default();
+        Self { snapshot, deadline, reads, deleted, writes, atomics, unknown, has_written_unknown: false }
+    }
+
+    pub fn atomic(&mut self, name: &str, key: &[u8], operand: &[u8], entry: Option<Numbered>) {
+        let lease = name.bytes().fold(0, |code, letter| code << 8 | i64::from(letter));
+        if entry.is_some() {
+            self.unknown.insert(Span::between(prefix([key, b"/"].concat())));
+        }
+        self.atomics.push((pb::PutRequest { lease, ignore_lease: true, ..put(key, operand) }, entry));
+        self.unknown.insert(Span::of(key));
+    }
+
+    pub fn write(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        self.has_written_unknown |= self.is_unknown(&Span::of(key));
+        self.writes.insert(key.into(), value);
+    }
+
+    pub fn delete(&mut self, span: Span) {
+        self.has_written_unknown |= self.is_unknown(&span);
+        self.writes.retain(|key, _| !span.has(key));
+        self.deleted.extend((!span.is_empty()).then_some(span));
+    }
+
+    fn is_unknown(&self, span: &Span) -> bool {
+        self.unknown.iter().any(|unknown| unknown.overlaps(span))
+    }
+
+    pub async fn read(&mut self, mut span: Span, limit: usize, reverse: bool) -> Result<Vec<Row>, Error> {
+        if self.is_unknown(&span) {
+            return Err(Error::Misuse(AFTER_ATOMIC.into()));
+        }
+        if span.is_empty() || limit == 0 {
+            return Ok(Vec::new());
+        }
+        let (mut rest, mut size, mut rows, mut stored) = (span.clone(), limit, Vec::new(), Vec::new());
+        while !rest.is_empty() && rows.len() < limit {
+            let page = self.snapshot.page(rest, size, reverse, self.deadline).await?;
+            stored.extend(page.rows.iter().map(|(key, _)| key.clone()));
+            rest = page.rest.clone();
+            let seen = self.with_own_writes(page);
+            if reverse {
+                rows.extend(seen.rev())
+            } else {
+                rows.extend(seen)
+            }
+            // Its own deletions may hide many rows.
+            size = size.saturating_mul(2);
+        }
+        rows.truncate(limit);
+        if let Some((last, _)) = rows.get(limit - 1) {
+            // What lies beyond the last row causes no conflict.
+            (span, _) = span.split_after(last, reverse);
+        }
+        stored.retain(|key| span.has(key));
+        self.reads.insert(span, stored);
+        Ok(rows)
+    }
+
+    fn with_own_writes(&self, Page { rows, filled, .. }: Page) -> impl DoubleEndedIterator<Item = Row> {
+        let kept = rows.into_iter().filter(|(key, _)| !self.deleted.iter().any(|span| span.has(key)));
+        let mut rows = BTreeMap::from_iter(kept.map(|(key, value)| (key, Some(value))));
+        rows.extend(
+            self.writes.range(filled.start..filled.end).map(|(key, value)| (key.clone(), value.clone())),
+        );
+        rows.into_iter().filter_map(|(key, value)| Some((key, value?)))
+    }
+
+    fn operations(&self) -> Vec<pb::RequestOp> {
+        let mut spans = Vec::new();
+        // A request may not both delete and put a key.
+        for Span { start, end } in &self.deleted {
+            let mut next = start.clone();
+            for (key, _) in self.writes.range(start.clone()..end.clone()).filter(|(_, value)| value.is_some())
+            {
+                spans.push(Span { start: next, end: key.clone() });
+                next = Span::of(key).end;
+            }
+            spans.push(Span { start: next, end: end.clone() });
+        }
+        let delete = |span: &Span| {
+            let (key, range_end) = span.bounds();
+            Request::RequestDeleteRange(pb::DeleteRangeRequest { key, range_end, ..Default::default() })
+        };
+        let writes = self.writes.iter().map(|(key, value)| match value {
+            Some(value) => Request::RequestPut(put(key, value)),
+            None => delete(&Span::of(key)),
+        });
+        let atomics = self.atomics.iter().map(|(put, _)| Request::RequestPut(put.clone()));
+        let all = spans.iter().filter(|span| !span.is_empty()).map(delete).chain(writes).chain(atomics);
+        all.map(|request| pb::RequestOp { request: Some(request) }).collect()
+    }
+
+    /// Commits, or checks the reads.
+    pub async fn end(self, keeps_writes: bool) -> Result<Ending, Error> {
+        let connection = &self.snapshot.connection;
+        if self.has_written_unknown {
+            return Err(Error::Misuse(AFTER_ATOMIC.into()));
+        }
+        if self.snapshot.is_gone {
+            return Ok(Ending::Again(Snapshot::new(connection)));
+        }
+        let success = if keeps_writes { self.operations() } else { Vec::new() };
+        if success.is_empty() {
+            return self.snapshot.confirm(self.reads, self.deadline).await;
+        }
+        let request =
+            pb::TxnRequest { compare: self.snapshot.compares(&self.reads), success, ..Default::default() };
+        let answer = connection.commit(&request, self.deadline).await?;
+        if !answer.succeeded {
+            return Ok(Ending::Again(Snapshot::new(connection)));
+        }
+        for ((_, entry), reply) in self.atomics.iter().rev().zip(answer.responses.into_iter().rev()) {
+            if let (Some(entry), Some(Response::ResponsePut(put))) = (entry, reply.response) {
+                entry.0.get_or_init(|| put.prev_kv.unwrap_or_default().key);
+            }
+        }
+        Ok(Ending::At(answer.header.unwrap_or_default().revision))
+    }
+}
+
+fn put(key: &[u8], value: &[u8]) -> pb::PutRequest {
+    pb::PutRequest { key: key.into(), value: value.into(), ..Default::default() }
+}

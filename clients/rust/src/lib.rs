@@ -1,0 +1,25 @@
+//! Transactions of torc as functions. `docs/use/functions.md` in torc's repository is the manual.
+//!
+//! A function reads and writes through a [`Transaction`]. [`Database::transact`] runs it until it meets no conflict, and
+//! commits the writes of that run exactly once.
+
+mod attempt;
+mod connection;
+mod database;
+mod error;
+mod snapshot;
+mod span;
+mod transaction;
+
+#[allow(dead_code, clippy::enum_variant_names, reason = "it is all of torc's API, as generated")]
+mod pb {
+    include!(concat!(env!("OUT_DIR"), "/etcdserverpb.rs"));
+}
+
+pub use database::{Certificates, Database, Options, Scan};
+pub use error::Error;
+pub use span::prefix;
+pub use transaction::{Numbered, Transaction};
+
+/// A key and its value.
+pub type Row = (Vec<u8>, Vec<u8>);

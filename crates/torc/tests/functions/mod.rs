@@ -1,0 +1,8 @@
+//! The libraries in `clients/`, in which a transaction is a function. Both run the same programs.
+
+mod conflicts;
+mod faults;
+mod lossy_relay;
+mod manual;
+mod model;
+mod runner;

@@ -33,6 +33,7 @@ use crate::unserved::unimplemented;
 pub const ALL_MEMBERS: &str = "torc-all-members";
 
 /// The release of etcd whose API this is. Clients choose their features and URLs by it.
+/// From 3.4.31 on, Kubernetes would serve lists from its cache that can be stale. See journal/kubernetes.md.
 pub const ETCD_VERSION: &str = "3.4.23";
 
 /// `Status` has to answer when the ring does not.
@@ -68,10 +69,14 @@ impl<B: Backend> Service<'_, B> {
                 Box::pin(self.run_once(name, &call, transaction, headers, deadline)).await?
             }
             _ => {
-                let Executed { result, trace } = match queue {
+                let mut executed = match queue {
                     Some(queue) => Box::pin(execute_in_turn(self.0, queue, transaction, deadline)).await,
                     None => self.0.execute(transaction, timeout).await,
                 };
+                if matches!(executed.result, Err(Refusal::TooLarge)) {
+                    executed = Box::pin(self.shorten_page(&call, executed, deadline)).await?;
+                }
+                let Executed { result, trace } = executed;
                 if let Some(trace) = &trace {
                     ServerTiming::of(trace).write(remarks);
                 }
@@ -94,7 +99,22 @@ impl<B: Backend> Service<'_, B> {
         Ok(response)
     }
 
-    /// The same, as a step of another call.
+    /// Reads a page that was too large again with ever lower limits. Its client goes on after the last key that it gets.
+    async fn shorten_page(
+        &self,
+        call: &(impl Call + Message),
+        mut executed: Executed,
+        deadline: Instant,
+    ) -> Reply<Executed> {
+        let mut shorter = call.shorter_page();
+        while let Some(page) = shorter.filter(|_| matches!(executed.result, Err(Refusal::TooLarge))) {
+            executed = self.0.execute(self.admit(&page)?, deadline - Instant::now()).await;
+            shorter = page.shorter_page();
+        }
+        Ok(executed)
+    }
+
+    /// Like [`Self::transact`], as a step of another call.
     pub async fn run<C: Call + Message>(&self, call: &C, timeout: Duration) -> Reply<C::Response> {
         let deadline = Instant::now() + timeout;
         match self.0.execute(self.admit(call)?, timeout).await.result {

@@ -10,6 +10,7 @@ mod faults;
 mod functions;
 mod gateway;
 mod install;
+mod kubernetes;
 mod leases;
 mod memory;
 mod metrics;

@@ -21,7 +21,7 @@ use crate::pb;
 pub type Pinnable<'a> = &'a dyn Fn(&KeyRange) -> Vec<KeyRange>;
 
 /// A whole request.
-pub trait Call {
+pub trait Call: Sized {
     type Response;
     /// Tells calls apart whose encodings are the same.
     const METHOD: &str;
@@ -33,6 +33,11 @@ pub trait Call {
         None
     }
 
+    /// The same with a lower limit, if it asks for a page after which its client can go on.
+    fn shorter_page(&self) -> Option<Self> {
+        None
+    }
+
     /// `outcome` must be that of this call's own transaction.
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> Self::Response;
 
@@ -41,7 +46,7 @@ pub trait Call {
 }
 
 /// A request as a part of a branch.
-pub trait Step {
+pub trait Step: Sized {
     type Response;
     const METHOD: &str;
 
@@ -50,6 +55,10 @@ pub trait Step {
 
     /// Takes one effect for each operation that `plan` appended.
     fn respond(&self, header: pb::ResponseHeader, effects: &mut Effects) -> Self::Response;
+
+    fn shorter_page(&self) -> Option<Self> {
+        None
+    }
 
     fn only_key<'a>(&self, _: &'a Self::Response) -> Option<&'a pb::KeyValue> {
         None
@@ -64,6 +73,10 @@ impl<S: Step> Call for S {
         let mut then = Vec::with_capacity(1);
         self.plan(&mut then)?;
         Ok(Transaction { then, ..Transaction::default() })
+    }
+
+    fn shorter_page(&self) -> Option<Self> {
+        Step::shorter_page(self)
     }
 
     fn answer(&self, header: pb::ResponseHeader, outcome: Outcome) -> S::Response {

@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use torc_protocol::api::{Detail, Operation, Page, Pinning, Read, Selection, SortField};
+use torc_protocol::api::{
+    Detail, Entry, MAX_ANSWER_BYTES, Operation, Page, Pinning, Read, Selection, SortField,
+};
 use torc_protocol::keys::{Direction, KeyRange};
 use torc_protocol::time::Timestamp;
 
@@ -10,6 +12,11 @@ use super::{Effects, Step, key_range, key_values};
 use crate::error::Invalid;
 use crate::pb;
 use crate::pb::range_request::{SortOrder, SortTarget};
+
+/// Each page that is too large wastes a read of the largest answer, so the steps are long. See journal/kubernetes.md.
+const SHORTER_BY: usize = 8;
+/// No answer has more, whatever its limit.
+const MOST_ROWS: usize = MAX_ANSWER_BYTES / size_of::<Entry>();
 
 impl Step for pb::RangeRequest {
     type Response = pb::RangeResponse;
@@ -47,6 +54,11 @@ impl Step for pb::RangeRequest {
             kvs.iter_mut().for_each(|kv| kv.value.clear());
         }
         pb::RangeResponse { header: Some(header), kvs, more, count: count.cast_signed() }
+    }
+
+    fn shorter_page(&self) -> Option<Self> {
+        let size = self.page_size().filter(|&size| size > 1 && self.selection().is_none())?;
+        Some(Self { limit: size.min(MOST_ROWS).div_ceil(SHORTER_BY) as i64, ..self.clone() })
     }
 
     fn only_key<'a>(&self, response: &'a pb::RangeResponse) -> Option<&'a pb::KeyValue> {

@@ -21,9 +21,17 @@ pub struct Disk<Ticket = (SyncTicket, BootToken)> {
     _thread: Joined,
 }
 
+/// What keeps syncs apart, besides the disk's own pace.
+#[derive(Clone, Copy, Default)]
+pub struct Spacing {
+    /// In the long run, none begins sooner after the last.
+    pub gap: Duration,
+    pub has_distant_site: bool,
+}
+
 struct Requests<Ticket> {
     newest: Option<Ticket>,
-    gap: Duration,
+    spacing: Spacing,
     /// The second half of the pause after the last sync, and how many have come in it.
     late_in_pause: Range<Instant>,
     late: usize,
@@ -45,14 +53,16 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
         let now = Instant::now();
         let requests = Arc::new(Mutex::new(Requests {
             newest: None,
-            gap: Duration::ZERO,
+            spacing: Spacing::default(),
             late_in_pause: now..now,
             late: 0,
         }));
         let (shared, mut pace, mut budget) = (requests.clone(), SyncPace::new(), SyncBudget::new(now));
         let work = move || {
             while rings.recv().is_ok() {
-                let Requests { late_in_pause: Range { start, end }, gap, .. } = *shared.lock();
+                let Requests { late_in_pause: Range { start, end }, spacing, .. } = *shared.lock();
+                let between_sites = spacing.has_distant_site.then(|| pace.gap_between_sites());
+                let gap = spacing.gap.max(between_sites.unwrap_or_default());
                 let now = Instant::now();
                 thread::sleep(end.saturating_duration_since(now).max(budget.wait(now, gap)));
                 let mut requests = shared.lock();
@@ -75,10 +85,9 @@ impl<Ticket: Send + 'static> Disk<Ticket> {
         Ok(Self { requests, bell, _thread: Joined(Some(thread)) })
     }
 
-    /// In the long run, syncs are to begin at least `gap` apart.
-    pub fn request(&self, ticket: Ticket, gap: Duration) {
+    pub fn request(&self, ticket: Ticket, spacing: Spacing) {
         let mut requests = self.requests.lock();
-        (requests.newest, requests.gap) = (Some(ticket), gap);
+        (requests.newest, requests.spacing) = (Some(ticket), spacing);
         requests.late += usize::from(requests.late_in_pause.contains(&Instant::now()));
         drop(requests);
         // If a wake-up is pending already, the thread will find this ticket when it wakes.
@@ -100,9 +109,9 @@ mod tests {
         })
         .unwrap();
 
-        disk.request(1, Duration::ZERO);
+        disk.request(1, Spacing::default());
         assert_eq!(begun.recv(), Ok(1));
-        (2..=5).for_each(|ticket| disk.request(ticket, Duration::ZERO));
+        (2..=5).for_each(|ticket| disk.request(ticket, Spacing::default()));
         finish.send(()).unwrap();
         assert_eq!(begun.recv(), Ok(5));
         finish.send(()).unwrap();
@@ -111,11 +120,11 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_disk_keeps_to_its_budget_and_leaves_no_request_out() {
-        let (gap, began, (end, ended)) = (Duration::from_millis(10), Instant::now(), sync_channel(1));
+    fn a_busy_disk_between_sites_keeps_to_its_budget_and_leaves_no_request_out() {
+        let (gap, began, (end, ended)) = (Duration::from_millis(12), Instant::now(), sync_channel(1));
         let disk = Disk::start(move |ticket: u32| end.send(ticket).unwrap()).unwrap();
         for ticket in 0..13 {
-            disk.request(ticket, gap);
+            disk.request(ticket, Spacing { has_distant_site: true, ..Spacing::default() });
             assert_eq!(ended.recv(), Ok(ticket));
         }
         assert!(began.elapsed() >= 10 * gap);

@@ -1,10 +1,7 @@
-//! Bounds how often a node syncs, where its writers hardly notice. A node that has been quiet waits for nothing.
+//! Keeps syncs some time apart in the long run. A node that has been quiet waits for nothing.
 
 use std::time::{Duration, Instant};
 
-/// A sync takes two or three operations of a disk, so these leave three quarters of a donor's to reads and copies. A commit
-/// between distant sites waits for two syncs, and for round trips that are several times as long. See journal/disk-operations.md.
-pub const GAP_BETWEEN_SITES: Duration = Duration::from_millis(12);
 /// So many syncs may come sooner than the gap allows. That is enough for a lone transaction.
 const ADVANCE: u32 = 2;
 
@@ -33,7 +30,7 @@ mod tests {
 
     #[test]
     fn a_quiet_node_syncs_at_once_and_a_busy_one_once_in_each_gap() {
-        let (gap, mut now) = (GAP_BETWEEN_SITES, Instant::now());
+        let (gap, mut now) = (Duration::from_millis(12), Instant::now());
         let mut budget = SyncBudget::new(now);
         for _ in 0..2 {
             let waits = [(); 5].map(|()| {

@@ -1,13 +1,19 @@
 //! Makes syncs fewer and larger as the disk slows, so that they leave it time for reads.
 //!
 //! A sync that takes longer than the disk needs has waited in its queue. The gap between two syncs is a multiple of that wait,
-//! and so settles where the disk has a queue for only a small share of the time. An idle disk gets no gap.
+//! and so settles where the disk has a queue for only a small share of the time. An idle disk gets no gap,
+//! except between distant sites.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const GAP_PER_WAIT: u32 = 16;
 /// An edit waits for three syncs in a row, and must still be in time.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
+/// A sync takes two or three operations of a disk, so the shortest leaves three quarters of a donor's to reads and copies. Commits
+/// there wait far longer for round trips. Admission control would take more than the longest for a queue.
+/// See journal/disk-operations.md.
+const GAP_BETWEEN_SITES: RangeInclusive<Duration> = Duration::from_millis(12)..=Duration::from_millis(28);
 /// Drives and schedulers vary by this much with no queue at all.
 const JITTER: Duration = Duration::from_millis(5);
 /// The means are of about so many syncs, and pauses.
@@ -60,6 +66,11 @@ impl SyncPace {
         self.late_requests = (keep(requests) + count as f32, keep(seconds) + within.as_secs_f32());
     }
 
+    /// How far apart syncs are to be in the long run, in a ring with distant sites. Commits there bear more of a gap.
+    pub fn gap_between_sites(&self) -> Duration {
+        (*GAP_BETWEEN_SITES.start() + 2 * self.gap()).min(*GAP_BETWEEN_SITES.end())
+    }
+
     fn gap(&self) -> Duration {
         (GAP_PER_WAIT * self.mean_wait).min(LONGEST_GAP)
     }
@@ -76,6 +87,14 @@ mod tests {
     /// A request comes every so often, to a disk that allows so many syncs in each slice of time. Gives the syncs a second, and
     /// the shares of the time that they spent in the disk's queue and in pauses.
     fn play(requests_every: Option<Duration>, syncs_a_slice: u32) -> (u32, f32, f32) {
+        play_with(requests_every, syncs_a_slice, |_| Duration::ZERO)
+    }
+
+    fn play_with(
+        requests_every: Option<Duration>,
+        syncs_a_slice: u32,
+        gap: fn(&SyncPace) -> Duration,
+    ) -> (u32, f32, f32) {
         let (mut pace, mut syncs, mut left) = (SyncPace::new(), 0, 0);
         let [mut now, mut slice_end, mut queued, mut paused] = [Duration::ZERO; 4];
         while now.as_secs() < SECONDS.into() {
@@ -89,7 +108,7 @@ mod tests {
                 pace.note_late_requests(late as usize, pause / 2);
             }
             (syncs, left, queued, paused) = (syncs + 1, left - 1, queued + wait, paused + pause);
-            now += (wait + SYNC + pause).max(requests_every.unwrap_or_default());
+            now += (wait + SYNC + pause).max(requests_every.unwrap_or_default()).max(gap(&pace));
         }
         (syncs / SECONDS, queued.div_duration_f32(now), paused.div_duration_f32(now))
     }
@@ -103,6 +122,14 @@ mod tests {
     fn a_poor_disk_seldom_has_a_queue() {
         let (syncs, queued, _) = play(Some(4 * SYNC), 15);
         assert!((100..=150).contains(&syncs) && queued < 0.15, "{syncs} syncs, queued for {queued}");
+    }
+
+    #[test]
+    fn between_sites_a_good_disk_syncs_83_times_a_second_and_a_poor_one_less() {
+        let play = |syncs_a_slice| play_with(Some(4 * SYNC), syncs_a_slice, SyncPace::gap_between_sites);
+        assert_eq!(play(100), (83, 0.0, 0.0));
+        let (syncs, queued, _) = play(5);
+        assert!((40..=50).contains(&syncs) && queued < 0.1, "{syncs} syncs, queued for {queued}");
     }
 
     #[test]

@@ -180,10 +180,8 @@ impl DiskStore {
                 }
             }
             Miss::Scan { start, end, extent, .. } => {
-                for (key, row) in rows {
-                    cache.learn(&key, Row::loaded(Some(row), extent));
-                }
-                cache.learn_gaps(&Span::new(&start, end.as_deref()));
+                let rows = rows.into_iter().map(|(key, row)| (key, Row::loaded(Some(row), extent)));
+                cache.learn_scanned(Span::new(&start, end.as_deref()), rows);
             }
         }
     }

@@ -1,15 +1,16 @@
 //! Plays what one of Tallgrass's 400 nodes asks of its store at peak, as fast as it can, and counts the device's operations.
 //!
-//!     cargo run --release -p torc-storage --example donor_day -- FOLDER MINUTES [crawl]
+//!     cargo run --release -p torc-storage --example donor_day -- FOLDER MINUTES [crawl|real-time]
 //!
 //! The first run only fills the folder, with 2.5 GB. That is a donor's articles and categories, and a tenth of its revisions.
 //! The folder must have a device to itself. A cgroup of 1,600 MiB leaves the kernel as much memory as a whole node would.
 //! Of the WAL's syncs it makes only one a second. With `crawl`, the second half has a scan of everything beside it.
+//! With `real-time`, nothing waits for the other threads, as is right for the first minute of a cold node.
 
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use bytes::Bytes;
@@ -189,7 +190,8 @@ fn counts(folder: &Path) -> [u64; 5] {
 fn main() {
     let arguments: Vec<String> = env::args().collect();
     let (folder, minutes) = (Path::new(&arguments[1]), arguments[2].parse::<u64>().unwrap());
-    let (is_new, has_crawl) = (!Folder::exists(folder), arguments.get(3).is_some_and(|it| it == "crawl"));
+    let [has_crawl, is_real_time] = ["crawl", "real-time"].map(|it| arguments[3..].contains(&it.into()));
+    let is_new = !Folder::exists(folder);
     let store = DiskStore::open(Folder::claim(folder).unwrap()).unwrap();
     // A later run goes on where the last has ended.
     let clock = store.get(Table::Meta, b"second").map(|it| u64::from_be_bytes(it[..].try_into().unwrap()));
@@ -207,6 +209,7 @@ fn main() {
         let (first, mut reads, mut worst_upkeep) = (counts(folder), [0; 5], 0);
         let crawled_pages = if has_crawl && line >= LINES / 2 { CRAWLED_PAGES } else { 0 };
         for _ in 0..seconds {
+            let began = Instant::now();
             second += 1;
             for (step, reads) in reads.iter_mut().enumerate() {
                 let before = counts(folder);
@@ -222,7 +225,12 @@ fn main() {
                     3 => (0..crawled_pages).for_each(|_| node.crawl()),
                     _ => {
                         node.expire(second);
-                        node.settle();
+                        if is_real_time {
+                            node.store.syncer().sync();
+                            thread::sleep(Duration::from_secs(1).saturating_sub(began.elapsed()));
+                        } else {
+                            node.settle();
+                        }
                         let after = counts(folder);
                         worst_upkeep = worst_upkeep.max(after[0] + after[1] - before[0] - before[1]);
                     }

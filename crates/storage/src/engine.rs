@@ -13,8 +13,9 @@ use rocksdb::properties::{
     ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, NUM_RUNNING_COMPACTIONS, PropName,
 };
 use rocksdb::{
-    Cache, ColumnFamily, CompactOptions, DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind,
-    FlushOptions, IngestExternalFileOptions, LiveFile, Range, ReadOptions, ReadTier, WriteBatch,
+    Cache, ColumnFamily, CompactOptions, DB, DBPinnableSlice, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME,
+    Error, ErrorKind, FlushOptions, IngestExternalFileOptions, LiveFile, Range, ReadOptions, ReadTier,
+    WriteBatch,
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
@@ -27,6 +28,7 @@ use crate::options::{self, BLOCK_BYTES, Sizes};
 use crate::overlay::Overlay;
 use crate::span::{Key, Span, successor};
 use crate::values::{Ledger, Pointer, Stored, ValueFiles, may_point};
+use crate::warmer::{self, Warmer};
 
 /// Holds the LSN at which the last whole checkpoint ended.
 const CHECKPOINTED_KEY: &[u8] = b"folded";
@@ -39,6 +41,7 @@ pub struct Engine {
     db: DB,
     pub overlay: Arc<Overlay>,
     pub value_files: Arc<ValueFiles>,
+    pub warmer: Arc<Warmer>,
     /// What a salvage has found to be lost, and the WAL may still refer to.
     pub lost: Vec<LostRows>,
     /// RocksDB takes no writes if it was opened for reading, or once one has failed.
@@ -69,7 +72,7 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(sizes.block_cache());
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
-        Ok(Self::around(db, block_cache, true))
+        Ok(Self::around(db, block_cache, sizes.warmed_at_once(), true))
     }
 
     /// Changes nothing in the folder, whereas [`open`](Self::open) deletes the files that the manifest does not name.
@@ -77,13 +80,14 @@ impl Engine {
         let block_cache = Cache::new_lru_cache(sizes.block_cache());
         let families = options::column_families(&block_cache);
         let db = DB::open_cf_descriptors_read_only(&options::database()?, path, families, false)?;
-        Ok(Self::around(db, block_cache, false))
+        Ok(Self::around(db, block_cache, sizes.warmed_at_once(), false))
     }
 
     /// The same rows, in an engine that can be written. This one has all its tables open, and can still be read.
     pub fn reopen(&self, sizes: Sizes) -> Result<Self, Error> {
         let (overlay, value_files) = (self.overlay.clone(), self.value_files.clone());
-        Ok(Self { overlay, value_files, lost: self.lost.clone(), ..Self::open(self.path(), sizes)? })
+        let (warmer, lost) = (self.warmer.clone(), self.lost.clone());
+        Ok(Self { overlay, value_files, warmer, lost, ..Self::open(self.path(), sizes)? })
     }
 
     pub fn open_damaged(path: &Path, is_read_only: bool) -> Result<Self, Error> {
@@ -92,14 +96,15 @@ impl Engine {
             true => DB::open_cf_descriptors_read_only(&options, path, families, false)?,
             false => DB::open_cf_descriptors(&options, path, families)?,
         };
-        Ok(Self::around(db, Cache::new_lru_cache(0), !is_read_only))
+        Ok(Self::around(db, Cache::new_lru_cache(0), 0, !is_read_only))
     }
 
-    fn around(db: DB, block_cache: Cache, is_writable: bool) -> Self {
+    fn around(db: DB, block_cache: Cache, warmed_at_once: u64, is_writable: bool) -> Self {
         Self {
             value_files: ValueFiles::new(db.path()).into(),
             db,
             overlay: Arc::default(),
+            warmer: Warmer::new(warmed_at_once).into(),
             lost: Vec::new(),
             is_writable: is_writable.into(),
             block_cache,
@@ -243,13 +248,35 @@ impl Engine {
             return Ok(layer.get(key).map(Bytes::copy_from_slice));
         }
         self.value_files.while_kept(|| {
-            let row = self.db.get_pinned_cf(self.family(table), key)?;
-            let value = row.map(|row| match stored(table, &row) {
+            let value = self.row(table, key)?.map(|row| match stored(table, &row) {
                 Stored::Inline(value) => Ok(Bytes::copy_from_slice(value)),
-                Stored::Pointer(pointer) => self.value_files.read(pointer),
+                Stored::Pointer(pointer) => {
+                    let (value, was_cold) = warmer::watch(|| self.value_files.read(pointer));
+                    if was_cold {
+                        self.warmer.note_files(1, [(self.value_files.path(pointer.file), 1)]);
+                    }
+                    value
+                }
             });
             value.transpose()
         })
+    }
+
+    /// Looks a single row up for a reader, and tells the warmer if that took the device.
+    fn row(&self, table: Table, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, Error> {
+        let (row, was_cold) = warmer::watch(|| self.db.get_pinned_cf(self.family(table), key));
+        if was_cold
+            && table == Table::Current
+            && let Some(keys) = self.warmer.note_key(key)
+        {
+            let misses_of = |file: TableFile| {
+                let [first, last] = &file.borders[..] else { return None };
+                let misses = keys.iter().filter(|key| (&first[..]..=last).contains(&&key[..])).count();
+                (file.table == Some(table) && misses > 0).then_some((file.path, misses as u64))
+            };
+            self.warmer.note_files(keys.len() as u64, self.table_files()?.into_iter().filter_map(misses_of));
+        }
+        row
     }
 
     /// The value of a retired row. Until its checkpoint it is that of the newest version `from`, and from then on its own.
@@ -266,7 +293,7 @@ impl Engine {
         if let Some(layer) = self.overlay.layer_at(table, key) {
             return Ok(layer.get(key).map(|value| Stored::Inline(value).to_bytes()));
         }
-        Ok(self.db.get_pinned_cf(self.family(table), key)?.map(|row| stored(table, &row).to_bytes()))
+        Ok(self.row(table, key)?.map(|row| stored(table, &row).to_bytes()))
     }
 
     pub fn get_extent(&self, table: Table, key: &[u8], extent: Extent) -> Result<Option<Bytes>, OpenError> {

@@ -16,6 +16,7 @@ mod engine;
 mod export;
 mod folder;
 mod idle;
+mod large_reads;
 mod loader;
 mod lost;
 mod manifest;
@@ -37,6 +38,7 @@ mod tables;
 mod value_ref;
 mod values;
 mod wal_reserve;
+mod warmer;
 mod wipe;
 
 pub use cache::CacheLimit;

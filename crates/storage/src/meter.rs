@@ -29,9 +29,10 @@ impl Meter {
         DiskSpace { free, total }
     }
 
-    /// Whether no checkpoint or compaction is under way.
+    /// Whether no checkpoint, compaction or reading ahead is under way.
     pub fn is_at_rest(&self) -> bool {
-        !self.0.is_checkpointing() && !self.0.engine().is_compacting()
+        let engine = self.0.engine();
+        !self.0.is_checkpointing() && !engine.is_compacting() && !engine.warmer.is_running()
     }
 
     pub fn read(&self) -> Figures {

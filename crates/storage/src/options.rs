@@ -43,6 +43,11 @@ impl Sizes {
         (self.cache / 5).max(8 * MIB)
     }
 
+    /// What a store that has just opened may read ahead into the kernel's cache, while its own are empty.
+    pub(crate) fn warmed_at_once(&self) -> u64 {
+        self.cache as u64 / 2 * 3
+    }
+
     /// How much a checkpoint may read of the files of values that it empties.
     pub(crate) fn emptied_at_once(&self) -> u64 {
         self.wal_file as u64 / 2

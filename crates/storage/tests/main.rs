@@ -2,6 +2,7 @@
 
 mod assumptions;
 mod bad_sectors;
+mod cold;
 mod crash;
 mod damage;
 mod deleted_rows;

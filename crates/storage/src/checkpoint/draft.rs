@@ -10,6 +10,7 @@ use super::changes::{RowChange, TableChanges};
 use super::ingest::TableFiles;
 use crate::engine::Engine;
 use crate::folder::OpenError;
+use crate::large_reads::LargeReads;
 use crate::parity::{Check, Finding};
 use crate::rest::Rests;
 use crate::span::Span;
@@ -125,8 +126,12 @@ impl<'a> Draft<'a> {
         let mut files = self.ledger.to_empty(emptying);
         files.retain(|&file| file != self.start);
         for file in files {
-            // A copy of a damaged record would be out of the parity's reach, and a damaged length would hide the rest.
             let path = self.engine.value_files.path(file);
+            // A failure here is met again by the reads that follow, which can mend it.
+            if let Ok(mut reads) = LargeReads::of(&path) {
+                while self.new_values.rests.after(|| reads.read_piece()).unwrap_or(false) {}
+            }
+            // A copy of a damaged record would be out of the parity's reach, and a damaged length would hide the rest.
             if Check::whole(&path) == Finding::Damaged {
                 return Err(OpenError::changed(&path));
             }

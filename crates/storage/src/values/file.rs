@@ -183,7 +183,8 @@ fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
 pub struct ValueWriter {
     path: PathBuf,
     id: Lsn,
-    rests: Rests,
+    /// All that goes into the file shares these.
+    pub rests: Rests,
     file: Option<File>,
     buffer: Vec<u8>,
     written: u64,

@@ -147,6 +147,8 @@ async fn prometheus_as_the_manual_sets_it_up_sees_the_requests_of_a_gateway() {
     let address = format!("127.0.0.1:{}", free_ports(1));
     let mut prometheus = child_command(&[], "prometheus");
     prometheus.current_dir(folder).args(["--config.file=prometheus.yml", "--web.listen-address", &address]);
+    // Debian's would keep its data in one place for all runs.
+    prometheus.arg("--storage.tsdb.path=metrics");
     let _prometheus = Process::spawn(&mut prometheus, &folder.join("prometheus.log")).unwrap();
 
     for claim in [

@@ -6,6 +6,7 @@
 mod args;
 mod check;
 mod client;
+mod locks;
 mod phases;
 pub mod report;
 mod requests;

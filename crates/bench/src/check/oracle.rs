@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::{MutexGuard, OnceLock};
 use std::time::{Instant, UNIX_EPOCH};
 
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use torc_etcd_api::pb::KeyValue;
 use torc_workload::{Listing, Record, Share, Site, Stamp};
 
 use super::bots::Bots;
 use super::versions::{Commit, Versions};
 use super::{Anomaly, Counters, Flaw};
+use crate::locks::{Mutex, RwLock};
 
 pub struct Oracle {
     pub site: Site,
@@ -19,7 +20,7 @@ pub struct Oracle {
     /// The articles that no other process writes.
     pub(super) own: Range<u32>,
     /// Most articles of a large site are never met, and have none.
-    articles: Vec<Mutex<Option<Box<Versions>>>>,
+    articles: Vec<OnceLock<Box<Mutex<Versions>>>>,
     /// Every known commit by its edit's number: what recent changes must hold.
     pub(super) commits: RwLock<BTreeMap<u64, Commit>>,
     /// Appends that may have been written, or may yet, and when each was sent.
@@ -31,7 +32,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(site: Site, share: Share) -> Self {
-        let articles = site.articles().map(|_| Mutex::default()).collect();
+        let articles = site.articles().map(|_| OnceLock::new()).collect();
         let (commits, open_appends, bots, last_edit, counters) = Default::default();
         let own = share.of(site.articles());
         let oracle = Self { own, site, counters, share, articles, commits, open_appends, bots, last_edit };
@@ -86,7 +87,7 @@ impl Oracle {
 
     /// Whether an edit of the article may have committed unseen, or may yet.
     pub fn is_in_doubt(&self, article: u32) -> bool {
-        self.articles[article as usize].lock().as_ref().is_some_and(|versions| versions.is_in_doubt())
+        self.articles[article as usize].get().is_some_and(|versions| versions.lock().is_in_doubt())
     }
 
     /// What the store holds once no article is in doubt, in key order. Of other processes' articles, it is
@@ -128,10 +129,9 @@ impl Oracle {
         records
     }
 
-    pub(super) fn versions(&self, article: u32) -> MappedMutexGuard<'_, Versions> {
-        let loaded =
-            || Versions::new(Stamp::loaded(article, self.site.article(article).loaded_version)).into();
-        MutexGuard::map(self.articles[article as usize].lock(), |it| &mut **it.get_or_insert_with(loaded))
+    pub(super) fn versions(&self, article: u32) -> MutexGuard<'_, Versions> {
+        let loaded = || Versions::new(Stamp::loaded(article, self.site.article(article).loaded_version));
+        self.articles[article as usize].get_or_init(|| Mutex::new(loaded()).into()).lock()
     }
 
     pub(super) fn written(

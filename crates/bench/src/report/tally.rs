@@ -7,7 +7,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use torc_etcd_api::ServerTiming;
 use torc_workload::Kind;
 
@@ -15,6 +14,7 @@ use super::traffic::{Cpu, Errors, OperationReport, Second, Traffic};
 use super::{Absorb, Anomalies, Counts, causes};
 use crate::check::Anomaly;
 use crate::client::{Address, Failure};
+use crate::locks::Mutex;
 
 const MOST_LISTED: usize = 2_000_000;
 

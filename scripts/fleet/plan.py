@@ -26,6 +26,7 @@ class Plan:
     seconds: int
     revisions: int = 62
     warm_up: int = 30
+    audit_percent: int = 1
     churn_percent: float = 10
     suspect_rate: float = 0.005
     # A node gets so much memory, its file cache included, and one core. 0 lifts both limits.

@@ -158,7 +158,8 @@ class Machine:
     def offer_traffic(self) -> None:
         plan, report = self.plan, self.records / self.label
         self.await_all("loaded", len(plan.all_nodes))
-        flags = ["--phases=traffic,audit", "--audit-percent=1", "--await-start", f"--endpoints={endpoint(self.name)}"]
+        flags = ["--phases=traffic,audit", "--await-start", f"--endpoints={endpoint(self.name)}"]
+        flags += [f"--audit-percent={plan.audit_percent}", "--bulk-requests=128"]
         flags += [f"--rate={plan.rate}", f"--warm-up={plan.warm_up}", f"--duration={plan.seconds}"]
         flags += [f"--{kind}={report}.{kind}" for kind in ["json", "csv", "misses"]]
         command = self.bench(plan.all_gateways, *flags, *plan.traffic_flags)

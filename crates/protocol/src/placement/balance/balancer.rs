@@ -210,7 +210,7 @@ impl Balancer {
         }
         // Balance can wait for a queue to drain.
         recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
-        while !crate::knobs::Knob::Nice.on() && self.may_move_more(cx)
+        while self.may_move_more(cx)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
         {

@@ -70,8 +70,12 @@ pub struct TableFile {
 impl Engine {
     pub fn open(path: &Path, sizes: Sizes) -> Result<Self, Error> {
         let block_cache = Cache::new_lru_cache(sizes.block_cache());
-        let families = options::column_families(&block_cache);
-        let db = DB::open_cf_descriptors(&options::database()?, path, families)?;
+        let open = |options| DB::open_cf_descriptors(&options, path, options::column_families(&block_cache));
+        let db = match open(options::database_with_direct_reads()?) {
+            // The file system has no direct I/O.
+            Err(error) if error.kind() == ErrorKind::InvalidArgument => open(options::database()?),
+            opened => opened,
+        }?;
         Ok(Self::around(db, block_cache, sizes.warmed_at_once(), true))
     }
 
@@ -545,4 +549,29 @@ fn from_memory() -> ReadOptions {
     options.set_read_tier(ReadTier::BlockCache);
     options.set_max_skippable_internal_keys(MOST_DELETED_ROWS_PASSED);
     options
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn as_root_it_opens_and_compacts_on_a_file_system_without_direct_io() {
+        let dir = tempfile::tempdir().unwrap();
+        let run = |command: &mut Command| assert!(command.arg(dir.path()).status().unwrap().success());
+        run(Command::new("mount").args(["-t", "ramfs", "ramfs"]));
+        let compact = |key: u8| {
+            let engine = Engine::open(dir.path(), Sizes::default())?;
+            engine.db.put_cf(engine.family(Table::Meta), b"key", [key])?;
+            engine.flush()?;
+            engine.compact(Table::Meta);
+            engine.flush()?;
+            Ok::<_, OpenError>((engine.get(Table::Meta, b"key")?, engine.table_files()?.len()))
+        };
+        let outcomes = [1, 2].map(compact);
+        run(&mut Command::new("umount"));
+        assert_eq!(outcomes.map(Result::unwrap), [1, 2].map(|key| (Some(vec![key].into()), 1)));
+    }
 }

@@ -97,7 +97,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 /// that are in use.
 pub fn database_with_direct_reads() -> Result<Options, rocksdb::Error> {
     // There is a buffer of this size for each file of level 0.
-    database()?.get_options_from_string("use_direct_io_for_compaction_reads=true;compaction_readahead_size=1M")
+    database()?
+        .get_options_from_string("use_direct_io_for_compaction_reads=true;compaction_readahead_size=1M")
 }
 
 /// Opens although some files are damaged or missing. Only the reads that need those fail.
@@ -142,8 +143,7 @@ fn for_table(table: Table, cache: &Cache) -> Options {
     options.set_compression_options(-14, -4, 0, 0);
     // A copy asks the history about every young key, and most have no older version.
     if matches!(table, Table::Current | Table::History) {
-        // A lookup asks the filters of up to forty files, and with ten bits every third would read a block in vain.
-        blocks.set_bloom_filter(16.0, false);
+        blocks.set_bloom_filter(10.0, false);
     }
     if table == Table::Current {
         // Each checkpoint spans all the keys, so merging more of them at once rewrites the rest less often.

@@ -22,8 +22,6 @@ const SHORTEST_REST: Duration = Duration::from_millis(10);
 const KEYS_AT_ONCE: usize = 32;
 /// After so many misses the counts are halved, so that a file which is seldom read never gets its turn.
 const MISSES_REMEMBERED: u64 = 4096;
-/// Once the memory is full, what is read ahead displaces something else. So each miss allows only this much more.
-const BYTES_PER_MISS: u64 = 16 << 10;
 
 pub struct Warmer(Arc<Mutex<State>>);
 
@@ -32,9 +30,8 @@ struct State {
     keys: Vec<Key>,
     files: HashMap<PathBuf, Demand>,
     misses: u64,
-    /// How many bytes it may read from the device, and the most that this can grow to.
+    /// How many more bytes it may read. It never grows, since what is read into a full memory displaces more than it is worth.
     allowance: u64,
-    memory: u64,
     is_running: bool,
 }
 
@@ -54,13 +51,13 @@ pub fn watch<T>(read: impl FnOnce() -> T) -> (T, bool) {
 impl Warmer {
     /// A cold store has so much `memory` that nothing uses yet.
     pub fn new(memory: u64) -> Self {
-        Self(Arc::new(State { allowance: memory, memory, ..State::default() }.into()))
+        Self(Arc::new(State { allowance: memory, ..State::default() }.into()))
     }
 
     /// Keeps a key whose row came from the device. Gives several back from time to time, for their files to be noted.
     pub fn note_key(&self, key: &[u8]) -> Option<Vec<Key>> {
-        let keys = &mut self.0.lock().keys;
-        keys.push(key.into());
+        let State { keys, allowance, .. } = &mut *self.0.lock();
+        keys.extend((*allowance >= PIECE_BYTES).then(|| key.into()));
         (keys.len() >= KEYS_AT_ONCE).then(|| mem::take(keys))
     }
 
@@ -82,7 +79,6 @@ impl Warmer {
 
 impl State {
     fn note(&mut self, misses: u64, files: impl IntoIterator<Item = (PathBuf, u64)>) {
-        self.allowance = self.memory.min(self.allowance + misses * BYTES_PER_MISS);
         for (path, misses) in files {
             let new = |path: &PathBuf| {
                 let bytes = fs::metadata(path).map_or(0, |file| file.len());
@@ -103,10 +99,9 @@ impl State {
     /// The one with the most misses for its size, if they have cost enough and it may be read.
     fn most_wanted(&mut self) -> Option<(&PathBuf, &mut Demand)> {
         let is_due =
-            |it: &Demand| !it.is_warmed && it.bytes <= self.memory && it.misses > it.bytes / PIECE_BYTES;
+            |it: &Demand| !it.is_warmed && it.bytes <= self.allowance && it.misses > it.bytes / PIECE_BYTES;
         let due = self.files.iter_mut().filter(|(_, it)| is_due(it));
-        let hottest = due.min_by_key(|(_, it)| it.bytes / it.misses);
-        hottest.filter(|(_, it)| it.bytes <= self.allowance)
+        due.min_by_key(|(_, it)| it.bytes / it.misses)
     }
 }
 
@@ -150,7 +145,7 @@ mod tests {
     fn is_read_after(misses: u64, every: u64, allowance: u64) -> bool {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().set_len(64 << 20).unwrap();
-        let mut state = State { allowance, memory: 1 << 30, ..State::default() };
+        let mut state = State { allowance, ..State::default() };
         (0..misses / every).any(|_| {
             state.note(every, [(file.path().into(), 1)]);
             state.most_wanted().is_some()
@@ -165,8 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn once_the_memory_is_used_up_misses_have_to_pay_for_it() {
-        assert!(!is_read_after(4000, 1, 0));
-        assert!(is_read_after(4100, 1, 0));
+    fn nothing_is_read_once_the_memory_is_used_up() {
+        assert!(!is_read_after(100_000, 1, 63 << 20));
     }
 }

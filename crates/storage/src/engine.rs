@@ -71,7 +71,7 @@ impl Engine {
     pub fn open(path: &Path, sizes: Sizes) -> Result<Self, Error> {
         let block_cache = Cache::new_lru_cache(sizes.block_cache());
         let open = |options| DB::open_cf_descriptors(&options, path, options::column_families(&block_cache));
-        let db = match open(options::database_with_direct_reads()?) {
+        let db = match open(options::database_with_direct_reads(sizes)?) {
             // The file system has no direct I/O.
             Err(error) if error.kind() == ErrorKind::InvalidArgument => open(options::database()?),
             opened => opened,

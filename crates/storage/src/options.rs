@@ -95,10 +95,11 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 
 /// Compactions read past the kernel's cache. Each cached page would cut a request in two, and the others would displace rows
 /// that are in use.
-pub fn database_with_direct_reads() -> Result<Options, rocksdb::Error> {
+pub fn database_with_direct_reads(sizes: Sizes) -> Result<Options, rocksdb::Error> {
+    let mut options = database()?.get_options_from_string("use_direct_io_for_compaction_reads=true")?;
     // There is a buffer of this size for each file of level 0.
-    database()?
-        .get_options_from_string("use_direct_io_for_compaction_reads=true;compaction_readahead_size=1M")
+    options.set_compaction_readahead_size((sizes.wal_file / 64).max(128 * KIB));
+    Ok(options)
 }
 
 /// Opens although some files are damaged or missing. Only the reads that need those fail.

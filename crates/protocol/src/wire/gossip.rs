@@ -146,8 +146,7 @@ impl Pressure {
 pub(crate) struct Health {
     pub is_stopping: bool,
     pub has_slow_disk: bool,
-    /// Its symptoms are much worse than its peers'.
-    pub is_slow: bool,
+    pub condition: Condition,
     /// On reads. There is some whenever its processor, its link or its loads from the disk are overloaded.
     pub pressure: Pressure,
     /// Full syncs show only in this.
@@ -158,7 +157,43 @@ pub(crate) struct Health {
     pub tick_overrun: u8,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    #[default]
+    Usual,
+    /// Its symptoms are much worse than its peers'.
+    Slow,
+    /// Its thread has lately used so much of a core, which is more than [`BUSY_PERCENT`](Self::BUSY_PERCENT).
+    Busy { cpu_percent: u8 },
+}
+
+impl Condition {
+    pub const BUSY_PERCENT: u8 = 50;
+
+    pub fn of(is_slow: bool, cpu_share: f32) -> Self {
+        match (100.0 * cpu_share) as u8 {
+            _ if is_slow => Self::Slow,
+            ..=Self::BUSY_PERCENT => Self::Usual,
+            cpu_percent => Self::Busy { cpu_percent },
+        }
+    }
+}
+
 impl Health {
+    pub fn is_slow(self) -> bool {
+        self.condition == Condition::Slow
+    }
+
+    /// Zero unless it is busy.
+    pub fn cpu_percent(self) -> u8 {
+        if let Condition::Busy { cpu_percent } = self.condition { cpu_percent } else { 0 }
+    }
+
+    /// To be busy is no trouble.
+    pub fn is_untroubled(self) -> bool {
+        !self.is_slow() && self == Self { condition: self.condition, ..Self::default() }
+    }
+
     pub fn is_overloaded(self) -> bool {
         self.pressure > Pressure::default()
     }
@@ -183,4 +218,18 @@ pub(crate) struct Pulse {
     /// Arrival less departure of the receiver's last packet, in microseconds and each by its own clock, if that was recent.
     pub last_transit: Option<i64>,
     pub symptoms: Symptoms,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_only_busy_is_untroubled() {
+        let of =
+            |is_slow, cpu_share| Health { condition: Condition::of(is_slow, cpu_share), ..Health::default() };
+        assert!(of(false, 0.1).is_untroubled() && of(false, 0.9).is_untroubled());
+        assert!(!of(true, 0.1).is_untroubled() && !of(true, 0.9).is_untroubled());
+        assert!(!Health { is_stopping: true, ..of(false, 0.9) }.is_untroubled());
+    }
 }

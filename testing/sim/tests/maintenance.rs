@@ -48,6 +48,32 @@ fn filled_ring(seed: u64, sites: &'static [u8]) -> Scenario {
     ring
 }
 
+#[test]
+fn the_steps_of_the_collector_do_not_each_cost_a_look_at_every_segment() {
+    let tuning = Tuning {
+        sample_bytes: 16,
+        min_segment_bytes: 256,
+        max_segment_bytes: 256,
+        history: SECOND,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), tuning);
+    write_every_key(&mut ring);
+    ring.settle();
+    let mut looks_a_second = |seconds| {
+        let looks = |ring: &Scenario| ring.node(MachineId(0)).expect("it runs").count_looks();
+        let (before, began) = (looks(&ring), ring.now());
+        while ring.now() < began + seconds * SECOND {
+            write_every_key(&mut ring);
+        }
+        let seats = ring.report(MachineId(0)).expect("it runs").seats.len();
+        (looks(&ring) - before) as f64 / (ring.now() - began).as_secs_f64() / seats as f64
+    };
+    looks_a_second(20);
+    let looks = looks_a_second(5);
+    assert!(looks < 1.0, "{looks} looks a second at each segment");
+}
+
 /// Every group at once must be whole, and as well placed as the running machines allow.
 fn await_placement(ring: &mut Scenario) {
     let placed = ring.await_that(TIMEOUT, |world| {

@@ -7,12 +7,12 @@ use std::time::Duration;
 use nix::sys::prctl::{get_thp_disable, set_thp_disable};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_protocol::location_in_views;
 use torc_storage::{DiskStore, Folder, Scrubber, Sizes, Syncer};
 
-use crate::driver::{Driver, Handle, Storage, cpu_time};
+use crate::driver::{Driver, Handle, Storage};
 use crate::gate::{ConnectionGate, PlainEntrance, Port, Trust};
 use crate::gateway_store::GatewayStore;
 use crate::listener::Listener;
@@ -28,7 +28,7 @@ use crate::{
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 const SCRUB_EVERY: Duration = Duration::from_secs(4);
 const READ_WALL_CLOCK_EVERY: Duration = Duration::from_secs(1);
-const MEASURE_CPU_OVER: Duration = Duration::from_secs(2);
+const MEASURE_LINK_OVER: Duration = Duration::from_secs(2);
 
 pub struct Started {
     pub driver: Driver,
@@ -112,7 +112,7 @@ pub async fn start(
     tokio::spawn(memory::keep_within(budget, node.clone(), cache, settings.release_memory));
     tokio::spawn(keep_tidy(node.clone(), syncer.clone(), settings.release_memory));
     tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
-    tokio::spawn(follow_cpu_share(node.clone()));
+    tokio::spawn(follow_link_use(node.clone()));
     tokio::spawn(keep_vitals_fresh(node.clone()));
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
@@ -137,12 +137,10 @@ async fn follow_wall_clock(node: Handle, settings: Settings) {
     }
 }
 
-async fn follow_cpu_share(node: Handle) {
+async fn follow_link_use(node: Handle) {
     loop {
-        let began = Instant::now();
-        let used_before = cpu_time();
-        sleep(MEASURE_CPU_OVER).await;
-        node.note_cpu_share(cpu_time().saturating_sub(used_before).div_duration_f32(began.elapsed())).await;
+        sleep(MEASURE_LINK_OVER).await;
+        node.measure_link().await;
     }
 }
 

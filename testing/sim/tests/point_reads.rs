@@ -54,6 +54,39 @@ fn among_near_replicas_three_are_asked_and_one_sends_the_value() {
     assert_eq!(requests_and_values(&mut ring, gateway), [3 * READS, READS]);
 }
 
+/// Of `READS` reads, how many ask each replica, if they use these shares of their cores.
+fn requests_by_replica(site_latency: Duration, cpu_shares: [f32; 5]) -> [usize; 5] {
+    let (mut ring, gateway) = ring_with_gateway(site_latency);
+    (0..5).for_each(|index| ring.set_cpu_share(MachineId(index), cpu_shares[index]));
+    requests_and_values(&mut ring, gateway);
+    let counts = Rc::new(Cell::new([0; 5]));
+    let counter = counts.clone();
+    ring.intercept(move |packet| {
+        let mut counts = counter.get();
+        if packet.from == gateway && packet.carries(RequestKind::Read) {
+            counts[packet.to.0] += 1;
+        }
+        counter.set(counts);
+        Fate::Deliver
+    });
+    for _ in 0..READS {
+        read(&mut ring, gateway, Span::key("k"));
+    }
+    counts.get()
+}
+
+#[test]
+fn among_near_replicas_the_busiest_are_spared() {
+    let asked = requests_by_replica(Duration::ZERO, [0.95, 0.6, 0.95, 0.6, 0.6]);
+    assert_eq!(asked, [0, READS, 0, READS, READS]);
+}
+
+#[test]
+fn a_replica_that_is_only_a_little_busier_is_asked_a_little_less() {
+    let [busier, others @ ..] = requests_by_replica(Duration::ZERO, [0.75, 0.7, 0.7, 0.7, 0.7]);
+    assert!(busier > 0 && 4 * busier < others.iter().sum(), "{busier} against {others:?}");
+}
+
 #[test]
 fn a_reader_notices_that_the_routes_have_become_longer() {
     let (mut ring, gateway) = ring_with_gateway(Duration::ZERO);

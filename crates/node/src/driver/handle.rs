@@ -54,7 +54,7 @@ pub enum Command {
     Order { to: Option<Peer>, order: Order, reply: oneshot::Sender<Response> },
     Hold { at: Timestamp, has_read: bool, reply: oneshot::Sender<Result<(), Refusal>> },
     WallClock(Timestamp),
-    CpuShare(f32),
+    MeasureLink,
     SpareMemory(SpareMemory),
     SetSeeds(Vec<SocketAddr>),
     RefreshVitals,
@@ -180,8 +180,8 @@ impl Handle {
         self.command(Command::WallClock(wall)).await;
     }
 
-    pub async fn note_cpu_share(&self, share: f32) {
-        self.command(Command::CpuShare(share)).await;
+    pub async fn measure_link(&self) {
+        self.command(Command::MeasureLink).await;
     }
 
     pub async fn note_spare_memory(&self, spare: SpareMemory) {

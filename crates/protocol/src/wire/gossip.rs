@@ -156,6 +156,8 @@ pub(crate) struct Health {
     pub sync_overrun: u8,
     /// The same for its ticks and turns, while it is short of processor.
     pub tick_overrun: u8,
+    /// How much of a core its thread has used lately.
+    pub cpu_percent: u8,
 }
 
 impl Health {

@@ -46,6 +46,24 @@ fn a_busy_range_is_spread_within_a_minute() {
 }
 
 #[test]
+fn a_busy_node_takes_a_seat_only_from_a_far_busier_one() {
+    let mut trial = loaded(Workload::HotRange, Trial::tuning(NODES));
+    let moves_before = when_stable(&mut trial).moves;
+    trial.ring.running().into_iter().for_each(|node| trial.ring.set_cpu_share(node, 0.65));
+    trial.serve(MINUTE / 2);
+    let moves_among_equals = trial.reading().moves - moves_before;
+    let mean_work = trial.reports().iter().map(|report| report.ops_per_second).sum::<u64>() / NODES as u64;
+    for node in trial.ring.running() {
+        if trial.ring.report(node).is_some_and(|report| report.ops_per_second > mean_work) {
+            trial.ring.set_cpu_share(node, 0.95);
+        }
+    }
+    trial.serve(MINUTE / 2);
+    let all_moves = trial.reading().moves - moves_before;
+    assert!(4 * moves_among_equals < all_moves, "{moves_among_equals} of {all_moves}");
+}
+
+#[test]
 fn a_tail_stays_in_one_segment_on_nodes_that_shed_the_rest() {
     let mut trial = loaded(Workload::HotTail, Trial::tuning(NODES));
     trial.idle(MINUTE);

@@ -51,6 +51,10 @@ const SPREAD_SETTLES_IN: u32 = 6;
 const OFFERS_ARE_HEARD_IN: u32 = 3;
 /// Above this fraction of its limit, the node gives seats away whatever its share.
 const DISK_CROWDED: f64 = 0.9;
+/// In percent of a core: a node that uses so much takes a seat only from one that is far busier, or that lacks room. A copy and a
+/// cold cache would cost it more than it has to spare.
+const BUSY: u8 = 60;
+const FAR_BUSIER: u8 = 25;
 
 /// A seat that this node has decided to give away.
 #[derive(Debug)]
@@ -210,6 +214,10 @@ impl Balancer {
         }
         // Balance can wait for a queue to drain.
         recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
+        if !self.is_disk_crowded(&cx.io, replicas) {
+            let too_busy = BUSY.max(cx.health().cpu_percent.saturating_sub(FAR_BUSIER));
+            recipients.retain(|descriptor| cx.health_of(descriptor.peer.id).cpu_percent < too_busy);
+        }
         while self.may_move_more(cx)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)
@@ -324,6 +332,10 @@ impl Balancer {
         self.moves.iter().any(|planned| planned.range == *range)
     }
 
+    fn is_disk_crowded(&self, io: &Io, replicas: &Replicas) -> bool {
+        self.prospect(io, replicas).bytes as f64 > capacity(io, replicas) as f64 * DISK_CROWDED
+    }
+
     fn next_move<'a>(
         &self,
         cx: &Context,
@@ -337,7 +349,7 @@ impl Balancer {
         let load = self.prospect(&cx.io, replicas);
         let own_scale = scale.for_node(me);
         let weight = own_scale.weigh(load);
-        let is_disk_crowded = load.bytes as f64 > capacity(&cx.io, replicas) as f64 * DISK_CROWDED;
+        let is_disk_crowded = self.is_disk_crowded(&cx.io, replicas);
         // While a load comes in, what nodes hold says only whose turn came first.
         let is_complete = me.terms.bytes_to_come == 0;
         let motives = [

@@ -43,7 +43,12 @@ pub fn expect_a_store(args: &Args) -> Result<()> {
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if let Ok(micros) = std::env::var("GEN_REST") {
+        let rest = std::time::Duration::from_micros(micros.parse()?);
+        builder.event_interval(1024).on_thread_park(move || thread::sleep(rest));
+    }
+    let runtime = builder.enable_all().build()?;
     LocalSet::new().block_on(&runtime, work)
 }
 

@@ -62,7 +62,7 @@ impl StandingQueue {
         } else {
             self.believed_for.saturating_sub(gap)
         };
-        if is_known_to_stand || shortest > harmless || !self.believed_for.is_zero() {
+        if crate::knobs::Knob::OldFlow.on() || is_known_to_stand || shortest > harmless || !self.believed_for.is_zero() {
             delay
         } else if is_growing || !is_calm {
             // A flood would multiply its backlog while that is shown to stand, so work that piles up counts at once.

@@ -51,6 +51,7 @@ impl WorkMix {
 
     /// How often the window of this kind is doubled.
     pub(super) fn doublings(&self, is_write: bool) -> f32 {
+        if crate::knobs::Knob::OldFlow.on() || crate::knobs::Knob::NoFavour.on() { return 0.0; }
         (if is_write { self.doublings } else { -self.doublings }).clamp(0.0, MAX_DOUBLINGS)
     }
 }

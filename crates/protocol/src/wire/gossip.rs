@@ -156,6 +156,7 @@ pub(crate) struct Health {
     pub sync_overrun: u8,
     /// The same for its ticks and turns, while it is short of processor.
     pub tick_overrun: u8,
+    pub cpu_percent: u8,
 }
 
 impl Health {

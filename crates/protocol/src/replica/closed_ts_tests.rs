@@ -52,7 +52,7 @@ fn transaction(at: u64) -> Intent {
         part: TxnPart { roots: some_keys(), ..TxnPart::whole(reads, writes) },
         stamper: None,
         is_revocable: false,
-        earliest: Timestamp(at + 100),
+        earliest: Timestamp(at + 100).into(),
         first_tried: Timestamp::ZERO,
         arrived: Instant(0),
         has_blocked: false,

@@ -1,5 +1,8 @@
 //! What replicas log about transactions. It travels when a learner catches up.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use serde::{Deserialize, Serialize};
 
 use super::call::Ballot;
@@ -7,6 +10,37 @@ use super::epoch::Epoch;
 use super::txn::{Decision, Proposal, Stamper, TxnId, TxnPart};
 use crate::types::transitions::TxnName;
 use crate::types::{Instant, Key, KeyRange, Peer, Timestamp};
+
+/// A timestamp that changes for all who share it. It is atomic only so that a node can move between threads.
+#[derive(Debug, Default)]
+pub(crate) struct SharedTimestamp(Arc<AtomicU64>);
+
+impl SharedTimestamp {
+    pub fn get(&self) -> Timestamp {
+        Timestamp(self.0.load(Relaxed))
+    }
+
+    pub fn set(&mut self, at: Timestamp) {
+        self.0.store(at.0, Relaxed);
+    }
+
+    pub fn share(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl From<Timestamp> for SharedTimestamp {
+    fn from(at: Timestamp) -> Self {
+        Self(Arc::new(at.0.into()))
+    }
+}
+
+/// A clone is not shared.
+impl Clone for SharedTimestamp {
+    fn clone(&self) -> Self {
+        self.get().into()
+    }
+}
 
 /// A prepared transaction's reads and writes in one segment. The replica holds their locks until it is decided.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,9 +61,9 @@ pub(crate) struct Intent {
     pub is_revocable: bool,
     /// A reader at a lower timestamp need not wait for it here. This is the timestamp that this replica proposed, or
     /// a later one that the sequencer has named. It is zero if the intent was inherited or read from disk. Its locks
-    /// carry a copy.
+    /// share it, since each cut raises it for hundreds of intents.
     #[serde(skip)]
-    pub earliest: Timestamp,
+    pub earliest: SharedTimestamp,
     /// Its seniority, as in `Prepare::first_tried`. Zero when unknown, so that nobody waits for it.
     #[serde(skip)]
     pub first_tried: Timestamp,

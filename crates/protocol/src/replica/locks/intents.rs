@@ -117,34 +117,18 @@ impl Intents {
 
     /// Notes that the transaction cannot commit below `earliest`.
     pub fn raise_earliest(&mut self, id: TxnId, earliest: Timestamp) {
-        self.change_earliest(id, |intent| intent.earliest.max(earliest));
+        self.intents.range_mut(of(id)).for_each(|(_, it)| it.earliest.set(it.earliest.get().max(earliest)));
+    }
+
+    /// The same for every intent that `which` picks.
+    pub fn raise_earliest_of_all(&mut self, which: impl Fn(&Intent) -> bool, earliest: Timestamp) {
+        let picked = self.intents.values_mut().filter(|intent| which(intent));
+        picked.for_each(|it| it.earliest.set(it.earliest.get().max(earliest)));
     }
 
     /// Has every reader wait for the transaction, whatever this replica has proposed for it.
     pub fn forget_earliest(&mut self, id: TxnId) {
-        self.change_earliest(id, |_| Timestamp::ZERO);
-    }
-
-    pub fn change_earliest(&mut self, id: TxnId, change: impl Fn(&Intent) -> Timestamp) {
-        for (_, intent) in self.intents.range_mut(of(id)) {
-            let earliest = change(intent);
-            if earliest == intent.earliest {
-                continue;
-            }
-            intent.earliest = earliest;
-            let lock = intent.lock(&mut self.last_stamper);
-            for write in &intent.part.writes {
-                self.write_locks.renew(&write.key, &lock);
-            }
-            for root in &intent.part.roots {
-                self.intention_locks.renew(root, &lock);
-            }
-            for (range, held) in &mut self.range_write_locks {
-                if held.id == id && intent.part.scope.covers(range) {
-                    *held = lock.clone();
-                }
-            }
-        }
+        self.intents.range_mut(of(id)).for_each(|(_, intent)| intent.earliest.set(Timestamp::ZERO));
     }
 
     /// The writers that a snapshot of `range` has to reckon with. They include all who write under a cover whose root
@@ -184,12 +168,12 @@ impl Intents {
         range: &KeyRange,
         at: Timestamp,
     ) -> impl Iterator<Item = &'a Key> + use<'a> {
-        self.locked_keys_in(range).filter(move |(_, lock)| lock.earliest <= at).map(|(key, _)| key)
+        self.locked_keys_in(range).filter(move |(_, lock)| lock.earliest() <= at).map(|(key, _)| key)
     }
 
     /// Whether an undecided writer of a whole range may change some of `range` at or below `at`.
     pub fn is_range_written_by(&self, range: &KeyRange, at: Timestamp) -> bool {
-        self.range_locks_over(range).iter().any(|lock| lock.earliest <= at)
+        self.range_locks_over(range).iter().any(|lock| lock.earliest() <= at)
     }
 
     pub fn writers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Lock> + Clone {
@@ -281,7 +265,7 @@ impl Intents {
     /// The same for one that a majority has to confirm before it commits.
     pub fn insert_revocable(&mut self, io: &mut Io, intent: Intent) {
         if !self.of(intent.id).any(|held| held.part.scope.overlaps(&intent.part.scope)) {
-            self.confirmable.insert(intent.key(), intent.earliest);
+            self.confirmable.insert(intent.key(), intent.earliest.get());
         }
         self.insert(io, intent);
     }
@@ -332,7 +316,7 @@ impl Intents {
 
     fn index(&mut self, intent: Intent) {
         let id = intent.id;
-        let lock = intent.lock(&mut self.last_stamper);
+        let lock = Lock::of(&intent, &mut self.last_stamper);
         intent.part.writes.iter().for_each(|write| self.write_locks.take(&write.key, &lock));
         intent.part.roots.iter().for_each(|root| self.intention_locks.take(root, &lock));
         self.range_write_locks.extend(intent.part.ranges.iter().map(|it| (it.range.clone(), lock.clone())));
@@ -428,7 +412,7 @@ impl Intent {
             part: TxnPart { scope, reads, writes, roots, ranges },
             stamper,
             is_revocable: is_revocable || is_revocable_in_part,
-            earliest: Timestamp::ZERO,
+            earliest: Default::default(),
             first_tried: Timestamp::ZERO,
             arrived: Default::default(),
             has_blocked: false,
@@ -455,14 +439,6 @@ impl Intent {
                 Source::of(Table::Intents, &table_key, end - write.value.as_ref().map_or(0, Value::len)..end),
             )
         })
-    }
-
-    fn lock(&self, last_stamper: &mut Option<Arc<Sender>>) -> Lock {
-        let stamper = self.stamper.as_ref().map(|stamper| {
-            last_stamper.take_if(|last| **last != *stamper);
-            last_stamper.get_or_insert_with(|| Arc::new(*stamper)).clone()
-        });
-        Lock { id: self.id, earliest: self.earliest.max(self.id.at), stamper }
     }
 
     fn without(&self, range: &KeyRange) -> impl Iterator<Item = Intent> + use<> {
@@ -501,7 +477,7 @@ mod tests {
             part: TxnPart::whole(reads, writes),
             stamper: None,
             is_revocable: false,
-            earliest: Timestamp::ZERO,
+            earliest: Default::default(),
             first_tried: Default::default(),
             arrived: Instant(0),
             has_blocked: false,

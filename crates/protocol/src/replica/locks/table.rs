@@ -7,18 +7,38 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::types::{Key, KeyRange, Sender, Timestamp};
-use crate::wire::TxnId;
+use crate::wire::{Intent, SharedTimestamp, TxnId};
 
 const MAX_AWAITED: usize = 256;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Lock {
     pub id: TxnId,
-    /// A reader at a lower timestamp need not wait for this lock. It is `Intent::earliest`, or the time in the id if
-    /// that is later, as it is for an inherited intent.
-    pub earliest: Timestamp,
+    earliest: SharedTimestamp,
     /// Neighbouring locks mostly share one allocation, which makes them quick to compare.
     pub stamper: Option<Arc<Sender>>,
+}
+
+impl Lock {
+    pub(super) fn of(intent: &Intent, last_stamper: &mut Option<Arc<Sender>>) -> Self {
+        let stamper = intent.stamper.as_ref().map(|stamper| {
+            last_stamper.take_if(|last| **last != *stamper);
+            last_stamper.get_or_insert_with(|| Arc::new(*stamper)).clone()
+        });
+        Self { id: intent.id, earliest: intent.earliest.share(), stamper }
+    }
+
+    /// A reader at a lower timestamp need not wait for this lock. An inherited one does not know what was proposed for it, but no
+    /// transaction commits below its own id. Without that, a wide watch would stand still for as long as seats keep moving.
+    pub fn earliest(&self) -> Timestamp {
+        self.earliest.get().max(self.id.at)
+    }
+}
+
+impl Clone for Lock {
+    fn clone(&self) -> Self {
+        Self { id: self.id, earliest: self.earliest.share(), stamper: self.stamper.clone() }
+    }
 }
 
 /// Inherited intents may conflict with each other, so even a write lock can have several holders. The root of a busy
@@ -49,18 +69,6 @@ impl Locks {
         match holders.binary_search_by_key(&lock.id, |holder| holder.id) {
             Ok(place) => holders[place] = lock.clone(),
             Err(place) => holders.insert(place, lock.clone()),
-        }
-    }
-
-    /// The same, but quicker if only `earliest` has changed.
-    pub fn renew(&mut self, key: &Key, lock: &Lock) {
-        if let Some(holders) = self.0.get_mut(key)
-            && let Ok(place) = holders.binary_search_by_key(&lock.id, |holder| holder.id)
-            && holders[place].stamper == lock.stamper
-        {
-            holders[place].earliest = lock.earliest;
-        } else {
-            self.take(key, lock);
         }
     }
 

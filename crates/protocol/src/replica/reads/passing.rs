@@ -91,17 +91,13 @@ impl Participant {
     pub fn on_recent_stamps(&mut self, io: &Io, sequencer: Sender, stamps: &RecentStamps) {
         let is_later = |intent: &Intent| {
             intent.stamper == Some(sequencer)
-                && (intent.earliest.max(intent.id.at) > stamps.after
+                && (intent.earliest.get().max(intent.id.at) > stamps.after
                     || io.planted(Bug::PassBelowRecentStamps))
-                && intent.earliest <= stamps.until
+                && intent.earliest.get() <= stamps.until
                 && stamps.stamped.binary_search(&intent.id.into()).is_err()
         };
-        let ids = Vec::from_iter(self.intents.iter().filter(|it| is_later(it)).map(|intent| intent.id));
-        for id in ids {
-            // Of a transaction's intents in several segments, one may have counted and another not.
-            self.intents
-                .change_earliest(id, |it| if is_later(it) { stamps.until.next() } else { it.earliest });
-        }
+        // Of a transaction's intents in several segments, one may have counted and another not.
+        self.intents.raise_earliest_of_all(is_later, stamps.until.next());
     }
 
     fn let_readers_pass(

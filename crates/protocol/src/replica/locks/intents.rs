@@ -368,7 +368,8 @@ impl Intent {
     }
 
     pub fn within(&self, range: &KeyRange) -> Intent {
-        Intent { anchor: self.anchor.clone(), part: self.part.within(range), ..*self }
+        let (anchor, earliest) = (self.anchor.clone(), self.earliest.clone());
+        Intent { anchor, part: self.part.within(range), earliest, ..*self }
     }
 
     /// The last fields are left out where they say nothing, as they are in older records.

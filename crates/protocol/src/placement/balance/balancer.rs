@@ -210,7 +210,7 @@ impl Balancer {
         }
         // Balance can wait for a queue to drain.
         recipients.retain(|descriptor| cx.backlog_of(descriptor.peer.id).is_zero());
-        recipients.retain(|descriptor| !crate::knobs::Knob::H.on() || u32::from(cx.health_of(descriptor.peer.id).cpu_percent) < crate::knobs::Knob::H.get());
+        recipients.retain(|descriptor| !crate::knobs::Knob::H.on() || u32::from(cx.health_of(descriptor.peer.id).cpu_percent) < crate::knobs::Knob::H.get().max(u32::from(cx.health().cpu_percent).saturating_sub(25)));
         while self.may_move_more(cx)
             && let Some(Choice { motive, seat, recipient, ceiling }) =
                 self.next_move(cx, replicas, reconcilers, scale, me, &recipients)

@@ -19,9 +19,9 @@ To sync another, clean file in its place would rest on how one file system flush
 
 | a donor's node at peak, a second | before | now | on a disk that has a queue |
 |---|--:|--:|--:|
-| syncs | 160, and about 320 on the busiest | at most 83 | down to 36 |
+| syncs | 160, and by its writes about 320 on the busiest | at most 83 | down to 36 |
 | their operations, at three each | 480 to 970 | at most 250 | 108 |
-| reads of a store that has taken two hours of edits | 46 to 97, with only the mended pages | 34 to 62 | the same |
+| reads of a store that has taken two hours of edits | 41 to 76, with the pages mended | 34 to 62 | the same |
 | other writes, with their bursts spread out | 2 | 2 | 2 |
 
 That comes to about 315 operations, and to about 170 on a poor disk. A node that holds more than its share of busy keys reads more.
@@ -79,7 +79,7 @@ A disk of 300 operations bears the mean, but not a burst of thousands. Each page
 
 | operations | before | after | the change |
 |---|--:|--:|---|
-| the largest checkpoints, which empty a file of values | 800 to 1,000 | 430 to 560 | the file is dropped from the cache, and read in megabytes |
+| the largest checkpoints, which empty a file of values | 800 to 1,000 | 320 to 1,050, and mostly under 560 | the file is dropped from the cache, and read in megabytes |
 | the largest compaction of 48 minutes | 11,500 and 14,400 | 3,200 and 3,900 | it reads past the cache |
 
 The first row's second figure has the reading ahead too. Neither kind of work is paced by operations, so a poor disk is still busy for ten seconds or so in an hour.

@@ -7,7 +7,7 @@ use torc_checker::{Request, Span};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
 use torc_sim::script::*;
-use torc_sim::{Layout, MachineId, Scenario, Topology};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 fn grow(ring: &mut Scenario, via: MachineId, batches: usize) {
     for batch in 0..batches {
@@ -145,4 +145,57 @@ fn a_forgotten_view_is_no_rival() {
 fn a_disk_from_a_forgotten_view_rejoins() {
     let (ring, old) = return_on_a_disk_from_a_forgotten_view();
     assert!(!has_dispute(&ring, old), "the old disk waits for a person");
+}
+
+/// A member is cut off and evicted, and each of the others' seats is handed on three times. Nothing is lost between those, but a
+/// pedigree arrives only once its view has stood for two seconds. On overloaded nodes it can take longer than a view lasts.
+fn return_after_quick_moves() -> (Scenario, MachineId) {
+    let mut ring = Scenario::calm(0, Layout::even(24, 5), Tuning::default());
+    write(&mut ring, MachineId(0), |attempt| Request::of([put("k", attempt.to_string())]));
+    let straggler = ring.settle().groups[0].machines()[0];
+    ring.intercept(move |it| match it.carries(MessageKind::ViewPedigree) {
+        _ if [it.from, it.to].contains(&straggler) => Fate::Drop,
+        true => Fate::Hold,
+        false => Fate::Deliver,
+    });
+    let members = |ring: &Scenario| Topology::of(ring).groups[0].machines();
+    assert!(ring.step_until(6 * PROMISE, |ring| !members(ring).contains(&straggler)));
+    for _ in 0..3 {
+        for member in members(&ring) {
+            ring.leave(member);
+            let has_moved = (0..5).any(|_| {
+                let has_moved = ring.step_until(2 * SECOND, |ring| !members(ring).contains(&member));
+                ring.release(|_| !has_moved);
+                has_moved
+            });
+            assert!(has_moved, "{member:?} keeps its seat");
+        }
+    }
+    heal(&mut ring);
+    ring.release(|_| true);
+    ring.run_for(6 * PROMISE);
+    (ring, straggler)
+}
+
+#[test]
+#[should_panic(expected = "the straggler waits for a person")]
+fn a_member_that_has_missed_many_quick_moves_gives_way() {
+    let (ring, straggler) = return_after_quick_moves();
+    assert!(ring.running().into_iter().all(|node| node == straggler || !has_dispute(&ring, node)));
+    assert!(!has_dispute(&ring, straggler), "the straggler waits for a person");
+    let epoch = Topology::of(&ring).groups[0].epoch;
+    assert!(ring.report(straggler).expect("it runs").seats.iter().all(|seat| seat.epoch == epoch));
+}
+
+#[test]
+fn an_empty_folder_ends_the_dispute_of_a_member_that_has_missed_many_quick_moves() {
+    let (mut ring, straggler) = return_after_quick_moves();
+    assert!(has_dispute(&ring, straggler));
+    ring.crash(straggler);
+    ring.wipe(straggler);
+    ring.start(straggler);
+    ring.run_for(3 * PROMISE);
+    ring.settle();
+    assert!(ring.running().into_iter().all(|node| !has_dispute(&ring, node)));
+    assert_eq!(read(&mut ring, straggler, Span::new("a", "z")), ["k"]);
 }

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `db6cb6a3`, 25 nodes that shared 32 cores with their load had 66 to 69% of peak on time, where `5a8072a8` had 92 to 97%. The suspects were the new admission control and the new reads. **The runs now have 95 to 98%, so the target of 99.9% is still missed.**
+At `db6cb6a3`, 25 nodes that shared 32 cores with their load had 66 to 69% of peak on time, where `5a8072a8` had 92 to 97%. The suspects were the new admission control and the new reads. **The runs now have 89 to 99.7%, so the target of 99.9% is still missed.**
 
 All runs are of release builds on virtual machines of 32 cores that ran nothing else. Their hosts withheld between none and two cores on average, and once seven. That often mattered more than the variant did.
 
@@ -53,6 +53,10 @@ Ordinary simulated runs are unchanged, since no node is busy in them. So only st
 - **A byte for the processor's share in every packet** made each node differ from `Health::default()`, which is how a fit sequencer was recognised. The second row above has that fault. The share now lies beside "slow", and costs a byte only at a busy node.
 - **Fewer searches for jobs while garbage is collected** (`59513e71`). Those searches were 8% of a profile of ten nodes between sites, with 57 segments each. But a story had 35 looks a second at each segment with the change and 37 without, so the collector may not be what causes them. Two other stories failed with it.
 - **Letting the generator rest** for 1.5 or 2 ms saved 1 to 5 of its 40 µs, and gained no share on time.
+
+## Profile guidance had no counts from nodes
+
+Three more runs of `0ccaf589` had 97.5, 89.0 and 99.65% on time, for 266, 247 and 268 µs. In turn with them, the build of `scripts/build-guided` with thin LTO had 94.9, 97.1 and 96.0%, for 254, 277 and 275 µs. Only its generator was cheaper, at 31 to 35 µs against 37 to 41. A node ends without exit handlers, and those are what writes the counts. They are now kept in a mapped file.
 
 ## What is left
 

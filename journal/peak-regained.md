@@ -56,7 +56,7 @@ Ordinary simulated runs are unchanged, since no node is busy in them. So only st
 
 ## Profile guidance had no counts from nodes
 
-Three more runs of `0ccaf589` had 97.5, 89.0 and 99.65% on time, for 266, 247 and 268 µs. In turn with them, the build of `scripts/build-guided` with thin LTO had 94.9, 97.1 and 96.0%, for 254, 277 and 275 µs. Only its generator was cheaper, at 31 to 35 µs against 37 to 41. A node ends without exit handlers, and those are what writes the counts. They are now kept in a mapped file.
+Three more runs of `0ccaf589` had 97.5, 89.0 and 99.65% on time, for 266, 247 and 268 µs. In turn with them, the build of `scripts/build-guided` with thin LTO had 94.9, 97.1 and 96.0%, for 254, 277 and 275 µs. Only its generator was cheaper, at 31 to 35 µs against 37 to 41. A node ends without exit handlers, and those are what writes the counts. They are now kept in a mapped file, and one run of that build had 99.35% for 254 µs.
 
 ## What is left
 

@@ -153,7 +153,7 @@ fn failed_check(topology: &Topology) -> Option<Concern> {
 
 /// One concern for each ailment.
 fn sick(topology: &Topology) -> impl Iterator<Item = Concern> {
-    [Ailment::LatePackets, Ailment::SlowDisk].into_iter().filter_map(|ailment| {
+    [Ailment::LatePackets, Ailment::SlowDisk, Ailment::BrokenLinks].into_iter().filter_map(|ailment| {
         let name = |node: &Report| format!("{} ({})", node.location.host, node.client_address);
         let nodes = Vec::from_iter(topology.nodes.iter().filter(|node| node.sick == Some(ailment)).map(name));
         if nodes.is_empty() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::contended::Contended;
 use super::detector::Detector;
+use super::detours::Detours;
 use super::popular_pages::PopularPages;
 use super::view_cache::ViewCache;
 use super::wide_pages::WidePages;
@@ -13,6 +14,7 @@ use crate::wire::View;
 #[derive(Default)]
 pub(crate) struct Peers {
     pub detector: Detector,
+    pub detours: Detours,
     pub views: ViewCache,
     pub popular_pages: PopularPages,
     pub contended: Contended,

@@ -3,6 +3,7 @@
 mod backlog;
 mod contended;
 mod detector;
+mod detours;
 mod knowledge;
 mod popular_pages;
 mod silences;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Instant, Timestamp};
+use crate::types::{Instant, Peer, Timestamp};
 use crate::wire::AlertScope;
 
 /// However long a peer has been silent, a request that would have used it tries it this often.
@@ -16,6 +16,10 @@ pub(crate) struct Unresponsive {
     pub unanswered_since: Option<Instant>,
     /// Whether another node has said that it gets no answer either.
     pub has_witness: bool,
+    /// When this node sent the first request or probe that is overdue. An alert alone does not set this.
+    pub overdue_since: Option<Instant>,
+    /// A node that has heard the peer since then.
+    pub heard_by: Option<Peer>,
     /// The time of the last alert of each reach that this node has passed on.
     busy_nodes_alerted_at: Option<Timestamp>,
     all_nodes_alerted_at: Option<Timestamp>,
@@ -32,6 +36,10 @@ impl Unresponsive {
     pub fn length(&self, now: Instant) -> Duration {
         let since = self.first_try.into_iter().chain(self.unanswered_since).min();
         since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn asked_in_vain_at(&self) -> Option<Instant> {
+        self.overdue_since.into_iter().chain(self.first_try).min()
     }
 
     pub fn alerted_at(&mut self, reach: AlertScope) -> &mut Option<Timestamp> {

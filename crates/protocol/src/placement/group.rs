@@ -125,9 +125,22 @@ impl<'a, 'b> Group<'a, 'b> {
         let silence = self.cx.peers.detector.silent_for(io.now, self.member(arc).peer.id);
         match self.failure(arc) {
             Some((absence, _)) => Some(absence),
-            None => (silence? >= io.tuning.repair_after / 4 + self.allowance_for(arc))
-                .then_some(Absence::Suspected),
+            None => (silence? >= io.tuning.repair_after / 4 + self.allowance_for(arc)
+                // To wait for the heartbeats would delay the repair after every death, so it takes a known broken link.
+                && (self.cx.peers.detours.is_empty() || self.is_missed_by_majority(arc)))
+            .then_some(Absence::Suspected),
         }
+    }
+
+    /// A neighbour behind the same broken link is a witness of no worth.
+    fn is_missed_by_majority(&self, arc: usize) -> bool {
+        let view = &self.replica.view;
+        let others = self.reconciler.healthy(self.cx).into_iter().filter(|(from, heartbeat)| {
+            *from != self.cx.io.me
+                && view.member(from.peer.id).is_some()
+                && heartbeat.silent_arcs.contains(&(arc as u8))
+        });
+        1 + others.count() >= view.majority()
     }
 
     /// How many seats have a full member that has not failed. A bulk copy goes on once it has begun, so a passing

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::alerts::Alerts;
+use super::broken_links::{MISSED_IN_A_PROBE, may_relay, note_sightings, sightings};
 use super::contacts::{Contacts, clockwise};
 use super::inquiries::Inquiries;
 use crate::io::Io;
@@ -164,7 +165,7 @@ impl Ring {
     /// Asks for a sign of life, without counting its absence against the peer.
     pub fn ping(&self, cx: &mut Context, peer: Peer) {
         let probe = self.probe(cx, None);
-        cx.io.send(peer, probe);
+        cx.io.send(peer, Message::Probe(probe));
     }
 
     /// For a node that has just become fit to be a contact. Those that joined at the same time have been told nothing of each
@@ -175,7 +176,7 @@ impl Ring {
         }
         for descriptor in self.contacts.all() {
             let probe = self.probe(cx, Some(0));
-            cx.io.send(descriptor.peer, probe);
+            cx.io.send(descriptor.peer, Message::Probe(probe));
         }
     }
 
@@ -195,13 +196,16 @@ impl Ring {
                 || pinned.iter().any(|ids| ids.contains(&node))
         });
 
+        let missed = cx.peers.detector.missed(cx.io.now);
+        let mut shares = missed.chunks(MISSED_IN_A_PROBE).cycle();
         for (peer, rank) in self.choose_probes(cx).into_values() {
             if cx.peers.detector.note_probe(cx.io.now, peer.id) {
                 cx.io.count(Event::Suspected);
             }
             self.inquiries.begin(cx, peer, false);
-            let probe = self.probe(cx, rank);
-            cx.io.send(peer, probe);
+            let missed = may_relay(cx, peer.id).then(|| shares.next()).flatten().unwrap_or_default().to_vec();
+            let probe = Probe { missed, ..self.probe(cx, rank) };
+            cx.io.send(peer, Message::Probe(probe));
         }
 
         if self.successors.is_empty() {
@@ -344,7 +348,9 @@ impl Ring {
             gossip.extend(self.contacts.gossip(cx, GOSSIP));
         }
         let pointer = probe.rank.map(|rank| (rank, self.pointer(rank.into()).cloned()));
-        let reply = ProbeReply { descriptor: self.descriptor.clone(), sent: probe.sent, pointer, gossip };
+        let sightings = if cx.io.is_gateway { Vec::new() } else { sightings(cx, probe.missed) };
+        let reply =
+            ProbeReply { descriptor: self.descriptor.clone(), sent: probe.sent, pointer, gossip, sightings };
         cx.io.send(prober.peer, Message::ProbeReply(reply));
     }
 
@@ -355,6 +361,7 @@ impl Ring {
             // The clock has caught up. Issue the descriptor again, since nobody keeps one that seems old.
             self.update_descriptor(&mut cx.io, |_| {});
         }
+        note_sightings(cx, &reply);
         let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
         cx.peers.detector.note_probe_reply(cx.io.now, node, believed);
         if let Some(sample) = cx.peers.detector.note_round_trip(cx.io.now, node, reply.sent) {
@@ -439,11 +446,11 @@ impl Ring {
                     || descriptor.issued + recently > self.descriptor.issued)
     }
 
-    fn probe(&self, cx: &mut Context, rank: Option<u8>) -> Message {
+    fn probe(&self, cx: &mut Context, rank: Option<u8>) -> Probe {
         // A gateway may reach nodes that its hearer cannot, which would then seem alive.
         let gossip =
             if rank.is_some() && !cx.io.is_gateway { self.contacts.gossip(cx, GOSSIP) } else { Vec::new() };
-        Message::Probe(Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip })
+        Probe { descriptor: self.descriptor.clone(), sent: cx.io.now, rank, gossip, missed: Vec::new() }
     }
 
     pub fn is_new(&self) -> bool {
@@ -459,7 +466,7 @@ impl Ring {
 
     fn probe_seed(&self, cx: &mut Context, seed: SocketAddr) {
         let probe = self.probe(cx, Some(0));
-        cx.io.outbox.send_to_address(seed, probe);
+        cx.io.outbox.send_to_address(seed, Message::Probe(probe));
     }
 
     fn addresses_to_try(&self) -> Vec<SocketAddr> {

@@ -47,6 +47,7 @@ impl Ring {
             && cx.peers.detector.has_heard_anyone_since(inquiry.began)
             && !cx.health().is_overloaded();
         let doubt = cx.peers.detector.doubt(now, node);
+        doubt.overdue_since.get_or_insert(inquiry.began);
         if inquiry.probes == PROBES {
             doubt.unanswered_since = Some(inquiry.began);
             if is_credible {

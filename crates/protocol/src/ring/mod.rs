@@ -1,6 +1,7 @@
 //! Chord# routing and gossip. All of it is a hint: it decides whom to ask, and no answer rests on it.
 
 mod alerts;
+mod broken_links;
 mod chord;
 mod contacts;
 mod follow_up;

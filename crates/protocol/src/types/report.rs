@@ -110,6 +110,8 @@ pub enum Ailment {
     LatePackets,
     #[strum(to_string = "its disk is slow")]
     SlowDisk,
+    #[strum(to_string = "most of its peers reach it only through other nodes")]
+    BrokenLinks,
 }
 
 /// Why a node sends its clients away.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,8 @@ pub(crate) struct Probe {
     pub rank: Option<u8>,
     /// Descriptors of other nodes.
     pub gossip: Vec<Arc<NodeDescriptor>>,
+    /// Nodes that do not answer the sender.
+    pub missed: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +96,8 @@ pub(crate) struct ProbeReply {
     /// The rank that was asked for, and the replier's pointer of that rank if it has one.
     pub pointer: Option<(u8, Option<Arc<NodeDescriptor>>)>,
     pub gossip: Vec<Arc<NodeDescriptor>>,
+    /// Those of the missed nodes that the replier hears, and how long ago it last did.
+    pub sightings: Vec<(NodeId, Duration)>,
 }
 
 /// Travels round the ring to the owner of `target`, who sends the view there to `origin`.

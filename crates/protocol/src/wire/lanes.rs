@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::message::Message;
 use super::packet::Packet;
 use super::request::Request;
 
 /// Each lane has a connection of its own, so that none waits behind another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Probes, heartbeats and reports of waiting renewals, but only while the main lane to their peer is backed up.
     /// Otherwise they share its packets.
@@ -33,6 +35,14 @@ impl Lane {
     pub fn has_expired(self, waited: Duration) -> bool {
         !self.is_bulk() && waited > Self::MAX_WAIT
     }
+}
+
+/// What a relay and the receiver must know of a packet that goes round a broken link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Detoured {
+    pub lane: Lane,
+    /// The sender gets no direct packets from the receiver, and so wants the answers to come this way.
+    pub is_wanted: bool,
 }
 
 impl Packet {

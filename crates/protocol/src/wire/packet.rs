@@ -109,7 +109,7 @@ impl Packet {
         let mut sizes = Vec::with_capacity(self.messages.len());
         for (message, kind) in self.messages.iter().zip(self.kinds()) {
             match message {
-                Message::Relay { packet, .. } | Message::Relayed(packet) => {
+                Message::Relay { packet, .. } | Message::Relayed(packet, _) => {
                     sizes.extend(Self::decode(packet[0], &packet[1..]).iter().flat_map(Self::sizes))
                 }
                 _ => sizes.push((kind, crate::types::encoded_size(message))),

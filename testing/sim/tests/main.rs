@@ -2,6 +2,7 @@
 
 mod balance;
 mod blind_spots;
+mod broken_links;
 mod bulk;
 mod bulk_files;
 mod cold_rows;

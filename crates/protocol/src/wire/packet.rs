@@ -118,6 +118,17 @@ impl Packet {
         sizes
     }
 
+    /// The packets inside that are going round a broken link.
+    #[cfg(feature = "planted-bugs")]
+    pub fn detoured(&self) -> impl Iterator<Item = Self> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Relay { packet, detour: Some(_), .. } | Message::Relayed(packet, Some(_)) => {
+                Self::decode(packet[0], &packet[1..])
+            }
+            _ => None,
+        })
+    }
+
     /// The kinds of the messages inside, for traces and scripted tests.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.messages.iter().map(|message| match message {

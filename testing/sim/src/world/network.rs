@@ -22,9 +22,10 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    /// The kinds of its messages, as faults and scripts tell them apart.
+    /// The kinds of its messages, as faults and scripts tell them apart. No message escapes those by a detour.
     pub fn kinds(&self) -> impl Iterator<Item = Kind> {
-        self.packet.kinds().map(fault_target)
+        let detoured = self.packet.detoured().flat_map(|inner| Vec::from_iter(inner.kinds()));
+        self.packet.kinds().chain(detoured).map(fault_target)
     }
 
     /// `Read`, `Fetch` and `Refetch` count as one kind, and so do `Decide` and `ApplyVersions`, and both forms of `Prepare`.
@@ -68,6 +69,8 @@ pub enum Partition {
     /// These are heard, but do not hear the others.
     Deaf(BTreeSet<MachineId>),
     Links(Links),
+    /// These two sets do not hear each other, and both hear the rest.
+    Between([BTreeSet<MachineId>; 2]),
 }
 
 impl Partition {
@@ -77,6 +80,9 @@ impl Partition {
             Self::Mute(side) => side.contains(&from) && !side.contains(&to),
             Self::Deaf(side) => !side.contains(&from) && side.contains(&to),
             Self::Links(links) => links.include(from, to),
+            Self::Between([one, other]) => {
+                one.contains(&from) && other.contains(&to) || other.contains(&from) && one.contains(&to)
+            }
         }
     }
 }

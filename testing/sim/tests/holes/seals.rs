@@ -471,9 +471,10 @@ fn a_range_serves_although_links_between_its_members_break_during_a_recovery() {
     run_to(&mut ring, command, Stage::Merging);
     assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
     ring.run_for(PROMISE);
-    let relayed = ring.events().get(Event::Relayed);
-    ring.run_for(PROMISE);
-    assert_eq!(ring.events().get(Event::Relayed), relayed, "the detours outlast the merge");
     heal(&mut ring);
+    ring.run_for(PROMISE);
+    let detoured = ring.events().get(Event::Detoured);
+    ring.run_for(PROMISE);
+    assert_eq!(ring.events().get(Event::Detoured), detoured, "the detours outlast the broken links");
     assert_whole(ring);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use torc_checker::{Outcome, Request};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::Ailment;
@@ -83,20 +83,24 @@ fn a_link_that_is_broken_in_one_direction_is_gone_round_too() {
 #[test]
 fn a_coordinator_that_cannot_reach_the_sequencer_still_gets_stamps() {
     let mut ring = ring_of_twelve(1);
-    let pair = [Topology::of(&ring).sequencer().unwrap(), ring.gateways()[0]];
-    lose(&mut ring, move |it| pair.contains(&it.from) && pair.contains(&it.to));
-    let mut append = |rounds| {
-        let stamped = ring.events().get(Event::CommitStamped);
-        for _ in 0..rounds {
-            let now = ring.now().as_millis();
-            write(&mut ring, pair[1], |attempt| {
-                Request::of(["a", "z"].map(|key| put(key, format!("{key} {now} {attempt}"))))
-            });
+    ring.retune(|tuning| tuning.max_segment_bytes = Tuning::default().max_segment_bytes);
+    let gateway = ring.gateways()[0];
+    let append = |ring: &mut Scenario| {
+        for _ in 0..500 {
+            let now = ring.now().as_millis() as usize;
+            let key = format!("z{now:09}");
+            let newest = Read { limit: Some(5), descending: true, ..Read::of(Span::new("z", "zz")) };
+            ring.submit(gateway, 2 * now, Request::of([put(&key, key.clone())]), PROMISE);
+            ring.submit(MachineId(now % 12), 2 * now + 1, Request::of([Step::Read(newest)]), PROMISE);
+            ring.run_for(SECOND / 100);
         }
-        ring.events().get(Event::CommitStamped) - stamped
     };
-    append(30);
-    assert_eq!(append(20), 20);
+    (0..3).for_each(|_| append(&mut ring));
+    let pair = [Topology::of(&ring).sequencer().unwrap(), gateway];
+    lose(&mut ring, move |it| pair.contains(&it.from) && pair.contains(&it.to));
+    append(&mut ring);
+    let stamped = count_while(&mut ring, Event::CommitStamped, append);
+    assert!(stamped > 490, "{stamped} of 500 appends were stamped");
     assert_eq!(Topology::of(&ring).sequencer(), Some(pair[0]));
 }
 

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::chord::Ring;
-use crate::peers::Peers;
 use crate::quorum::Context;
 use crate::types::{Event, NodeId, Peer};
 use crate::wire::{Health, ProbeReply};
@@ -57,19 +56,6 @@ impl Ring {
             cx.peers.detours.begin(now, node, relay);
             cx.io.count(Event::DetourBegun);
             cx.peers.detector.last_known(node).into_iter().for_each(|peer| self.ping(cx, peer));
-        }
-    }
-
-    /// Distances otherwise rise only after several seconds, for which readers and the sequencer would be ill placed.
-    pub(super) fn measure_new_detour(&self, cx: &mut Context, reply: &ProbeReply) {
-        let (node, site) = (reply.descriptor.peer.id, &reply.descriptor.location.site);
-        let Peers { detours, detector, .. } = &mut cx.peers;
-        let interval = cx.io.tuning.probe_interval;
-        if detours.is_new(cx.io.now, node, 2 * interval) && cx.io.now - reply.sent < interval {
-            let mut there = self.contacts.all().filter(|it| it.location.site == *site).map(|it| it.peer.id);
-            let is_whole_site =
-                there.all(|it| detours.leads_to(it) || !detector.heard_within(cx.io.now, it, 2 * interval));
-            detector.forget_distance(node, is_whole_site.then_some(&**site));
         }
     }
 

@@ -362,7 +362,6 @@ impl Ring {
             self.update_descriptor(&mut cx.io, |_| {});
         }
         note_sightings(cx, &reply);
-        self.measure_new_detour(cx, &reply);
         let believed = cx.io.rng.f64() >= cx.io.tuning.suspect_rate;
         cx.peers.detector.note_probe_reply(cx.io.now, node, believed);
         if let Some(sample) = cx.peers.detector.note_round_trip(cx.io.now, node, reply.sent) {

@@ -9,9 +9,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::alerts::Alerts;
-use super::broken_links::{MISSED_IN_A_PROBE, may_relay, note_sightings, sightings};
 use super::contacts::{Contacts, clockwise};
 use super::inquiries::Inquiries;
+use super::sightings::{MISSED_IN_A_PROBE, may_relay, note_sightings, sightings};
 use crate::io::Io;
 use crate::quorum::Context;
 use crate::types::{Change, Event, Instant, NodeId, Peer, Table};

@@ -9,6 +9,7 @@ mod inquiries;
 mod reach;
 mod relays;
 mod routing;
+mod sightings;
 mod sites;
 
 pub(crate) use chord::{Partner, QUIESCENT_TICKS, Ring};

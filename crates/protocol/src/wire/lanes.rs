@@ -4,10 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::message::Message;
-use super::packet::Packet;
-use super::request::Request;
-
 /// Each lane has a connection of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
@@ -43,28 +39,4 @@ pub(crate) struct Detoured {
     pub lane: Lane,
     /// The sender gets no direct packets from the receiver, and so wants the answers to come this way.
     pub is_wanted: bool,
-}
-
-impl Packet {
-    /// Moves its probes and heartbeats, if it has any, into a packet of their own.
-    pub fn split_off_liveness(&mut self) -> Option<Self> {
-        if !self.messages.iter().any(shows_liveness) {
-            return None;
-        }
-        let (messages, others) = std::mem::take(&mut self.messages).into_iter().partition(shows_liveness);
-        let liveness = Self { messages, ..self.clone() };
-        (self.messages, self.pulse.late_packets) = (others, 0);
-        Some(liveness)
-    }
-}
-
-fn shows_liveness(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Probe(_)
-            | Message::ProbeReply(_)
-            | Message::Heartbeats(_)
-            | Message::Alerts(_)
-            | Message::Request { request: Request::ReportBacklog { .. } | Request::Shield { .. }, .. }
-    )
 }

@@ -1,0 +1,29 @@
+//! Which messages may leave a packet for the liveness lane.
+
+use super::message::Message;
+use super::packet::Packet;
+use super::request::Request;
+
+impl Packet {
+    /// Moves its probes and heartbeats, if it has any, into a packet of their own.
+    pub fn split_off_liveness(&mut self) -> Option<Self> {
+        if !self.messages.iter().any(shows_liveness) {
+            return None;
+        }
+        let (messages, others) = std::mem::take(&mut self.messages).into_iter().partition(shows_liveness);
+        let liveness = Self { messages, ..self.clone() };
+        (self.messages, self.pulse.late_packets) = (others, 0);
+        Some(liveness)
+    }
+}
+
+fn shows_liveness(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Probe(_)
+            | Message::ProbeReply(_)
+            | Message::Heartbeats(_)
+            | Message::Alerts(_)
+            | Message::Request { request: Request::ReportBacklog { .. } | Request::Shield { .. }, .. }
+    )
+}

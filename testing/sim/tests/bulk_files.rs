@@ -126,7 +126,8 @@ fn a_member_without_room_asks_for_a_file_again_only_when_it_has_some() {
         ring.submit(spares[number % 3], number, file, 12 * PROMISE)
     }));
     ring.step_until(12 * PROMISE, |ring| calls.iter().all(|&call| ring.outcome(call).is_some()));
-    let failed = calls.iter().map(|&call| ring.outcome(call)).filter(|it| !matches!(it, Some(Outcome::Answered(_))));
+    let failed =
+        calls.iter().map(|&call| ring.outcome(call)).filter(|it| !matches!(it, Some(Outcome::Answered(_))));
     assert_eq!(Vec::from_iter(failed), []);
     assert!((FILES + 1..=2 * FILES).contains(&uploads.get()), "{} uploads", uploads.get());
 }

@@ -2,6 +2,7 @@
 
 These have been seen, but not explained or not confirmed.
 
+- On 75 simulated nodes, 181 requests failed in the first four seconds after [two sites were parted](broken-links.md#what-is-still-missed). None did on 24 nodes.
 - In five runs on `1f3780c`, `torc recover` ran out of time while one member of a healthy segment was cut off. In one of them, a recovered segment in which that member had no seat stayed catching up. It was not traced.
   Five more such runs, on `13129a0` and `4606ac2`, ended in the same way, and a listing of the healthy segment failed meanwhile.
 - In two audits of 100 nodes on four crowded cores, on `13129a0`, nodes were still overloaded two minutes after a lease of 5,000 keys had ended, and `torc status` said that all was well. That breaks promises 13 and 75.

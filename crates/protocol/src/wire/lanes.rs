@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use super::message::Message;
-use super::packet::Packet;
-use super::request::Request;
+use serde::{Deserialize, Serialize};
 
 /// Each lane has a connection of its own, so that none waits behind another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Probes, heartbeats and reports of waiting renewals, but only while the main lane to their peer is backed up.
     /// Otherwise they share its packets.
@@ -35,26 +33,10 @@ impl Lane {
     }
 }
 
-impl Packet {
-    /// Moves its probes and heartbeats, if it has any, into a packet of their own.
-    pub fn split_off_liveness(&mut self) -> Option<Self> {
-        if !self.messages.iter().any(shows_liveness) {
-            return None;
-        }
-        let (messages, others) = std::mem::take(&mut self.messages).into_iter().partition(shows_liveness);
-        let liveness = Self { messages, ..self.clone() };
-        (self.messages, self.pulse.late_packets) = (others, 0);
-        Some(liveness)
-    }
-}
-
-fn shows_liveness(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Probe(_)
-            | Message::ProbeReply(_)
-            | Message::Heartbeats(_)
-            | Message::Alerts(_)
-            | Message::Request { request: Request::ReportBacklog { .. } | Request::Shield { .. }, .. }
-    )
+/// What a relay and the receiver must know of a packet that goes round a broken link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Detoured {
+    pub lane: Lane,
+    /// The sender gets no direct packets from the receiver, and so wants the answers to come this way.
+    pub is_wanted: bool,
 }

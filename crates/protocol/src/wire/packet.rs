@@ -109,13 +109,24 @@ impl Packet {
         let mut sizes = Vec::with_capacity(self.messages.len());
         for (message, kind) in self.messages.iter().zip(self.kinds()) {
             match message {
-                Message::Relay { packet, .. } | Message::Relayed(packet) => {
+                Message::Relay { packet, .. } | Message::Relayed(packet, _) => {
                     sizes.extend(Self::decode(packet[0], &packet[1..]).iter().flat_map(Self::sizes))
                 }
                 _ => sizes.push((kind, crate::types::encoded_size(message))),
             }
         }
         sizes
+    }
+
+    /// The packets inside that are going round a broken link.
+    #[cfg(feature = "planted-bugs")]
+    pub fn detoured(&self) -> impl Iterator<Item = Self> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Relay { packet, detour: Some(_), .. } | Message::Relayed(packet, Some(_)) => {
+                Self::decode(packet[0], &packet[1..])
+            }
+            _ => None,
+        })
     }
 
     /// The kinds of the messages inside, for traces and scripted tests.

@@ -472,8 +472,13 @@ fn a_range_serves_although_links_between_its_members_break_during_a_recovery() {
     assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
     ring.run_for(PROMISE);
     heal(&mut ring);
+    assert_eq!(read(&mut ring, ENTRANCE, Span::key("a")), ["a"]);
+    ring.readmit();
+    ring.settle();
+    ring.assert_equal_copies();
     ring.run_for(PROMISE);
     let detoured = ring.events().get(Event::Detoured);
+    assert!(detoured > 0);
     ring.run_for(PROMISE);
     assert_eq!(ring.events().get(Event::Detoured), detoured, "the detours outlast the broken links");
     assert_whole(ring);

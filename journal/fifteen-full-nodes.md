@@ -12,7 +12,7 @@ One machine cannot say. Its disk does not hold 15 full nodes, so their data fits
 **No. Repairs and poor disks do far less harm than they did, but no row meets its target.** None of 3.45 million operations had a wrong answer.
 `torc verify` found no difference in the 140 of 143 segments that it had compared when time ran out. The benchmark's audit was not run.
 
-This is one run of `80755544`, built for release without link-time optimisation. [The manual](../docs/performance.md#on-15-nodes-of-full-size) has the method. The rows follow one another in 18 minutes of unbroken traffic, with BBR.
+This is one run of `80755544`, built for release without link-time optimisation. The rows follow one another in 18 minutes of unbroken traffic, with BBR.
 The nodes held 14 to 21 GB in folders of 9 to 12. Unlike the old run, this one had TLS and 2 GiB of memory, page cache included, in place of 4. A few moves for balance ran throughout.
 Such machines differ in speed by up to a factor of two, and the tunnels between them take a third of a core.
 

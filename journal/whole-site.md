@@ -14,7 +14,7 @@
 **The audit did not end**, so this run does not show that no edit was lost. It was still settling unanswered edits when the machines' time ran out.
 `torc verify` found no difference in the 96 GiB that it had compared by then, which included 212 whole segments of 4,573.
 
-This is one run of `7e4398f7` with an early form of `020f78a5`, built with thin link-time optimisation. [The manual](../docs/performance.md#on-400-nodes) has the method.
+This is one run of `7e4398f7` with an early form of `020f78a5`, built with thin link-time optimisation. Each of 399 machines had two cores and a donor's limits, with TLS and packets of 1,500 bytes. [A plot](whole-site.svg) shows the run.
 Two billion keys with the site's sizes make only 1.1 TB. We kept its articles and gave each 62 revisions, which makes 2.7 billion keys. Larger articles would have changed the traffic.
 Two machines vanished before the traffic. One generator of 18 was not ready in time, so 80,300 operations a second were offered. A node was killed every 90 s, and replaced by an empty one.
 

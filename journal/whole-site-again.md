@@ -56,7 +56,12 @@ Seven slow shares were moved to other machines after five minutes of loading. Af
    | 180–210 | 1,170 | 452 | 194 | 25,900 | 160 | 3,450 |
    | 300–330 | 1,160 | 0 | 0 | 24,700 | 189 | 3,250 |
 
-   In the end nobody asked for a stamp, although there was a sequencer. My guess, from the code alone, is that the tail stops calling itself hot. That takes 2.4 conflicts of readers in about two seconds, and once all newest pages wait behind a few shared reads that fence, there are fewer. Unstamped writers then force fences, and the fences time out behind those writers. Sixteen sequencers were appointed in the first 210 s.
+   In the end nobody asked for a stamp, although there was a sequencer. Writers without stamps force readers to fence, and the fences time out behind those writers. Why the stamps never came back was not found, and there are two guesses from the code:
+
+   - **Intents of two former sequencers stay in the tail,** one for each residue that a stamp may have. Every stamped prepare is then refused twice, and its request goes on without a stamp (`client_request.rs`). That fits the three aborts for each commit, and `residue_taken` rising from 9 a second to 8,300. But 4,000 unstamped intents would clash about as often among themselves, and the orphans would have had to stay for minutes.
+   - **The tail stops calling itself hot,** which takes 2.4 conflicts of readers in about two seconds. That fits less well, since pages were no longer shared, so that many readers came.
+
+   Sixteen sequencers were appointed in the first 210 s.
 
    **The simulator has not shown it.** Eight overloaded days of `torc-sim days calm` ended, with 18 or 24 nodes, 1,000 to 2,500 edits a second, up to 16 gateways a site and up to eight times the noise, for 24 or 40 s. In each, at least 88% of the commits were stamped. With one newest page a second the tail did cool at times, and deferred 6,607 prepares, but it came back. So this has no test yet.
 3. **The hosts were overcommitted.** They withheld 0.26 of a core from the median node and 0.7 from every tenth, and the tunnels and our sampling took another 0.66. Reads were 95.7% on time at the nine gateways whose hosts withheld under 0.15, 88.7% at 45 others, and 64.3% at the eighteen that lost over 0.6. The floor does not show this, since an echo needs next to no processor. So the reads' figure is partly that of these machines.

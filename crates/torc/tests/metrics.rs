@@ -87,6 +87,7 @@ async fn a_node_has_the_figures_that_the_alerts_and_the_dashboard_need_and_they_
     assert!(etcdctl(fleet[0].client).args(["put", "k", "v"]).output().unwrap().status.success());
     await_sample(&fleet[0], r#"torc_requests_total{kind="write",outcome="answered"} 1"#).await;
     await_sample(&fleet[0], "torc_segments_short 0").await;
+    await_sample(&fleet[0], r#"torc_window{resource="link"} 2048.0"#).await;
 
     fleet.kill([4]).await;
     await_sample(&fleet[0], "torc_segments_short 1").await;

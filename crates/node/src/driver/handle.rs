@@ -1,5 +1,6 @@
 //! How the rest of the process talks to the driver.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use torc_etcd_api::{Backend, Backlog, Executed, Identity, Member, Overview, QuietRanges, Rights};
+use torc_protocol::Kind;
 use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
 use torc_protocol::config::SpareMemory;
@@ -18,6 +20,7 @@ use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::presplit::{Presplit, Readiness};
 use torc_protocol::report::{ContactReport, Report, Unfitness};
 use torc_protocol::time::Timestamp;
+use torc_protocol::usage::WindowReport;
 use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
@@ -70,6 +73,9 @@ pub struct Snapshot {
     pub blocking_reads: u64,
     pub store: torc_storage::Figures,
     pub requests_in_progress: usize,
+    pub windows: [WindowReport; 4],
+    /// Each packet counts for its first message.
+    pub packets_sent: BTreeMap<Kind, u64>,
 }
 
 #[derive(Clone)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::state_machine::Node;
 use crate::quorum::Context;
+use crate::types::usage::WindowReport;
 use crate::types::{
     ContactReport, CoverReport, FormerCopy, Instant, Location, Peer, RELEASE, Report, SeatReport, Timestamp,
     Vitals, WIRE,
@@ -23,6 +24,10 @@ impl Node {
 
     pub fn set_vitals(&mut self, vitals: Vitals) {
         self.vitals = vitals;
+    }
+
+    pub fn windows(&self) -> [WindowReport; 4] {
+        self.cx.flow.windows.report()
     }
 
     fn former_copies(&self) -> Vec<FormerCopy> {

@@ -1,10 +1,22 @@
 //! Who has caused load in the last few seconds. Drivers measure it, and nodes pass it on in their reports.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::keys::Key;
+
+/// How one of a node's resources limits the requests in its segments.
+#[derive(Clone, Debug)]
+pub struct WindowReport {
+    pub resource: &'static str,
+    pub window: f32,
+    /// The length of the queue that it goes by.
+    pub queue: Duration,
+    /// In all of this run.
+    pub narrowed_for: Duration,
+}
 
 /// All figures are rates, for one second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

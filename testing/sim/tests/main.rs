@@ -19,6 +19,7 @@ mod full_links;
 mod full_members;
 mod gateways;
 mod holds;
+mod hot_tail;
 mod hot_values;
 mod large_commits;
 mod large_leases;

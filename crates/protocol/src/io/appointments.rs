@@ -26,6 +26,8 @@ pub(crate) struct Appointments {
     pub avoided_until: Instant,
     /// What the sequencer said of itself with its last cut.
     pub is_sequencer_busy: bool,
+    /// A high estimate of how long this node's requests for stamps take, which is mostly up to their managers.
+    pub stamp_wait: Duration,
 }
 
 impl Appointments {
@@ -41,6 +43,11 @@ impl Appointments {
     /// Whether writers of two sequencers are to be expected. That soon passes, unless somebody fences or does without a stamp.
     pub fn is_changing(&self, now: Instant) -> bool {
         now - self.changed_at < HANDOVER
+    }
+
+    pub fn note_stamp_wait(&mut self, wait: Duration) {
+        let weight = if wait > self.stamp_wait { 4 } else { 16 };
+        self.stamp_wait = (self.stamp_wait * (weight - 1) + wait) / weight;
     }
 
     pub fn adopt(&mut self, now: Instant, appointment: Appointment) {

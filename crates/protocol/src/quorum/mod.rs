@@ -13,6 +13,6 @@ pub(crate) use awaited::{AwaitedReply, ReplyState};
 pub(crate) use call::Call;
 pub(crate) use context::Context;
 pub(crate) use many_calls::{HasCall, take_in_reply};
-pub(crate) use sequencer_call::SequencerCall;
+pub(crate) use sequencer_call::{MAX_USUAL_TIMEOUTS, SequencerCall};
 pub(crate) use silence_check::SilenceCheck;
 pub(crate) use tracer::{Ended, Queued, Tracer};

@@ -11,8 +11,10 @@ use crate::types::trace::Delay;
 use crate::types::{Instant, Sender};
 use crate::wire::{CallId, Message, Reply, View};
 
-/// How much longer than a round trip a reply may take before it is overdue. A stamp's has to wait for the managers.
+/// How much longer than usual a reply may take before it is overdue.
 const MARGIN: Duration = Duration::from_millis(25);
+/// No longer wait for a stamp counts as usual, so that a coordinator recovers its commit before the managers do.
+pub(crate) const MAX_USUAL_TIMEOUTS: u32 = 4;
 /// How often an overdue call looks whether the sequencer has been replaced.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// How often a node reports a silent sequencer, however many of its calls are overdue.
@@ -28,6 +30,7 @@ pub(crate) struct SequencerCall {
     witnesses: Arc<View>,
     began: Instant,
     overdue_at: Instant,
+    is_for_stamp: bool,
 }
 
 impl SequencerCall {
@@ -38,10 +41,15 @@ impl SequencerCall {
         message: impl FnOnce(CallId) -> Message,
     ) -> Self {
         let id = cx.io.new_call_id();
-        cx.io.send(sequencer.peer, message(id));
+        let message = message(id);
+        let is_for_stamp = matches!(message, Message::Stamp { .. });
+        cx.io.send(sequencer.peer, message);
         let began = cx.io.now;
-        let overdue_at = began + cx.peers.detector.timeout(began, sequencer.peer.id) + MARGIN;
-        Self { sequencer, id, witnesses, began, overdue_at }
+        // When the managers are behind, every stamp is late. Reports of silence and recoveries would all go to those same nodes.
+        let usual = if is_for_stamp { cx.io.appointments.stamp_wait } else { Duration::ZERO };
+        let usual = usual.min(cx.io.tuning.commit_timeout * MAX_USUAL_TIMEOUTS);
+        let overdue_at = began + cx.peers.detector.timeout(began, sequencer.peer.id).max(usual) + MARGIN;
+        Self { sequencer, id, witnesses, began, overdue_at, is_for_stamp }
     }
 
     /// Pending while this node's calls to `sequencer` are overdue, and it is silent. They keep reporting that until they end.
@@ -69,6 +77,7 @@ impl SequencerCall {
             }
             Some((_, reply)) => {
                 self.report_wait(cx, ReplyState::Arrived);
+                self.note_wait(cx);
                 return Poll::Ready(Some(reply));
             }
             None => {}
@@ -78,7 +87,11 @@ impl SequencerCall {
             return Poll::Pending;
         }
         let is_replaced = cx.io.appointments.sequencer() != Some(self.sequencer);
-        let is_silent = cx.io.appointments.heard_at <= self.began;
+        let is_silent = if is_replaced {
+            !cx.peers.detector.heard_within(cx.io.now, self.sequencer.peer.id, self.overdue_at - self.began)
+        } else {
+            cx.io.appointments.heard_at <= self.began
+        };
         // A silent one is about to be replaced, and a new one has every node to connect to.
         let timeouts = if is_silent || cx.io.appointments.is_changing(cx.io.now) { 2 } else { 1 };
         // The managers' sync may wait behind another. A recovery would take twice as many.
@@ -90,7 +103,11 @@ impl SequencerCall {
             // This has it probed, in case it is this node that has stalled.
             cx.peers.detector.note_waiting(cx.io.now, self.sequencer.peer.id, self.began);
         }
-        if is_replaced || has_timed_out {
+        if has_timed_out && !is_silent {
+            self.note_wait(cx);
+        }
+        // One that has only been relieved finishes its commits sooner than recoveries would.
+        if is_deposed || is_replaced && is_silent || has_timed_out {
             self.report_wait(cx, ReplyState::Missing);
             return Poll::Ready(None);
         }
@@ -99,6 +116,12 @@ impl SequencerCall {
         }
         cx.io.wake_at(cx.io.now + LOOK_INTERVAL);
         Poll::Pending
+    }
+
+    fn note_wait(&self, cx: &mut Context) {
+        if self.is_for_stamp {
+            cx.io.appointments.note_stamp_wait(cx.io.now - self.began);
+        }
     }
 
     fn report_silence(&self, cx: &mut Context) {

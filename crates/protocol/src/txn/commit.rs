@@ -110,6 +110,10 @@ impl Commit {
         self.locked.stamper()
     }
 
+    pub fn has_overloaded_managers(&self, cx: &Context) -> bool {
+        cx.is_overloaded(&self.locked.part_with(&self.anchor).view)
+    }
+
     pub fn waits_in(&self) -> trace::Stage {
         match &self.stage {
             Stage::Confirming(_) => trace::Stage::Lock,

@@ -15,7 +15,7 @@ use crate::types::{Incarnation, Key, KeyRange, LeaseId, Outcome, Refusal, Timest
 
 impl TxnId {
     pub fn with_revisions(self, count: usize) -> Self {
-        assert!((1..=MAX_BATCH).contains(&count) && self.residue().modulus() == Residue::STAMPED_MODULUS);
+        assert!((1..=MAX_BATCH).contains(&count) && self.residue().modulus() == Residue::BATCH_MODULUS);
         Self { nonce: self.nonce & !EARLIER_MASK | (count as u64 - 1) << EARLIER_SHIFT, ..self }
     }
 

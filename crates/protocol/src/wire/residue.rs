@@ -13,14 +13,16 @@ use super::txn::{TxnId, Votes};
 use crate::types::Timestamp;
 
 /// A remainder and its modulus, which is a power of two, as their sum. It travels in the low bits of a transaction's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Residue(u16);
 
 impl Residue {
     /// The moduli of writers without stamps. A larger one makes clashes rarer, and raises a timestamp further.
     pub const MIN_MODULUS: u16 = 1 << 8;
     pub const MAX_MODULUS: u16 = 1 << 15;
-    pub const STAMPED_MODULUS: u16 = TICK.as_micros() as u16;
+    /// So many sequencers can have writers in one segment. A stamp takes twice as many microseconds of its clock at most.
+    pub const STAMPED: u16 = 8;
+    pub const BATCH_MODULUS: u16 = TICK.as_micros() as u16;
     /// Every timestamp leaves it.
     pub const ANY: Self = Self(1);
 
@@ -29,9 +31,21 @@ impl Residue {
         Self(modulus + (number << 1 | 1) % modulus)
     }
 
-    /// A new sequencer's writers do not clash with those of the one before.
-    pub fn stamped(term: u64) -> Self {
-        Self(Self::STAMPED_MODULUS + 2 * u16::from(term % 2 == 1))
+    /// A new sequencer's writers do not clash with those of the last few. A request that has had `clashes` all the same tries
+    /// each of the other residues in turn, in an order that leaves the next sequencer's until late.
+    pub fn stamped(term: u64, clashes: u32) -> Self {
+        let number = term.wrapping_add(5 * u64::from(clashes)) % u64::from(Self::STAMPED);
+        Self(2 * Self::STAMPED + 2 * number as u16)
+    }
+
+    /// The revisions of a batch lie closer together, so it overlaps the writers of every other term.
+    pub fn of_batch(term: u64) -> Self {
+        Self(Self::BATCH_MODULUS + Self::stamped(term, 0).remainder() % Self::BATCH_MODULUS)
+    }
+
+    /// Two writers' residues overlap only if they agree in these.
+    pub fn low_bits(self) -> u16 {
+        self.remainder() % if self.0.is_multiple_of(2) { Self::BATCH_MODULUS } else { Self::MIN_MODULUS }
     }
 
     pub fn modulus(self) -> u16 {
@@ -94,7 +108,8 @@ mod tests {
             [Residue::MIN_MODULUS, 512, Residue::MAX_MODULUS]
                 .map(|modulus| Residue::unstamped(number, modulus))
         });
-        let all = Vec::from_iter(unstamped.chain((0..3).map(Residue::stamped)).map(|residue| {
+        let stamped = (0..9).flat_map(|term| [Residue::stamped(term, 0), Residue::of_batch(term)]);
+        let all = Vec::from_iter(unstamped.chain(stamped).map(|residue| {
             assert_eq!(TxnId::new(Timestamp::ZERO, u64::MAX, residue).residue(), residue);
             let raised = (1_799_213_761_135_000..).take(1 << 16).map(Timestamp).map(|at| {
                 assert!((at..=at + residue.max_raise()).contains(&residue.raise(at)));
@@ -105,6 +120,7 @@ mod tests {
         for (one, its) in &all {
             for (other, others) in &all {
                 assert_eq!(one.overlaps(*other), !its.is_disjoint(others), "{one:?} and {other:?}");
+                assert!(one.low_bits() == other.low_bits() || !one.overlaps(*other), "{one:?} and {other:?}");
             }
         }
     }

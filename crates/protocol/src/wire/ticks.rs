@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// The modulus of a stamp's residue, so that all the revisions of a batch leave the same.
+/// The modulus of a batch's residue, so that all its revisions leave the same.
 pub(crate) const TICK: Duration = Duration::from_micros(4);
 pub(crate) const MAX_BATCH: usize = 512;
 /// Where an id has the number of its transaction's revisions, less one.

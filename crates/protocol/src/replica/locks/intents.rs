@@ -58,7 +58,7 @@ impl ReadLocks {
     }
 }
 
-type ResidueBucket = (u16, Option<Incarnation>);
+type ResidueBucket = (u16, Option<(Incarnation, Residue)>);
 type GroupDigest = u64;
 
 fn group_digest(view: &View) -> GroupDigest {
@@ -66,7 +66,7 @@ fn group_digest(view: &View) -> GroupDigest {
 }
 
 fn residue_bucket(id: TxnId, stamper: &Stamper) -> ResidueBucket {
-    (id.residue().remainder() % Residue::MIN_MODULUS, stamper.map(|stamper| stamper.incarnation))
+    (id.residue().low_bits(), stamper.map(|stamper| (stamper.incarnation, id.residue())))
 }
 
 impl Intents {
@@ -218,11 +218,15 @@ impl Intents {
         if part.changed_key().is_none() || io.planted(Bug::ShareResidues) || io.planted(Bug::NoResidues) {
             return false;
         }
-        let (low_bits, sequencer) = residue_bucket(*id, stamper);
+        let (low_bits, sequencer) = (id.residue().low_bits(), stamper.map(|it| it.incarnation));
         let buckets = self.residue_locks.range((low_bits, None)..(low_bits + 1, None));
         let mut rivals = buckets
-            .filter(|((_, theirs), _)| {
-                sequencer.is_none() || *theirs != sequencer && !io.planted(Bug::ShareResiduesOfSequencers)
+            .filter(|((_, stamps), _)| {
+                stamps.is_none_or(|(theirs, residue)| {
+                    residue.overlaps(id.residue())
+                        && Some(theirs) != sequencer
+                        && !io.planted(Bug::ShareResiduesOfSequencers)
+                })
             })
             .flat_map(|(_, holders)| holders);
         rivals.any(|(key @ (holder, _), group)| {

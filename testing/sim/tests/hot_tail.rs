@@ -1,5 +1,6 @@
-//! No state of a hot listing sustains itself: it serves what it can while overloaded, and is soon well afterwards.
+//! No state of a hot listing sustains itself: it serves what it can while it is overloaded, and is soon well afterwards.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use torc_checker::{Read, Request, Span, Step};
@@ -8,47 +9,46 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::{Event, Events};
 use torc_sim::script::{PROMISE, SECOND, heal, put};
 use torc_sim::{CallId, Fate, Layout, MachineId, Processor, Scenario, Topology};
-use torc_workload::Noise;
 
-const PAGES: u32 = 200;
-/// With this, the listing's replicas bear about 1,000 appends a second.
 const PROCESSOR: Processor = Processor {
-    packet: Duration::from_micros(60),
-    message: Duration::from_micros(60),
+    packet: Duration::from_micros(120),
+    message: Duration::from_micros(120),
     client_request: Duration::ZERO,
     kilobyte: Duration::ZERO,
 };
+/// The appends a second that the listing's replicas bear on those processors, and other rates.
+const CAPACITY: usize = 900;
+const OVERLOAD: usize = 1500;
+const LIGHT: usize = 200;
+const PAGES: usize = 100;
+const ON_TIME: Duration = Duration::from_millis(500);
 
+/// A listing whose clients come through many gateways, so that their messages share no packets.
 struct Tail {
     ring: Scenario,
     gateways: Vec<MachineId>,
     requests: usize,
+    pages_a_second: usize,
     seconds: Vec<Second>,
 }
 
-/// The requests that began in one second, and the events that the nodes had counted by its end.
+/// The requests that began in one second, and the events that the nodes had counted before and after it.
 struct Second {
     appends: Vec<CallId>,
     pages: Vec<CallId>,
-    events: Events,
-    intents: usize,
-}
-
-fn env(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+    events: [Events; 2],
 }
 
 impl Tail {
-    fn new(seed: u64) -> Self {
-        let tuning = Tuning { chunk_rows: env("ROWS", 256) as usize, ..Tuning::default() };
+    fn new(seed: u64, tuning: Tuning) -> Self {
         let mut ring = Scenario::calm(seed, Layout::even(15, 5), tuning);
         ring.ignore_invariants();
-        if env("TCP", 0) > 0 { ring.use_tcp() } else { ring.keep_packets_in_order() }
+        ring.keep_packets_in_order();
         ring.settle();
-        let gateways = Vec::from_iter((0..env("GW", 36) as u8).map(|number| ring.add_gateway_at(number % 3)));
+        let gateways = Vec::from_iter((0..24).map(|number| ring.add_gateway_at(number % 3)));
         ring.run_for(3 * SECOND);
-        let mut tail = Self { ring, gateways, requests: 0, seconds: Vec::new() };
-        tail.offer(200, 4);
+        let mut tail = Self { ring, gateways, requests: 0, pages_a_second: PAGES, seconds: Vec::new() };
+        tail.offer(LIGHT, 3);
         tail.ring.processor = Some(PROCESSOR);
         tail
     }
@@ -59,104 +59,194 @@ impl Tail {
         self.ring.submit(via, self.requests, Request::of([step]), PROMISE)
     }
 
-    fn offer(&mut self, appends_a_second: u32, seconds: u32) {
-        self.offer_during(appends_a_second, seconds, |_, _| {});
+    fn offer(&mut self, appends_a_second: usize, seconds: usize) -> Range<usize> {
+        self.offer_during(appends_a_second, seconds, |_, _| {})
     }
 
-    /// `trouble` is called in each millisecond, with its number.
-    fn offer_during(&mut self, rate: u32, seconds: u32, mut trouble: impl FnMut(&mut Scenario, u32)) {
+    /// Calls `trouble` in each millisecond, with its number. Returns the numbers of the seconds.
+    fn offer_during(
+        &mut self,
+        appends_a_second: usize,
+        seconds: usize,
+        mut trouble: impl FnMut(&mut Scenario, usize),
+    ) -> Range<usize> {
         let newest = Read { limit: Some(5), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
         for second in 0..seconds {
-            let (mut appends, mut pages) = (Vec::new(), Vec::new());
+            let (mut appends, mut pages, before) = (Vec::new(), Vec::new(), self.ring.events());
             for millisecond in 0..1000 {
-                let due = |rate: u32| rate * millisecond / 1000..rate * (millisecond + 1) / 1000;
-                for _ in due(rate) {
+                let due = |rate: usize| rate * millisecond / 1000..rate * (millisecond + 1) / 1000;
+                for _ in due(appends_a_second) {
                     let key = format!("tail/{:09}", self.requests);
                     appends.push(self.submit(put(&key, key.clone())));
                 }
-                pages.extend(due(PAGES).map(|_| self.submit(Step::Read(newest.clone()))));
+                pages.extend(due(self.pages_a_second).map(|_| self.submit(Step::Read(newest.clone()))));
                 trouble(&mut self.ring, 1000 * second + millisecond);
                 self.ring.run_for(SECOND / 1000);
             }
-            let intents = members(&self.ring).iter().filter_map(|&it| self.ring.report(it)).map(|it| it.intents).max().unwrap();
-            self.seconds.push(Second { appends, pages, events: self.ring.events(), intents });
+            self.seconds.push(Second { appends, pages, events: [before, self.ring.events()] });
         }
+        self.seconds.len() - seconds..self.seconds.len()
     }
 
-    fn answered_within(&self, calls: &[CallId], limit: Duration) -> usize {
-        calls.iter().filter(|&&call| self.ring.time_to_answer(call).is_some_and(|it| it <= limit)).count()
+    fn count(&self, seconds: &Range<usize>, event: Event) -> usize {
+        let in_one = |Second { events: [before, after], .. }: &Second| after.get(event) - before.get(event);
+        self.seconds[seconds.clone()].iter().map(in_one).sum::<u64>() as usize
+    }
+
+    /// The appends and the pages that were on time, in the mean of those seconds.
+    fn on_time(&self, seconds: &Range<usize>) -> [usize; 2] {
+        let is_on_time = |call: &&CallId| self.ring.time_to_answer(**call).is_some_and(|it| it <= ON_TIME);
+        let mean = |calls: fn(&Second) -> &Vec<CallId>| {
+            self.seconds[seconds.clone()].iter().flat_map(calls).filter(is_on_time).count() / seconds.len()
+        };
+        [mean(|it| &it.appends), mean(|it| &it.pages)]
     }
 
     fn timeline(&self) -> String {
         use Event::*;
-        let shown = [
-            Committed, CommitStamped, SequencerMissed, Aborted, ResidueTaken, PrepareDeferred, SnapshotFenced,
-            IntentExpired, CommitRecovered, SequencerReplaced, RequestShed, SeatMoved, ViewChosen,
-        ];
-        let line = |(number, pair): (usize, &[Second])| {
-            let Second { appends, pages, events, intents } = &pair[1];
-            let counts = shown.map(|it| (it, events.get(it) - pair[0].events.get(it)));
-            let counts = counts.iter().filter(|it| it.1 > 0).map(|(event, count)| format!(" {event:?} {count}"));
-            let answered = |calls: &[CallId]| {
-                let [soon, ever] = [SECOND / 2, PROMISE].map(|limit| self.answered_within(calls, limit));
-                format!("{soon}/{ever}/{}", calls.len())
-            };
-            format!("{}: appends {} pages {} intents {intents}{}\n", number + 1, answered(appends), answered(pages), String::from_iter(counts))
+        let shown = [Committed, CommitStamped, SequencerMissed, SequencerReplaced].into_iter().chain([
+            Aborted,
+            ResidueTaken,
+            PrepareDeferred,
+            IntentExpired,
+        ]);
+        let line = |second| {
+            let seconds = second..second + 1;
+            let counts = shown.clone().map(|event| format!(", {event:?} {}", self.count(&seconds, event)));
+            format!("{second}: on time {:?}{}\n", self.on_time(&seconds), String::from_iter(counts))
         };
-        self.seconds.windows(2).enumerate().map(line).collect()
+        (0..self.seconds.len()).map(line).collect()
+    }
+
+    /// Ends the overload, and demands that all is well two seconds later.
+    fn recover(&mut self) {
+        self.offer(LIGHT, 2);
+        let after = self.offer(LIGHT, 1);
+        self.ring.run_for(ON_TIME);
+        println!("{}", self.timeline());
+        assert_eq!(self.on_time(&after), [LIGHT, PAGES], "the listing is not well again");
+    }
+
+    /// Demands so many percent of the capacity and of the pages, and that no writer has been fenced.
+    fn demand(&self, seconds: Range<usize>, percent: usize) {
+        let [appends, pages] = self.on_time(&seconds);
+        assert!(100 * pages >= percent * PAGES, "only {pages} pages a second are on time in {seconds:?}");
+        assert!(
+            100 * appends >= percent * CAPACITY,
+            "only {appends} appends a second are on time in {seconds:?}"
+        );
+        assert_eq!(self.count(&seconds, Event::PrepareDeferred), 0, "readers set fences");
     }
 }
 
-fn members(ring: &Scenario) -> Vec<MachineId> {
-    Topology::of(ring).group_of("tail/z").machines()
+/// Has a node at the central site take over that is no replica of the listing.
+fn change_sequencer(ring: &mut Scenario) {
+    let topology = Topology::of(ring);
+    let (members, former) = (topology.group_of("tail/z").machines(), topology.sequencer());
+    let is_fit = |id: &MachineId| ring.site(*id) == 0 && !members.contains(id);
+    let fit = Vec::from_iter(ring.running().into_iter().filter(is_fit));
+    let successor = fit.iter().find(|&&id| Some(id) > former).unwrap_or(&fit[0]);
+    ring.usurp_sequencer(*successor);
 }
 
-fn usurp(ring: &mut Scenario) {
-    let (members, former) = (members(ring), Topology::of(ring).sequencer());
-    let mut fit = ring.running();
-    fit.retain(|id| ring.site(*id) == 0 && !members.contains(id) && Some(*id) != former);
-    let successor = fit[ring.now().as_secs() as usize % fit.len()];
-    ring.usurp_sequencer(successor);
+/// This is the state in which 400 real nodes stayed. Small chunks stand for a listing that grows faster than it can be pulled.
+#[test]
+fn forgotten_intents_of_two_former_sequencers_do_not_stay_in_an_overloaded_listing() {
+    let mut tail = Tail::new(0, Tuning { chunk_rows: 8, ..Tuning::default() });
+    let gateway = tail.gateways[0];
+    for _ in 0..2 {
+        tail.ring.intercept(move |it| {
+            if it.from == gateway && it.carries(RequestKind::Prepare) { Fate::Echo } else { Fate::Deliver }
+        });
+        tail.offer(LIGHT, 1);
+        heal(&mut tail.ring);
+        change_sequencer(&mut tail.ring);
+        tail.offer(LIGHT, 1);
+    }
+    tail.offer(OVERLOAD, 6);
+    // The copies of those prepares come during a lull, in which no residue is taken.
+    tail.ring.run_for(SECOND / 2);
+    tail.ring.release(|_| true);
+    tail.ring.run_for(SECOND / 10);
+    let blocked = tail.offer(OVERLOAD, 5);
+    let freed = tail.offer(OVERLOAD, 4);
+    tail.recover();
+    assert!(tail.count(&blocked, Event::IntentExpired) > 0, "the managers should have forgotten them");
+    tail.demand(freed, 75);
+    assert_eq!(tail.count(&blocked, Event::CommitStamped), tail.count(&blocked, Event::Committed));
 }
 
 #[test]
-fn explore() {
-    let mut tail = Tail::new(env("SEED", 0).into());
-    if let Some(noise) = Noise::new(env("NOISE", 0).into(), 0) {
-        tail.ring.add_noise(noise);
-    }
-    let rate = env("RATE", 3000);
-    if env("ORPHANS", 0) > 0 {
-        for _ in 0..2 {
-            let via = tail.gateways[0];
-            tail.ring.intercept(move |it| if it.from == via && it.carries(RequestKind::Prepare) { Fate::Echo } else { Fate::Deliver });
-            tail.offer(200, 1);
-            heal(&mut tail.ring);
-            usurp(&mut tail.ring);
-            tail.offer(200, 1);
-        }
-        usurp(&mut tail.ring);
-        tail.offer(rate, 8);
-        tail.ring.release(|_| true);
-    }
-    let (every, stall) = (env("USURP", 1000000), env("STALL", 0));
-    let mut rng = fastrand::Rng::with_seed(1);
-    let nodes = tail.ring.running();
-    let mut until = vec![0; nodes.len()];
-    tail.offer_during(rate, env("SECS", 20), |ring, ms| {
-        if ms % every == every - 1 {
-            usurp(ring);
-        }
-        for (i, &node) in nodes.iter().enumerate() {
-            if ms == until[i] { ring.resume(node); }
-            if stall > 0 && ms >= until[i] && ms + stall < env("SECS", 20) * 1000 && rng.u32(..env("GAP", 2000)) == 0 {
-                let r = rng.f32();
-                until[i] = ms + 1 + (r * r * stall as f32) as u32;
-                ring.pause(node);
-            }
+fn an_overloaded_listing_loses_no_attempt_to_quick_changes_of_sequencer() {
+    let mut tail = Tail::new(0, Tuning::default());
+    tail.offer(OVERLOAD, 2);
+    let changing = tail.offer_during(OVERLOAD, 3, |ring, millisecond| {
+        if [0, 100, 200, 1000, 2000].contains(&millisecond) {
+            change_sequencer(ring);
         }
     });
-    tail.offer(400, 8);
-    tail.ring.run_for(PROMISE);
-    println!("{}", tail.timeline());
+    tail.recover();
+    assert!(tail.count(&changing, Event::SequencerReplaced) >= 5);
+    let lost = [Event::ResidueTaken, Event::SequencerMissed].map(|event| tail.count(&changing, event));
+    assert_eq!(lost, [0, 0]);
+    tail.demand(changing, 75);
+}
+
+#[test]
+fn a_listing_that_has_cooled_gets_its_stamps_back_under_overload() {
+    let mut tail = Tail::new(0, Tuning::default());
+    tail.pages_a_second = 0;
+    tail.offer(LIGHT / 4, 14);
+    let unread = tail.offer(2 * OVERLOAD, 2);
+    tail.pages_a_second = PAGES;
+    tail.offer(OVERLOAD, 2);
+    let read = tail.offer(OVERLOAD, 2);
+    tail.recover();
+    assert_eq!(tail.count(&unread, Event::CommitStamped), 0, "it should have cooled");
+    tail.demand(read, 75);
+}
+
+/// Every node stands still for a fifth of the time, and for up to 700 ms at once.
+#[test]
+fn an_overloaded_listing_goes_on_with_few_sequencers_among_machines_that_stall() {
+    const SECONDS: usize = 20;
+    for seed in 0..2 {
+        let (mut tail, mut rng) = (Tail::new(seed, Tuning::default()), fastrand::Rng::with_seed(seed));
+        let mut nodes = Vec::from_iter(tail.ring.running().into_iter().map(|node| (node, 0)));
+        let stalling = tail.offer_during(OVERLOAD, SECONDS, |ring, millisecond| {
+            for (node, resumes_at) in &mut nodes {
+                if millisecond == *resumes_at {
+                    ring.resume(*node);
+                } else if millisecond > *resumes_at && rng.u32(..1000) == 0 {
+                    *resumes_at = millisecond + 1 + (700.0 * rng.f32().powi(2)) as usize;
+                    ring.pause(*node);
+                }
+            }
+        });
+        nodes.iter().for_each(|&(node, _)| tail.ring.resume(node));
+        tail.recover();
+        let later = stalling.start + SECONDS / 2..stalling.end;
+        assert!(tail.count(&later, Event::SequencerReplaced) <= 2, "the office does not settle");
+        tail.demand(stalling, 40);
+    }
+}
+
+#[test]
+fn a_sequencer_is_borne_with_for_longer_only_while_others_have_lately_been_replaced() {
+    let mut tail = Tail::new(0, Tuning::default());
+    let is_replaced_in_a_stall = |tail: &mut Tail| {
+        tail.offer(LIGHT, 3);
+        let stalled = Topology::of(&tail.ring).sequencer().expect("there is one");
+        tail.ring.pause(stalled);
+        let stalling = tail.offer_during(LIGHT, 1, |ring, millisecond| {
+            if millisecond == 450 {
+                ring.resume(stalled);
+            }
+        });
+        tail.count(&stalling, Event::SequencerReplaced) > 0
+    };
+    let replaced = [(); 5].map(|()| is_replaced_in_a_stall(&mut tail));
+    assert!(replaced[0] && !replaced[3] && !replaced[4], "{replaced:?}");
+    tail.ring.run_for(400 * SECOND);
+    assert!(is_replaced_in_a_stall(&mut tail), "the patience has stayed long");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::types::{Instant, Sender};
-use crate::wire::Appointment;
+use crate::wire::{Appointment, Residue};
 
 /// By then the transactions that name a former sequencer have been decided, unless something else holds them up.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ pub(crate) struct Appointments {
     pub is_sequencer_busy: bool,
     /// A high estimate of how long this node's requests for stamps take, which is mostly up to their managers.
     pub stamp_wait: Duration,
+    /// How many residues this node has found taken by other sequencers' writers since the last change.
+    clashes: u32,
 }
 
 impl Appointments {
@@ -45,6 +47,17 @@ impl Appointments {
         now - self.changed_at < HANDOVER
     }
 
+    /// The one that this node's writers give their stamps.
+    pub fn residue(&self) -> Option<Residue> {
+        self.best.map(|best| Residue::stamped(best.term, self.clashes))
+    }
+
+    /// A writer that names `sequencer` has found its residue taken. Those after it need not find that out again.
+    pub fn note_clash(&mut self, sequencer: Sender, residue: Residue) {
+        let is_present = self.sequencer() == Some(sequencer) && self.residue() == Some(residue);
+        self.clashes = self.clashes.wrapping_add(is_present.into());
+    }
+
     pub fn note_stamp_wait(&mut self, wait: Duration) {
         let weight = if wait > self.stamp_wait { 4 } else { 16 };
         self.stamp_wait = (self.stamp_wait * (weight - 1) + wait) / weight;
@@ -56,6 +69,7 @@ impl Appointments {
         }
         if self.sequencer() != Some(appointment.sequencer) {
             self.changed_at = now;
+            self.clashes = 0;
             self.avoided_until = now;
             // Several nodes may take over at once, in one term, and the losers are not silent.
             let is_later = self.best.is_some_and(|best| best.term < appointment.term);

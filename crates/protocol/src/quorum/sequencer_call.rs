@@ -9,7 +9,7 @@ use super::awaited::{AwaitedReply, ReplyState};
 use super::context::Context;
 use crate::types::trace::Delay;
 use crate::types::{Instant, Sender};
-use crate::wire::{CallId, Message, Reply, View};
+use crate::wire::{Appointment, CallId, Message, Reply, View};
 
 /// How much longer than usual a reply may take before it is overdue.
 const MARGIN: Duration = Duration::from_millis(25);
@@ -96,7 +96,11 @@ impl SequencerCall {
         let timeouts = if is_silent || cx.io.appointments.is_changing(cx.io.now) { 2 } else { 1 };
         // The managers' sync may wait behind another. A recovery would take twice as many.
         let syncs = cx.io.disk.sync_time() * 2;
-        let has_timed_out = cx.io.now >= self.overdue_at + timeouts * cx.io.tuning.commit_timeout + syncs;
+        // It would be of no use to give up on it while the witnesses still wait.
+        let patience = cx.io.appointments.best.filter(|_| is_silent).map(|best| best.patience());
+        let grace = patience.unwrap_or_default().saturating_sub(Appointment::USUAL_PATIENCE);
+        let has_timed_out =
+            cx.io.now >= self.overdue_at + timeouts * cx.io.tuning.commit_timeout + syncs + grace;
         if has_timed_out && !is_replaced && is_silent {
             // Nobody has taken over, so the other nodes seem to hear it.
             cx.io.appointments.avoided_until = cx.io.now + AVOIDED_FOR;

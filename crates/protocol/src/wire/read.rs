@@ -134,3 +134,14 @@ pub(crate) struct FenceId(pub u64);
 /// Names one setting of a fence at one replica. A fence that is set again gets another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FenceToken(pub u64);
+
+/// The writers that have kept a replica from confirming a snapshot's timestamp, in the order of how long they are likely to go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Disturbers {
+    /// All take stamps, but not from one sequencer.
+    Handover,
+    /// A few take none.
+    Stragglers,
+    /// Many writers without stamps hold locks there even now.
+    Crowd,
+}

@@ -11,7 +11,7 @@ use super::call::Ballot;
 use super::changes::ChangePage;
 use super::count::{Counted, RecentKeys};
 use super::cover::RangeActivity;
-use super::read::{FenceToken, Newest, Readout, SliceAnswer};
+use super::read::{Disturbers, FenceToken, Newest, Readout, SliceAnswer};
 use super::row::Row;
 use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
@@ -54,8 +54,7 @@ pub(crate) enum Reply {
     Readout(Readout),
     /// The range has been written since the read began, so the reader must try again.
     ConcurrentWrite {
-        /// Whether writers without a stamp hold locks there even now.
-        busy: bool,
+        by: Disturbers,
         /// Whether the replica has caught up since the clock that the reader sent, and so has to assume writers.
         is_new: bool,
         heat: Option<Heat>,

@@ -31,7 +31,7 @@ impl Residue {
         Self(modulus + (number << 1 | 1) % modulus)
     }
 
-    /// A new sequencer's writers do not clash with those of the last few. A request that has had `clashes` all the same tries
+    /// A new sequencer's writers do not clash with those of the last few. A coordinator that has had `clashes` all the same tries
     /// each of the other residues in turn, in an order that leaves the next sequencer's until late.
     pub fn stamped(term: u64, clashes: u32) -> Self {
         let number = term.wrapping_add(5 * u64::from(clashes)) % u64::from(Self::STAMPED);

@@ -52,6 +52,10 @@ impl Cutting {
         Self { call, queries, forwarded, early_replies: Vec::new() }
     }
 
+    pub fn sequencer(&self) -> Sender {
+        self.call.sequencer
+    }
+
     pub fn bytes_held(&self) -> usize {
         self.early_replies.iter().map(|(.., reply)| reply.bytes_read()).sum()
     }

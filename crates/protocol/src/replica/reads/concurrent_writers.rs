@@ -13,7 +13,7 @@ pub(super) enum ConcurrentWriters {
     /// All take their stamps from the present sequencer, so the reader can take a cut between them.
     Stamped,
     /// Some take no stamp, or take it from another sequencer than the one that gives the reader its cut.
-    Mixed,
+    Mixed { has_unstamped: bool },
 }
 
 impl Participant {
@@ -29,7 +29,11 @@ impl Participant {
         let is_ordered = |stamper: Option<&Sender>| {
             stamper.is_some() && (stamper == sequencer.as_ref() || io.planted(Bug::CutCoversEverySequencer))
         };
-        if met.all(is_ordered) { ConcurrentWriters::Stamped } else { ConcurrentWriters::Mixed }
+        let mut unordered = met.filter(|&stamper| !is_ordered(stamper)).peekable();
+        if unordered.peek().is_none() {
+            return ConcurrentWriters::Stamped;
+        }
+        ConcurrentWriters::Mixed { has_unstamped: unordered.any(|stamper| stamper.is_none()) }
     }
 
     /// The writers that a retry should wait for: all but those of the present sequencer, since the retry can take a

@@ -10,7 +10,7 @@ use crate::wire::{Caller, Query, TxnId, ViewRef};
 pub(super) enum PendingReply {
     Fetch { key: Key, at: Timestamp, with_value: bool },
     Read { query: Arc<Query>, with_values: bool },
-    Disturbed { query: Arc<Query>, is_new: bool },
+    Disturbed { query: Arc<Query>, is_new: bool, has_met_unstamped: bool },
     Settled,
 }
 

@@ -63,7 +63,7 @@ Seven slow shares were moved to other machines after five minutes of loading. Af
 
    Sixteen sequencers were appointed in the first 210 s.
 
-   **The simulator has not shown it.** Eight overloaded days of `torc-sim days calm` ended, with 18 or 24 nodes, 1,000 to 2,500 edits a second, up to 16 gateways a site and up to eight times the noise, for 24 or 40 s. In each, at least 88% of the commits were stamped. With one newest page a second the tail did cool at times, and deferred 6,607 prepares, but it came back. So this has no test yet.
+   **The simulator has not shown it.** Eight overloaded days of `torc-sim days calm` ended, with 18 or 24 nodes, 1,000 to 2,500 edits a second, up to 16 gateways a site and up to eight times the noise, for 24 or 40 s. In each, at least 88% of the commits were stamped. With one newest page a second the tail did cool at times, and deferred 6,607 prepares, but it came back. [It was shown and mended later](tail-that-stayed-down.md).
 3. **The hosts were overcommitted.** They withheld 0.26 of a core from the median node and 0.7 from every tenth, and the tunnels and our sampling took another 0.66. Reads were 95.7% on time at the nine gateways whose hosts withheld under 0.15, 88.7% at 45 others, and 64.3% at the eighteen that lost over 0.6. The floor does not show this, since an echo needs next to no processor. So the reads' figure is partly that of these machines.
 4. **Reads are refused and left without precautions** where members say that they are overloaded. Of the first row's 2.9 million missed reads, 1.2 million were `read/peer_overloaded`, 0.8 `read/round_trip` and 0.7 `refused/window_full`. Which windows were narrowed, at nodes that used 0.4 of a core, was not recorded. No metric shows it.
 5. **Copies never stopped,** at 500 to 750 MB/s. Moves for balance ended two to four times a second, and repairs under one. The 56 seats of the first death were all still thin 75 s later, and the ring then stayed about two deaths behind. Copies now [yield for longer](forty-five-donors.md#reads-during-a-repair), which may be part of that.

@@ -1,7 +1,8 @@
 //! A voter has an intent whose commit the managers have forgotten. It pulls from all the other voters, and releases the intent
 //! after the first majority, while a newcomer takes one seat.
 //!
-//! The round also resolves the time of an earlier write, if all that it has asked had closed that time.
+//! The round also resolves the time of an earlier write, if all that it has asked had closed that time. A round that pulls
+//! only the intent's keys does not bring that write, and resolves nothing.
 
 use stateright::{Model, Property};
 
@@ -26,6 +27,7 @@ pub enum Flaw {
     DroppedPullCounts,
     /// The round resolves what the best majority had closed, although another may answer first.
     ResolvesByBestSources,
+    ResolvesByKeys,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +36,7 @@ struct Round {
     needed: u8,
     resolves: bool,
     is_carried_over: bool,
+    is_by_keys: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,7 +58,10 @@ pub enum Step {
     Forget(Set),
     Adopt(u8),
     CatchUp(Set),
-    Begin(Set),
+    Begin {
+        pulls: Set,
+        is_by_keys: bool,
+    },
     Pull(u8),
     Fail(u8),
 }
@@ -103,7 +109,9 @@ impl Model for Expiry {
         }
         steps.extend(majorities().flat_map(|it| [Step::Forget(it), Step::CatchUp(it)]));
         let sources = Set::all_within(NEWCOMER + 1).filter(|it| !it.has(ME) && it.count() >= MAJORITY - 1);
-        steps.extend(sources.map(Step::Begin));
+        steps.extend(
+            sources.flat_map(|pulls| [false, true].map(|is_by_keys| Step::Begin { pulls, is_by_keys })),
+        );
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -138,7 +146,7 @@ impl Model for Expiry {
                 sources.iter().for_each(|source| next.copy(source, NEWCOMER));
                 next.in_next_view.add(NEWCOMER);
             }
-            Step::Begin(pulls) => {
+            Step::Begin { pulls, is_by_keys } => {
                 demand(state.have_expired != Set::EMPTY && state.round.or(state.finished).is_none())?;
                 // A heartbeat is of this node's view, but its sender may have gone on since.
                 demand(if state.in_next_view.has(ME) {
@@ -150,11 +158,15 @@ impl Model for Expiry {
                 let closed = Set::from_iter(pulls.iter().filter(|&it| !state.awaiting_earlier.has(it)));
                 let resolves =
                     closed == pulls || has(Flaw::ResolvesByBestSources) && closed.count() >= needed;
-                next.round = Some(Round { pulls, needed, resolves, is_carried_over: false });
+                let resolves = resolves && (!is_by_keys || has(Flaw::ResolvesByKeys));
+                next.round = Some(Round { pulls, needed, resolves, is_carried_over: false, is_by_keys });
             }
             Step::Pull(source) => {
                 demand(state.in_next_view.has(source) == state.in_next_view.has(ME))?;
                 next.copy(source, ME);
+                if state.round?.is_by_keys {
+                    next.have_earlier = state.have_earlier;
+                }
                 next.end_pull(source, true)?;
             }
             Step::Fail(source) => next.end_pull(source, has(Flaw::FailedPullCounts))?,

@@ -10,8 +10,8 @@ use crate::demand;
 
 const REPLICAS: usize = 3;
 /// Each with its sequencer, if it takes a stamp.
-const WRITERS: [(Residue, Option<usize>); 4] =
-    [((0, 2), Some(0)), ((0, 2), Some(1)), ((1, 2), None), ((1, 4), None)];
+const WRITERS: [(Residue, Option<usize>); 5] =
+    [((0, 2), Some(0)), ((0, 2), Some(1)), ((2, 4), Some(1)), ((1, 2), None), ((1, 4), None)];
 
 /// A remainder and its modulus.
 type Residue = (u8, u8);
@@ -168,7 +168,7 @@ impl Model for Residues {
 
     fn init_states(&self) -> Vec<State> {
         // With seats' residues, the best case is that nobody takes a stamp.
-        let kinds = &WRITERS[if self.has(Flaw::ResidueForEachSeat) { 2 } else { 0 }..];
+        let kinds = &WRITERS[if self.has(Flaw::ResidueForEachSeat) { 3 } else { 0 }..];
         let pairs =
             (0..kinds.len()).flat_map(|one| (one..kinds.len()).map(move |other| [kinds[one], kinds[other]]));
         let mut states = Vec::new();

@@ -704,7 +704,9 @@ fn a_repeat_counts_no_old_disk_and_no_seat_twice() {
 #[test]
 fn the_first_majority_releases_an_expired_intent_although_the_view_changes() {
     use expiry::Flaw::*;
-    check(&[FailedPullCounts, DroppedPullCounts, ResolvesByBestSources], |flaw| exhaust(Expiry { flaw }));
+    check(&[FailedPullCounts, DroppedPullCounts, ResolvesByBestSources, ResolvesByKeys], |flaw| {
+        exhaust(Expiry { flaw })
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::awaited::{AwaitedReply, ReplyState};
 use super::context::Context;
 use crate::types::trace::Delay;
 use crate::types::{Instant, Sender};
-use crate::wire::{Appointment, CallId, Message, Reply, View};
+use crate::wire::{Appointment, CallId, Message, Reply, StampQuery, View};
 
 /// How much longer than usual a reply may take before it is overdue.
 const MARGIN: Duration = Duration::from_millis(25);
@@ -133,6 +133,13 @@ impl SequencerCall {
         let is_another = self.sequencer != io.me && io.appointments.sequencer() == Some(self.sequencer);
         if is_another && io.now - io.appointments.doubted_at >= DOUBT_INTERVAL {
             io.appointments.doubted_at = io.now;
+            // It may only be waiting for the managers, and must not then be done without.
+            if io.appointments.heard_at <= self.began {
+                io.send(
+                    self.sequencer.peer,
+                    Message::StampQuery(StampQuery::ping(self.sequencer.incarnation)),
+                );
+            }
             let me = io.me.peer.id;
             // A node that loses its own packets must not be able to replace the sequencer by itself.
             for witness in self.witnesses.peers().filter(|peer| peer.id != me) {

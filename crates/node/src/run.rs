@@ -9,7 +9,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use torc_etcd_api::has_errands;
+use torc_etcd_api::{Backend, has_errands};
 use torc_protocol::Stop;
 use torc_storage::Syncer;
 
@@ -39,10 +39,18 @@ const START_AGAIN_AFTER: Duration = Duration::from_millis(500);
 pub enum Ending {
     /// SIGINT: the node keeps its place, and is expected back. A gateway ends like this after either signal.
     Interrupted,
-    /// SIGTERM: others now hold everything that it held, and its own copy is wiped.
+    /// SIGTERM or `torc retire`: others now hold everything that it held, and its own copy is wiped.
     HandedOver,
     /// SIGTERM, but nobody could take its segments, or too few have heard it resign as a witness. Its folder is still needed.
     NobodyToTakeOver,
+}
+
+/// Who has told the node to leave.
+#[derive(Clone, Copy, PartialEq)]
+enum Leave {
+    Signalled,
+    /// By `torc retire`, which can take it back. Nobody is at the machine, so a node that cannot leave goes on running.
+    Ordered,
 }
 
 /// How one run ended.
@@ -56,7 +64,7 @@ enum Outcome {
     Moved,
     /// Its machine has been restored from a snapshot. The next run finds its boot token void, as after a reboot.
     Restored,
-    /// A recovery has changed its era, or released it. Nothing in its memory may outlive that.
+    /// A recovery has changed its era or released it, or a leave was cut short. Nothing in its memory may outlive that.
     Restarted,
 }
 
@@ -66,7 +74,7 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     settings.check()?;
     allow_many_sockets()?;
     let mut signals = Signals::catch()?;
-    let mut is_leaving = false;
+    let mut leave = None;
     let surroundings = Surroundings::recall(settings.data());
     let gateway = match &settings.role {
         Role::Gateway { data: Some(data) } => GatewayStore::open(data)?,
@@ -81,7 +89,7 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
             &gateway,
             &threads,
             &mut signals,
-            &mut is_leaving,
+            &mut leave,
         ))?;
         // The sockets close first, so that nobody waits on them while the disk takes its time.
         if matches!(outcome, Outcome::Ended(Ending::Interrupted)) {
@@ -121,7 +129,7 @@ async fn serve(
     gateway: &GatewayStore,
     threads: &PortThreads,
     signals: &mut Signals,
-    is_leaving: &mut bool,
+    leave: &mut Option<Leave>,
 ) -> Result<(Outcome, Option<Syncer>), Error> {
     let Started { driver, node, syncer, open_port } = tokio::select! {
         biased;
@@ -134,8 +142,9 @@ async fn serve(
     let mut moving = tokio::spawn(reachability::watch(node.clone(), settings.addresses.clone()));
     // A task of its own, because waking the future that the runtime blocks on costs a system call.
     let mut driving = tokio::spawn(driver.run());
-    let mut may_move = !*is_leaving;
-    if *is_leaving {
+    let mut orders = node.transport.retirement.listen();
+    let mut may_move = leave.is_none();
+    if leave.is_some() {
         node.leave().await;
     }
 
@@ -157,8 +166,26 @@ async fn serve(
                     wind_down_after(&node, ERRANDS_TIME, has_errands).await;
                     break Ok(Outcome::Ended(Ending::Interrupted));
                 }
-                (may_move, *is_leaving) = (false, true);
+                (may_move, *leave) = (false, Some(Leave::Signalled));
                 node.leave().await;
+            }
+            Some((order, reply)) = orders.recv() => {
+                if settings.is_gateway() || order.node.0 != node.identity().node {
+                    _ = reply.send(Err("another node has that address now".into()));
+                } else if !order.leaves && *leave == Some(Leave::Signalled) {
+                    _ = reply.send(Err("it has had SIGTERM, which only a restart on its machine takes back".into()));
+                } else {
+                    _ = reply.send(Ok(()));
+                    if order.leaves && leave.is_none() {
+                        tracing::info!("handing over, since the ring's operator has retired this node");
+                        (may_move, *leave) = (false, Some(Leave::Ordered));
+                        node.leave().await;
+                    } else if !order.leaves && leave.take().is_some() {
+                        tracing::info!("the operator has cancelled the retirement; starting again");
+                        wind_down_after(&node, ERRANDS_TIME, has_errands).await;
+                        break Ok(Outcome::Restarted);
+                    }
+                }
             }
             address = &mut moving, if may_move => {
                 may_move = false;
@@ -179,6 +206,11 @@ async fn serve(
                 break match stop {
                     // A seat may have turned up in the very last turn.
                     Stop::HandedOver if report.seats.is_empty() => Ok(Outcome::Left { peers: way_back::of(&report) }),
+                    Stop::HandedOver | Stop::NobodyToTakeOver if *leave == Some(Leave::Ordered) => {
+                        tracing::warn!("nobody could take over, so this node stays; starting again");
+                        *leave = None;
+                        Ok(Outcome::Restarted)
+                    }
                     Stop::HandedOver | Stop::NobodyToTakeOver => Ok(Outcome::Ended(Ending::NobodyToTakeOver)),
                     Stop::Restart => Ok(Outcome::Restarted),
                     Stop::Out(peer) => Err(Error::Out { peer, data: settings.data().expect("only a member is left out").into() }),

@@ -18,6 +18,7 @@ mod network;
 mod open_bugs;
 mod page;
 mod parity;
+mod retire;
 mod security;
 mod support;
 mod upgrade;

@@ -17,6 +17,7 @@ mod operator;
 mod presplit;
 mod recover;
 mod relay;
+mod retire;
 mod ring;
 mod yielding;
 
@@ -84,6 +85,7 @@ pub async fn serve(
     let parting_of = move |node: &Handle| select(Box::pin(node.parting()), closing.clone()).map(drop);
     let pages = operator::routes(node.clone())
         .merge(recover::routes(node.clone()))
+        .merge(retire::routes(node.clone()))
         .merge(ring::routes(node.clone()))
         .merge(gate.trust().map(access::revocations).unwrap_or_default());
     let parting = parting_of(&node);

@@ -24,6 +24,7 @@ use torc_tls::Stream;
 
 use super::wire::{self, Hello, Purpose};
 use super::{Payload, Transport};
+use crate::retirement::{Reply, RetirementOrder};
 
 const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
@@ -37,6 +38,8 @@ enum Question {
     WhoIsThere,
     /// Answered with a [`CallBack`].
     CallMe(Asker),
+    /// Answered with a [`Reply`].
+    Retire(RetirementOrder),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +113,10 @@ impl<P: Payload> Transport<P> {
         timeout(ANSWER_TIMEOUT, self.ask(witness, Question::CallMe(asker))).await?
     }
 
+    pub async fn pass_on(&self, peer: SocketAddr, order: RetirementOrder) -> io::Result<Reply> {
+        timeout(ANSWER_TIMEOUT, self.ask(peer, Question::Retire(order))).await?
+    }
+
     async fn ask<Answer: DeserializeOwned>(
         &self,
         peer: SocketAddr,
@@ -127,6 +134,7 @@ impl<P: Payload> Transport<P> {
     pub(super) async fn answer_question(&self, mut stream: Stream, from: IpAddr) -> io::Result<()> {
         let answer = match timeout(ANSWER_TIMEOUT, wire::read_small(&mut stream)).await?? {
             Question::WhoIsThere => wire::encode_small(&self.call_backs.token),
+            Question::Retire(order) => wire::encode_small(&self.retirement.deliver(order).await),
             // The node has found itself among its seeds, under another address.
             Question::CallMe(asker) if asker.token == self.call_backs.token => return Ok(()),
             Question::CallMe(asker) => {

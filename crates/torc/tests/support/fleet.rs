@@ -135,7 +135,7 @@ impl Fleet {
         self.start_with(number, &["--after-power-cut".to_owned()]);
     }
 
-    fn start_with(&mut self, number: usize, options: &[String]) {
+    pub fn start_with(&mut self, number: usize, options: &[String]) {
         let others = self.nodes.iter().filter(|node| node.number != number);
         let joins: Vec<_> = others.map(|node| format!("--join={}", node.peer)).collect();
         let invitation =

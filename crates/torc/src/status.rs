@@ -94,6 +94,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "bytes": node.bytes,
             "ops_per_second": node.ops_per_second,
             "clock_offset_ms": node.clock_offset_ms,
+            "leaving": node.leaving,
             "keeps_restarting": node.keeps_restarting,
             "slow": node.slow,
             "sick": node.sick,

@@ -67,7 +67,8 @@ async fn a_site_is_emptied_under_load_through_one_of_its_own_nodes_although_anot
     let mut retire = Process::spawn(&mut command(&fleet, None, "retire --site site0 --yes"), &log).unwrap();
     fleet[3].await_log("has retired this node").await;
     fleet.kill([3]).await;
-    let outcome = eventually(async || retire.try_wait().unwrap().ok_or(fs::read_to_string(&log).unwrap())).await;
+    let outcome =
+        eventually(async || retire.try_wait().unwrap().ok_or(fs::read_to_string(&log).unwrap())).await;
     let said = fs::read_to_string(&log).unwrap();
     assert!(outcome.success() && said.contains("Replicas still to move"), "{said}");
     for number in [0, 6] {

@@ -3,8 +3,7 @@
 //! It is checked to its end first. If its keys ascend, the pages then come straight from it. Otherwise they are sorted on disk.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +14,7 @@ use torc_protocol::api::MAX_VALUE_BYTES;
 use torc_protocol::keys::{End, Key, KeyRange};
 
 use super::archive::{Edit, Effect};
+use super::etcd::snapshot;
 use super::input::{PAGE_BYTES, open_file};
 use super::json_lines::parse_line;
 use super::series::Overlay;
@@ -50,10 +50,14 @@ impl LinesFile {
         let (name, mut file) = open_file(path)?;
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "{name} is a folder; if it is a backup, use `torc restore`");
-        let mut first = [0];
         let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
-        if !start.is_some_and(|start| file.read_at(&mut first, start).is_ok() && first.is_ascii()) {
-            file = copy_as_utf8(file)
+        let mut head = Vec::new();
+        Read::take(&file, snapshot::HEAD_BYTES as u64).read_to_end(&mut head)?;
+        ensure!(!snapshot::is_snapshot(&head), "{name} is refused, since {}", snapshot::ADVICE);
+        if let Some(start) = start.filter(|_| head.first().is_none_or(u8::is_ascii)) {
+            file.seek(SeekFrom::Start(start))?;
+        } else {
+            file = copy_as_utf8(head.as_slice().chain(file))
                 .with_context(|| format!("cannot copy {name} to the temporary folder, TMPDIR"))?;
         }
         Ok(Self { name, file: SteadyFile::new(file)? })
@@ -144,7 +148,7 @@ impl LinesFile {
 }
 
 /// What is not text becomes a byte that is not UTF-8, so that its line is refused. A replacement character could make two keys one.
-fn copy_as_utf8(file: File) -> io::Result<File> {
+fn copy_as_utf8(file: impl Read) -> io::Result<File> {
     let (mut source, mut copy) = (BufReader::new(file), BufWriter::new(tempfile::tempfile()?));
     let (mut decoder, mut text) = (UTF_8.new_decoder(), [0; 16 << 10]);
     loop {

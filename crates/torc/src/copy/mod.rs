@@ -10,6 +10,7 @@ pub mod delete_range;
 mod dropper;
 pub mod dump;
 mod effects;
+mod etcd;
 mod fetch;
 mod full;
 pub mod import;

@@ -161,7 +161,7 @@ impl<'a> Names<'a> {
             (Some(lease), _) => Ok(lease),
             (None, Some((at, failure))) if *at + REFUSAL_HOLDS_FOR > asked => Err(failure.clone()),
             (None, _) => {
-                let outcome = self.ring.grant(self.ttl.get()).await;
+                let outcome = self.ring.grant(0, self.ttl.get()).await;
                 self.lease.set(outcome.clone().ok());
                 *last_refusal = outcome.clone().err().map(|failure| (Instant::now(), failure));
                 outcome
@@ -173,7 +173,7 @@ impl<'a> Names<'a> {
     async fn keep_alive<T>(&self) -> T {
         let ticks = stream::repeat(()).then(|()| sleep(self.ttl.get() / RENEWALS_PER_TTL));
         let leases = ticks.filter_map(async |()| self.lease.get());
-        leases.for_each_concurrent(RENEWALS_AT_ONCE, async |lease| _ = self.ring.renew(lease).await).await;
+        leases.for_each_concurrent(RENEWALS_AT_ONCE, async |lease| _ = self.ring.renew(&[lease]).await).await;
         pending().await
     }
 }

@@ -59,6 +59,10 @@ impl Node {
         Ok(Self::new(address, || connector.channel(&endpoint)))
     }
 
+    pub fn channel(&self) -> Channel {
+        self.channel.clone()
+    }
+
     pub fn kv(&self) -> KvClient<Channel> {
         KvClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
     }

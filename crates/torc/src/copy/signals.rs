@@ -22,6 +22,15 @@ pub fn stop_signal() -> io::Result<impl Future<Output = &'static str>> {
     )
 }
 
+/// For a command that takes the first signal as the word to finish. It must be polled from the start.
+pub fn second_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut stop = catch()?.subscribe();
+    Ok(async move {
+        _ = stop.wait_for(Option::is_some).await;
+        _ = stop.changed().await;
+    })
+}
+
 /// From now on, a signal that nobody waits for removes the scratch folders before it ends the process.
 pub fn catch() -> io::Result<Stop> {
     static STOP: Mutex<Option<Stop>> = Mutex::new(None);

@@ -22,6 +22,7 @@ use torc_protocol::keys::KeyRange;
 use torc_tls::Forbidden;
 use torc_topology::Topology;
 
+use super::etcd::login::Login;
 use super::nodes::{Node, Nodes};
 use crate::caller::{Caller, RingInEra};
 use crate::flags::Entrance;
@@ -54,6 +55,8 @@ impl WhenRefused {
 
 pub struct Store {
     nodes: Nodes,
+    /// Only an etcd has users.
+    pub login: Login,
     /// How long a call is repeated. It is short until the first answer, so that a wrong address is reported soon.
     time_limit: Cell<Duration>,
     /// The endpoints' cluster id. Until that is known, no other node is called.
@@ -74,6 +77,7 @@ impl Store {
         let (ring, term, first_era) = Default::default();
         Self {
             nodes,
+            login: Login::default(),
             time_limit: Cell::new(time_limit),
             ring,
             term,
@@ -112,7 +116,10 @@ impl Store {
         self.persist(async |node, patience| {
             let limit = if patience > CALL_TIMEOUT { range.limit.min(1) } else { range.limit };
             let range = pb::RangeRequest { limit, ..range.clone() };
-            let answer = node.kv().range(with_deadline(&range, patience)).await?.into_inner();
+            let answer = self
+                .login
+                .call(node.channel(), with_deadline(&range, patience), async |it| node.kv().range(it).await)
+                .await?;
             self.check_ring(node, answer.header).await?;
             Ok(answer)
         })
@@ -167,9 +174,9 @@ impl Store {
         }
     }
 
-    /// Gives the new lease's id. An attempt that is not answered may leave a lease behind, which expires unused.
-    pub async fn grant(&self, ttl: Duration) -> Result<i64, Status> {
-        let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
+    /// Gives the new lease's id, which the ring chooses if `id` is 0. An attempt that is not answered may leave a lease behind, which expires unused.
+    pub async fn grant(&self, id: i64, ttl: Duration) -> Result<i64, Status> {
+        let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id };
         self.persist(async |node, patience| {
             // A refusal comes only at the deadline, and has to arrive before the attempt is given up.
             match node
@@ -185,11 +192,41 @@ impl Store {
         .await?
     }
 
-    pub async fn renew(&self, id: i64) -> Result<(), Status> {
+    /// Gives those that have ended.
+    pub async fn renew(&self, ids: &[i64]) -> Result<Vec<i64>, Status> {
         self.persist(async |node, _| {
-            let renewal = stream::iter([pb::LeaseKeepAliveRequest { id }]);
-            let answer = node.lease().lease_keep_alive(renewal).await?.into_inner().message().await?;
-            self.check_ring(node, answer.and_then(|answer| answer.header)).await
+            let renewals = Vec::from_iter(ids.iter().map(|&id| pb::LeaseKeepAliveRequest { id }));
+            let mut answers = node.lease().lease_keep_alive(stream::iter(renewals)).await?.into_inner();
+            let mut ended = Vec::new();
+            for _ in ids {
+                let answer = answers.message().await?.unwrap_or_default();
+                self.check_ring(node, answer.header).await?;
+                ended.extend((answer.ttl <= 0).then_some(answer.id));
+            }
+            Ok(ended)
+        })
+        .await
+    }
+
+    /// None if there is no such lease.
+    pub async fn granted_ttl(&self, id: i64) -> Result<Option<Duration>, Status> {
+        self.persist(async |node, patience| {
+            let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys: false }, patience);
+            let ask = async |question| node.lease().lease_time_to_live(question).await;
+            let answer = self.login.call(node.channel(), question, ask).await?;
+            self.check_ring(node, answer.header).await?;
+            Ok((answer.granted_ttl > 0).then(|| Duration::from_secs(answer.granted_ttl.cast_unsigned())))
+        })
+        .await
+    }
+
+    pub async fn leases(&self) -> Result<Vec<i64>, Status> {
+        self.persist(async |node, patience| {
+            let list = async |it| node.lease().max_decoding_message_size(usize::MAX).lease_leases(it).await;
+            let question = with_deadline(&pb::LeaseLeasesRequest {}, patience);
+            let answer = self.login.call(node.channel(), question, list).await?;
+            self.check_ring(node, answer.header).await?;
+            Ok(answer.leases.into_iter().map(|lease| lease.id).collect())
         })
         .await
     }

@@ -42,7 +42,10 @@ impl Choice {
         }
         if let Some(site) = &self.site {
             let found = Vec::from_iter(topology.nodes.iter().filter(|node| *node.location.site == **site));
-            ensure!(!found.is_empty(), "no node that answers is at the site {site:?}; `torc status` lists the sites");
+            ensure!(
+                !found.is_empty(),
+                "no node that answers is at the site {site:?}; `torc status` lists the sites"
+            );
             chosen.extend(found.iter().map(|node| node.peer.id));
         }
         Ok(chosen)
@@ -51,7 +54,7 @@ impl Choice {
 
 fn is_called(node: &Report, name: &str) -> bool {
     *node.location.host == *name
-        || format!("{:?}", node.peer.id) == name
+        || [format!("{:?}", node.peer.id), format!("{:016x}", node.peer.id.0)].iter().any(|id| id == name)
         || [node.client_address, node.peer.address].iter().any(|address| address.to_string() == name)
 }
 

@@ -11,7 +11,8 @@ use super::choice::name_of;
 use super::{Ids, nodes, stakes_in};
 
 fn staying<'a>(topology: &'a Topology, chosen: &Ids) -> Vec<&'a Report> {
-    let stays = |node: &&Report| !(chosen.contains(&node.peer.id) || node.leaving || topology.is_cut_off(node));
+    let stays =
+        |node: &&Report| !(chosen.contains(&node.peer.id) || node.leaving || topology.is_cut_off(node));
     topology.nodes.iter().filter(stays).collect()
 }
 
@@ -38,7 +39,10 @@ pub fn check(topology: &Topology, chosen: &Ids) -> Result<()> {
         let vacant = segment.members.iter().filter(|it| !staying_ids.contains(&it.peer.id)).count();
         let has_room = |node: &&&Report| !node.is_full() && node.room_left() >= segment.bytes;
         let free = staying.iter().filter(has_room).filter(|node| !has_seat(node, segment)).count();
-        ensure!(free >= vacant, "too few of the other nodes have room for {keys}; add machines or room first");
+        ensure!(
+            free >= vacant,
+            "too few of the other nodes have room for {keys}; add machines or room first"
+        );
         needed += vacant as u64 * segment.bytes;
     }
     // A node holds one replica of a segment at most, however much room it has.
@@ -67,7 +71,12 @@ pub fn load_of(topology: &Topology, ids: &Ids) -> (usize, u64) {
 pub fn describe(topology: &Topology, chosen: &Ids) -> String {
     let mut text = "These nodes will hand their data over, wipe their folders and stop:\n".to_owned();
     for node in nodes(topology, chosen) {
-        text += &format!("  {} at the site {:?}, with {}\n", name_of(node), node.location.site, HumanBytes(node.bytes));
+        text += &format!(
+            "  {} at the site {:?}, with {}\n",
+            name_of(node),
+            node.location.site,
+            HumanBytes(node.bytes)
+        );
     }
     let staying = staying(topology, chosen);
     let sites = BTreeSet::from_iter(staying.iter().map(|node| &node.location.site)).len();
@@ -120,11 +129,15 @@ mod tests {
     #[test]
     fn the_dead_and_those_that_are_leaving_do_not_count_as_staying() {
         assert_eq!(refusal([member(1), member(2), member(3), spare(4, 200)], &[1]), "");
-        assert!(refusal([member(1), member(2), member(3), spare(4, 200)], &[1, 4]).contains("only 2 would stay"));
+        assert!(
+            refusal([member(1), member(2), member(3), spare(4, 200)], &[1, 4]).contains("only 2 would stay")
+        );
         assert!(refusal([member(1), member(2), spare(4, 200)], &[1]).contains("only 2 would stay"));
         let leaver = Report { leaving: true, ..member(3) };
         assert!(refusal([member(1), member(2), leaver, spare(4, 200)], &[1]).contains("only 2 would stay"));
-        assert!(refusal([member(1), spare(4, 200), spare(5, 200), spare(6, 200)], &[1]).contains("no majority"));
+        assert!(
+            refusal([member(1), spare(4, 200), spare(5, 200), spare(6, 200)], &[1]).contains("no majority")
+        );
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod leases;
 mod links;
 mod merges;
 mod model;
+pub mod moves;
 mod outages;
 mod plumbing;
 mod restore;

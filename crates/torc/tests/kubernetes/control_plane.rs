@@ -13,7 +13,7 @@ use crate::support::fleet::{Fleet, eventually};
 use crate::support::gateway::Gateway;
 use crate::support::{add_address, free_ports, said_by};
 
-const MANUAL: &str = include_str!("../../../../docs/use/kubernetes.md");
+pub const MANUAL: &str = include_str!("../../../../docs/use/kubernetes.md");
 /// The Service `kubernetes` takes no loopback address.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const PROGRAMS: [&str; 3] = ["kube-apiserver", "kube-controller-manager", "kube-scheduler"];
@@ -27,10 +27,16 @@ fn program(name: &str) -> PathBuf {
     program
 }
 
+pub fn flags_for(gateway: &Gateway) -> String {
+    let in_manual = MANUAL.split_whitespace().filter(|word| word.starts_with("--etcd-"));
+    Vec::from_iter(in_manual).join(" ").replace("127.0.0.1:2379", &gateway.client.to_string())
+}
+
 pub struct ControlPlane {
     folder: PathBuf,
     port: u16,
-    store_flags: String,
+    /// For the apiserver's next start. They override the usual ones.
+    pub store_flags: String,
     apiserver: Option<Process>,
     others: Vec<Process>,
 }
@@ -38,6 +44,11 @@ pub struct ControlPlane {
 impl ControlPlane {
     /// Only the apiserver runs at first. It gets `flags` besides the manual's.
     pub async fn start(fleet: &Fleet, gateway: &Gateway, flags: &str) -> Self {
+        Self::start_on(fleet, format!("{} {flags}", flags_for(gateway))).await
+    }
+
+    /// The flags may name an etcd in place of the fleet.
+    pub async fn start_on(fleet: &Fleet, store_flags: String) -> Self {
         add_address(ADDRESS);
         fleet.authority("certify kubernetes --role read-write");
         let (folder, port) = (fleet.folder().to_owned(), free_ports(1));
@@ -57,9 +68,6 @@ impl ControlPlane {
         ] {
             fs::write(folder.join(file), text).unwrap();
         }
-        let in_manual = MANUAL.split_whitespace().filter(|word| word.starts_with("--etcd-")).chain([flags]);
-        let store_flags =
-            Vec::from_iter(in_manual).join(" ").replace("127.0.0.1:2379", &gateway.client.to_string());
         let mut this = Self { folder, port, store_flags, apiserver: None, others: Vec::new() };
         this.restart_apiserver().await;
         this
@@ -71,17 +79,21 @@ impl ControlPlane {
         Process::spawn(&mut command, &self.folder.join(name)).unwrap()
     }
 
-    /// Returns once it is ready.
-    pub async fn restart_apiserver(&mut self) {
-        let flags = format!(
-            "{} --secure-port {} --cert-dir certs --advertise-address {ADDRESS} --service-cluster-ip-range 192.0.2.128/25 \
-             --token-auth-file tokens.csv --authorization-mode RBAC --service-account-issuer https://localhost \
-             --service-account-key-file accounts.pub --service-account-signing-key-file accounts.key",
-            self.store_flags, self.port
-        );
+    pub fn kill_apiserver(&mut self) {
         if let Some(mut former) = self.apiserver.take() {
             former.end(Signal::SIGKILL).unwrap();
         }
+    }
+
+    /// Returns once it is ready.
+    pub async fn restart_apiserver(&mut self) {
+        let flags = format!(
+            "--secure-port {} --cert-dir certs --advertise-address {ADDRESS} --service-cluster-ip-range 192.0.2.128/25 \
+             --token-auth-file tokens.csv --authorization-mode RBAC --service-account-issuer https://localhost \
+             --service-account-key-file accounts.pub --service-account-signing-key-file accounts.key {}",
+            self.port, self.store_flags
+        );
+        self.kill_apiserver();
         let mut apiserver = self.spawn("kube-apiserver", &flags);
         eventually(async || {
             // It gives up if its own start takes long, and relies on being started again.

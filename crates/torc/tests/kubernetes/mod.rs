@@ -1,6 +1,7 @@
 //! Kubernetes runs on a ring with TLS, through a gateway. `scripts/setup` installs it from conda-forge.
 
 mod control_plane;
+mod moving;
 
 use std::fs;
 
@@ -90,18 +91,7 @@ async fn await_pods(cluster: &ControlPlane, label: &str, count: usize) {
     .await
 }
 
-#[tokio::test]
-async fn a_cluster_schedules_rolls_out_and_cleans_up_while_nodes_are_killed_with_conda() {
-    let mut fleet = Fleet::found_with_tls_and(7, &["--segment-kib=64", "--history-secs=3600"]).await;
-    let mut gateway = Gateway::join(&fleet, "control", "").await;
-    // A watch of the notes then goes to the ring itself.
-    let mut cluster = ControlPlane::start(&fleet, &gateway, "--watch-cache-sizes=configmaps#0").await;
-    cluster.start_controllers();
-
-    let revision = revision_of(&cluster.get(NOTES).await);
-    let mut watch = Watch::resume(&cluster, Vec::new(), revision);
-    let mut notes = Vec::new();
-
+async fn deploy_shop(cluster: &ControlPlane) {
     let room = json!({"cpu": "99", "memory": "99Gi", "pods": "999"});
     cluster
         .create("/api/v1/nodes", &json!({"metadata": {"name": "worker"}, "status": {"capacity": room}}))
@@ -121,6 +111,21 @@ async fn a_cluster_schedules_rolls_out_and_cleans_up_while_nodes_are_killed_with
             &json!({"metadata": {"name": "web"}, "spec": spec}),
         )
         .await;
+}
+
+#[tokio::test]
+async fn a_cluster_schedules_rolls_out_and_cleans_up_while_nodes_are_killed_with_conda() {
+    let mut fleet = Fleet::found_with_tls_and(7, &["--segment-kib=64", "--history-secs=3600"]).await;
+    let mut gateway = Gateway::join(&fleet, "control", "").await;
+    // A watch of the notes then goes to the ring itself.
+    let mut cluster = ControlPlane::start(&fleet, &gateway, "--watch-cache-sizes=configmaps#0").await;
+    cluster.start_controllers();
+
+    let revision = revision_of(&cluster.get(NOTES).await);
+    let mut watch = Watch::resume(&cluster, Vec::new(), revision);
+    let mut notes = Vec::new();
+
+    deploy_shop(&cluster).await;
     add_notes(&cluster, &mut notes).await;
     await_pods(&cluster, "app", PODS).await;
 

@@ -8,6 +8,7 @@ use torc_protocol::keys::{KeyRange, successor};
 use super::coverage::Gaps;
 use super::frames::Frames;
 use super::{LATEST_MICROS, MAGIC, Origin, Packed, PackedPage, Record, Summary, VERSION};
+use crate::copy::etcd::snapshot;
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::{Page, Tally};
 
@@ -99,6 +100,7 @@ pub(super) fn read_first_line<R: BufRead>(mut file: R) -> Result<(u32, Frames<R>
     let mut line = Vec::new();
     let position = file.by_ref().take(32).read_until(b'\n', &mut line)? as u64;
     ensure!(position > 0, "it is empty");
+    ensure!(!snapshot::is_snapshot(&line), snapshot::ADVICE);
     let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.strip_suffix('\n'));
     match number.and_then(|number| number.parse().ok()) {
         Some(format @ 1..=VERSION) => Ok((format, Frames::new(file, position))),

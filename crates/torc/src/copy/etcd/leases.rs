@@ -1,0 +1,153 @@
+//! Gives the ring a lease for each of etcd's, with the same id and time to live, so that its holder can go on renewing it.
+//!
+//! The holders know nothing of the copies yet, so the command renews those for as long as it runs.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+use torc_protocol::keys::Key;
+
+use super::feed::present_revision;
+use crate::copy::store::Store;
+
+const AT_ONCE: usize = 32;
+/// The renewals of one stream share their commits.
+const RENEWALS_PER_STREAM: usize = 512;
+const RENEWALS_PER_TTL: u32 = 5;
+/// Only a renewal shows that a lease is lost, and a write that needs it waits five minutes.
+const LONGEST_BETWEEN_RENEWALS: Duration = Duration::from_secs(60);
+const TICK: Duration = Duration::from_millis(200);
+
+struct Lease {
+    ttl: Duration,
+    renew_at: Instant,
+    /// One that the ring had already may have other keys too, so it is never revoked.
+    is_own: bool,
+}
+
+pub struct Leases<'a> {
+    etcd: &'a Store,
+    ring: &'a Store,
+    /// One that may be read in etcd.
+    some_key: Key,
+    copied: RefCell<BTreeMap<i64, Lease>>,
+    /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
+    pub has_lost: watch::Sender<bool>,
+}
+
+fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
+    move |failure| anyhow!("cannot {what} the lease {id:x}: {}", failure.message())
+}
+
+impl<'a> Leases<'a> {
+    pub fn new(etcd: &'a Store, ring: &'a Store, some_key: Key) -> Self {
+        Self { etcd, ring, some_key, copied: RefCell::default(), has_lost: watch::Sender::default() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.copied.borrow().len()
+    }
+
+    pub fn has(&self, id: i64) -> bool {
+        self.copied.borrow().contains_key(&id)
+    }
+
+    /// Afterwards it [has](Self::has) each of them, unless that has ended in etcd.
+    pub async fn copy(&self, ids: impl IntoIterator<Item = i64>) -> Result<()> {
+        let new = BTreeSet::from_iter(ids.into_iter().filter(|&id| id != 0 && !self.has(id)));
+        stream::iter(new).map(Ok).try_for_each_concurrent(AT_ONCE, |id| self.copy_one(id)).await
+    }
+
+    async fn copy_one(&self, id: i64) -> Result<()> {
+        let Some(ttl) = self.ttl_in_etcd(id).await? else { return Ok(()) };
+        let is_own = loop {
+            match self.ring.grant(id, ttl).await {
+                Ok(_) => break true,
+                Err(failure) if failure.message().contains("lease already exists") => {}
+                Err(failure) => bail!(cannot("copy", id)(failure)),
+            }
+            let Some(its) = self.ring.granted_ttl(id).await.map_err(cannot("look at", id))? else { continue };
+            ensure!(its == ttl, "the ring has a lease {id:x} already, with another time to live than etcd's");
+            if self.ring.renew(&[id]).await.map_err(cannot("renew", id))?.is_empty() {
+                break false;
+            }
+        };
+        self.copied.borrow_mut().insert(id, Lease { ttl, renew_at: next_renewal(ttl), is_own });
+        Ok(())
+    }
+
+    async fn ttl_in_etcd(&self, id: i64) -> Result<Option<Duration>> {
+        let ask = async || self.etcd.granted_ttl(id).await.map_err(cannot("ask etcd about", id));
+        if let Some(ttl) = ask().await? {
+            return Ok(Some(ttl));
+        }
+        // A new leader answers this before it has applied its log, whereas a read waits for that.
+        present_revision(self.etcd, &self.some_key).await?;
+        ask().await
+    }
+
+    /// Revokes the copies of those that have ended in etcd. It must not run beside writes that attach keys.
+    pub async fn prune(&self) -> Result<()> {
+        let prune = async |(id, ttl)| {
+            let original = self.ttl_in_etcd(id).await?;
+            if original == Some(ttl) {
+                return Ok(());
+            }
+            let copy = self.copied.borrow_mut().remove(&id);
+            if copy.is_some_and(|copy| copy.is_own) {
+                self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
+            }
+            // A client has used the id again, and the new lease's keys may have been attached to the old one's copy.
+            if original.is_some() {
+                self.has_lost.send_replace(true);
+            }
+            Ok(())
+        };
+        let all = Vec::from_iter(self.copied.borrow().iter().map(|(&id, lease)| (id, lease.ttl)));
+        stream::iter(all).map(Ok).try_for_each_concurrent(AT_ONCE, prune).await
+    }
+
+    /// After this, no copy ends before the time that etcd has promised its holder.
+    pub async fn renew_all(&self) -> Result<()> {
+        let all = Vec::from_iter(self.copied.borrow().keys().copied());
+        self.renew(&all).await.map_err(|failure| anyhow!("cannot renew the leases: {}", failure.message()))
+    }
+
+    /// Never returns. A renewal that has gone to a silent node does not hold up the next.
+    pub async fn keep_alive<T>(&self) -> T {
+        let due = |()| {
+            let mut copied = self.copied.borrow_mut();
+            let due = copied.iter_mut().filter(|(_, lease)| lease.renew_at <= Instant::now());
+            Vec::from_iter(due.map(|(&id, lease)| {
+                lease.renew_at = next_renewal(lease.ttl);
+                id
+            }))
+        };
+        let rounds = stream::repeat(()).then(|()| sleep(TICK)).map(due);
+        rounds.for_each_concurrent(AT_ONCE, async |ids| _ = self.renew(&ids).await).await;
+        pending().await
+    }
+
+    async fn renew(&self, ids: &[i64]) -> Result<(), Status> {
+        let renew = async |ids| {
+            for id in self.ring.renew(ids).await? {
+                if self.copied.borrow_mut().remove(&id).is_some() {
+                    self.has_lost.send_replace(true);
+                }
+            }
+            Ok(())
+        };
+        stream::iter(ids.chunks(RENEWALS_PER_STREAM)).map(Ok).try_for_each_concurrent(AT_ONCE, renew).await
+    }
+}
+
+fn next_renewal(ttl: Duration) -> Instant {
+    Instant::now() + LONGEST_BETWEEN_RENEWALS.min(ttl / RENEWALS_PER_TTL)
+}

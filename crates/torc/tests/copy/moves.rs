@@ -1,0 +1,290 @@
+//! `torc import --from --follow`, from an etcd whose clients go on writing.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use etcd_client::{Client, GetOptions, LeaseGrantOptions, PutOptions};
+use nix::sys::signal::Signal;
+use tokio::time::sleep;
+use torc_cluster::Process;
+
+use crate::copy::{bank, contents};
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::{Etcd, etcdctl, said_by, torc};
+
+pub struct Follower {
+    process: Process,
+    log: PathBuf,
+}
+
+impl Follower {
+    /// Returns once it has made its copy.
+    pub async fn start(import: &mut Command, folder: &Path) -> Self {
+        let log = folder.join(format!("import-{}.log", rand::random::<u32>()));
+        let follower = Self { process: Process::spawn(import.current_dir(folder), &log).unwrap(), log };
+        follower.await_words("Following etcd's changes.").await;
+        follower
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(&self.log).unwrap()
+    }
+
+    async fn await_words(&self, words: &str) {
+        eventually(async || self.said().contains(words).then_some(()).ok_or_else(|| self.said())).await
+    }
+
+    pub async fn end(&mut self, signal: Signal) -> Result<String, String> {
+        self.process.signal(signal).unwrap();
+        let status = eventually(async || self.process.try_wait().unwrap().ok_or_else(|| self.said())).await;
+        if status.success() { Ok(self.said()) } else { Err(self.said()) }
+    }
+}
+
+fn import(etcd: &Etcd, fleet: &Fleet, flags: &str) -> Command {
+    let mut import = torc();
+    import.args([
+        "import",
+        &format!("--from={}", etcd.endpoint),
+        &format!("--endpoint={}", fleet.endpoint()),
+    ]);
+    import.args(flags.split_whitespace()).current_dir(fleet.folder());
+    import
+}
+
+async fn connect(endpoint: SocketAddr) -> Client {
+    Client::connect([endpoint.to_string()], None).await.unwrap()
+}
+
+/// Each key with its value and its lease.
+async fn entries(endpoint: SocketAddr) -> BTreeMap<String, (String, i64)> {
+    let mut client = connect(endpoint).await;
+    let all = Some(GetOptions::new().with_all_keys());
+    let answer = eventually(async || client.get("", all.clone()).await.map_err(|it| it.to_string())).await;
+    let entry = |kv: &etcd_client::KeyValue| {
+        (kv.key_str().unwrap().into(), (kv.value_str().unwrap().into(), kv.lease()))
+    };
+    answer.kvs().iter().map(entry).collect()
+}
+
+async fn grant(client: &mut Client, id: i64, ttl: i64) {
+    client.lease_grant(ttl, Some(LeaseGrantOptions::new().with_id(id))).await.unwrap();
+}
+
+async fn put(client: &mut Client, key: &str, value: &str, lease: i64) {
+    client.put(key, value, Some(PutOptions::new().with_lease(lease))).await.unwrap();
+}
+
+/// A short lease that its holder renews.
+async fn hold(client: &mut Client, id: i64) {
+    grant(client, id, 3).await;
+    let (mut keeper, mut answers) = client.lease_keep_alive(id).await.unwrap();
+    tokio::spawn(async move {
+        while keeper.keep_alive().await.is_ok() && answers.message().await.is_ok() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    });
+}
+
+/// Puts and deletes a few keys, and moves them between leases, some of which it revokes.
+async fn keep_churning(endpoint: SocketAddr, worker: i64) {
+    let mut client = connect(endpoint).await;
+    for lease in worker << 32.. {
+        grant(&mut client, lease, 3600).await;
+        for _ in 0..20 {
+            let key = format!("k/{}", rand::random_range(0..300));
+            match rand::random_range(0..4) {
+                0 => _ = client.delete(key, None).await.unwrap(),
+                kind => {
+                    put(&mut client, &key, &rand::random_range(0..3).to_string(), lease * (kind % 2)).await
+                }
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+        if rand::random() {
+            client.lease_revoke(lease).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_ring_ends_up_with_etcds_keys_and_leases_although_nodes_die() {
+    let (etcd, mut fleet) = (Etcd::start(), Fleet::found(7).await);
+    let mut client = connect(etcd.endpoint).await;
+    let (lock, session, revoked) = (1, 2, 3);
+    hold(&mut client, lock).await;
+    put(&mut client, "lock", "mine", lock).await;
+    grant(&mut client, revoked, 3600).await;
+    put(&mut client, "lost lock", "mine", revoked).await;
+    let mut writers =
+        tokio::task::JoinSet::from_iter((1..5).map(|worker| keep_churning(etcd.endpoint, worker)));
+    sleep(Duration::from_secs(1)).await;
+
+    let mut follower = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    for member in fleet.await_members().await.into_iter().take(2) {
+        fleet.kill([member]).await;
+        sleep(Duration::from_secs(3)).await;
+    }
+    follower.await_words("behind etcd").await;
+    grant(&mut client, session, 600).await;
+    client.lease_revoke(revoked).await.unwrap();
+    assert!(writers.try_join_next().is_none());
+    writers.shutdown().await;
+    put(&mut client, "last", "word", 0).await;
+    follower.end(Signal::SIGTERM).await.unwrap();
+
+    let mut ring = connect(fleet.endpoint()).await;
+    let mut expected = entries(etcd.endpoint).await;
+    assert_eq!(entries(fleet.endpoint()).await, expected);
+    assert_eq!(ring.lease_time_to_live(session, None).await.unwrap().granted_ttl(), 600);
+    assert_eq!(ring.lease_time_to_live(revoked, None).await.unwrap().ttl(), -1);
+    // Its holder has not moved.
+    expected.remove("lock").unwrap();
+    eventually(async || {
+        (entries(fleet.endpoint()).await == expected).then_some(()).ok_or("the lock stays".into())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_that_was_paused_or_killed_makes_good_what_it_has_missed() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let mut client = connect(etcd.endpoint).await;
+    hold(&mut client, 1).await;
+    for (key, lease) in [("a/lock", 1), ("a/old", 0), ("a/older", 0), ("b/unwanted", 0)] {
+        put(&mut client, key, "", lease).await;
+    }
+    put(&mut connect(fleet.endpoint()).await, "c/the ring's own", "", 0).await;
+    let keys = async || Vec::from_iter(entries(fleet.endpoint()).await.into_keys());
+    let await_keys = async |expected: &[&str]| {
+        eventually(async || {
+            Some(keys().await).filter(|it| it != expected).map_or(Ok(()), |it| Err(format!("{it:?}")))
+        })
+        .await
+    };
+
+    let mut follower =
+        Follower::start(&mut import(&etcd, &fleet, "--follow --prefix a/"), fleet.folder()).await;
+    follower.process.signal(Signal::SIGSTOP).unwrap();
+    await_keys(&["a/old", "a/older", "c/the ring's own"]).await;
+    follower.process.signal(Signal::SIGCONT).unwrap();
+    follower.await_words("Following etcd's changes again").await;
+    await_keys(&["a/lock", "a/old", "a/older", "c/the ring's own"]).await;
+
+    follower.end(Signal::SIGKILL).await.unwrap_err();
+    client.delete("a/older", None).await.unwrap();
+    for (flags, refusal) in [("", "the ring is not empty"), ("--overwrite", "not confirmed")] {
+        let said = said_by(&mut import(&etcd, &fleet, &format!("--follow --prefix a/ {flags}"))).unwrap_err();
+        assert!(said.contains(refusal), "{said}");
+    }
+    let mut again = import(&etcd, &fleet, "--follow --prefix a/ --overwrite --yes");
+    let mut follower = Follower::start(&mut again, fleet.folder()).await;
+    put(&mut client, "a/new", "", 0).await;
+    put(&mut client, "b/last", "", 0).await;
+    follower.end(Signal::SIGINT).await.unwrap();
+    assert_eq!(keys().await, ["a/lock", "a/new", "a/old", "c/the ring's own"]);
+}
+
+#[tokio::test]
+async fn changes_that_etcd_has_compacted_unread_are_found_by_comparing() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let mut client = connect(etcd.endpoint).await;
+    put(&mut client, "doomed", "", 0).await;
+    let mut follower = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    follower.process.signal(Signal::SIGSTOP).unwrap();
+    // More than etcd queues for a watcher that does not read.
+    for number in 0..1500 {
+        put(&mut client, "large", &format!("{number:32000}"), 0).await;
+    }
+    client.delete("doomed", None).await.unwrap();
+    let revision = client.put("last", "", None).await.unwrap().header().unwrap().revision();
+    client.compact(revision, None).await.unwrap();
+    follower.process.signal(Signal::SIGCONT).unwrap();
+    follower.await_words("etcd has compacted changes").await;
+    follower.await_words("Following etcd's changes again").await;
+    follower.end(Signal::SIGINT).await.unwrap();
+    assert!(entries(fleet.endpoint()).await == entries(etcd.endpoint).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_does_not_call_the_move_done_while_etcds_clients_write() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    bank::open(etcd.endpoint).await;
+    let writer = tokio::spawn(bank::keep_transferring(etcd.endpoint));
+    let mut follower = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    let said = follower.end(Signal::SIGINT).await.unwrap_err();
+    assert!(said.contains("etcd's clients are still writing") && said.contains("move no client"), "{said}");
+    writer.abort();
+    bank::assert_balanced(&contents(fleet.endpoint(), 0).await);
+}
+
+#[tokio::test]
+async fn it_logs_in_and_does_so_again_when_its_token_is_void() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let admin =
+        |line: &str| said_by(etcdctl(etcd.endpoint).arg("--user=root:secret").args(line.split(' '))).unwrap();
+    let log_in = |user| format!("--from-user {user} --from-password-file password");
+    fs::write(fleet.folder().join("password"), "secret\n").unwrap();
+    admin("put app/first 1");
+    // Logins are still off.
+    said_by(&mut import(&etcd, &fleet, &format!("--prefix none/ {}", log_in("root")))).unwrap();
+    for line in [
+        "user add root:secret",
+        "user add stranger:other",
+        "user add app:secret",
+        "role add app",
+        "role grant-permission app read app/ --prefix",
+        "user grant-role app app",
+        "auth enable",
+    ] {
+        admin(line);
+    }
+    for (flags, refusal) in [
+        (String::new(), "give --from-user"),
+        (log_in("stranger"), "invalid user ID or password"),
+        (log_in("app") + " --prefix app/ --follow", "needs the right to read all keys"),
+    ] {
+        let said = said_by(&mut import(&etcd, &fleet, &flags)).unwrap_err();
+        assert!(said.contains(refusal), "{flags}: {said}");
+    }
+    assert!(entries(fleet.endpoint()).await.is_empty());
+
+    let mut follower =
+        Follower::start(&mut import(&etcd, &fleet, &(log_in("root") + " --follow")), fleet.folder()).await;
+    // That voids all tokens.
+    admin("auth disable");
+    admin("auth enable");
+    admin("put app/second 2");
+    follower.end(Signal::SIGINT).await.unwrap();
+    assert!(entries(fleet.endpoint()).await.keys().eq(["app/first", "app/second"]));
+}
+
+#[tokio::test]
+async fn a_lock_keeps_its_holder_and_the_order_of_its_waiters() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let mut client = connect(etcd.endpoint).await;
+    let mut queue_up = async |leases: &[i64]| {
+        for &lease in leases {
+            grant(&mut client, lease, 3600).await;
+            put(&mut client, &format!("lock/{lease:x}"), "", lease).await;
+        }
+    };
+    queue_up(&[0xf, 0xe, 0xa, 0xd]).await;
+    let mut follower = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    queue_up(&[0xc, 0xb]).await;
+    client.lease_revoke(0xf).await.unwrap();
+    // One queues up anew, and the holder only changes its value.
+    client.delete("lock/a", None).await.unwrap();
+    put(&mut client, "lock/a", "", 0xa).await;
+    put(&mut client, "lock/e", "proclaimed", 0xe).await;
+    follower.end(Signal::SIGINT).await.unwrap();
+
+    let mut ring = connect(fleet.endpoint()).await;
+    let answer = ring.get("lock/", Some(GetOptions::new().with_prefix())).await.unwrap();
+    let by_age = BTreeMap::from_iter(answer.kvs().iter().map(|kv| (kv.create_revision(), kv.lease())));
+    assert_eq!(Vec::from_iter(by_age.into_values()), [0xe, 0xd, 0xc, 0xb, 0xa]);
+}

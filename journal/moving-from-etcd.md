@@ -1,0 +1,23 @@
+# Moving from etcd while it serves
+
+**The problem.** At 5a8072a8 `torc import --from` copied one revision, so etcd's clients had to stop for the whole copy. It could not copy leases. With them made permanent, a dead apiserver's address stayed in the Service `kubernetes` for good.
+It could not log in, and called a snapshot "not UTF-8 text".
+
+**What was chosen.** The command copies one revision, and then goes in rounds. A round asks etcd for its present revision, reads a watch up to there, and writes the last value of each changed key with the restore's guarded, named writes.
+Nothing in `protocol` changed. Of the options below, only those with a figure or a test were built. The others were rejected by reasoning.
+
+| question | chosen | rejected |
+|---|---|---|
+| How does it know that it has everything? | It watches all keys, so each revision has an event, and a skipped revision is an error. The price is that `--prefix` needs a user who may read all keys. | Notices of progress. In etcd 3.4 they may overtake events. |
+| Where does a watch resume? | At the last revision that it has, whose events it skips. | At the next. etcd accepts a watch from the very revision of a compaction, but may have dropped its deletions. |
+| Does it keep etcd's transactions whole? | No. Nobody reads the ring yet, and batches of 256 keys go side by side. | One transaction for each revision. At 50 ms a commit, that is 20 revisions a second. |
+| Blind writes? | No. A write first takes its key for absent, and is repeated with the revision that it finds. | Blind writes would save a round trip, but one that arrives late could undo the next round. |
+| When do keys get their leases? | At once, and the command renews the copies. | At the switch. It would then take as long as a copy of all events, and `kill -9` would leave locks that never expire. |
+| What if it falls behind a compaction, or a copy of a lease expires? | It compares all keys again, with the same code as `--overwrite`. | Remembering each lease's keys, which mends only the second case. |
+| When is it done? | After the signal, once etcd has had no put for a second. | At the signal. Somebody who had forgotten a client would be told that all is well. |
+
+**A wrong first version.** It wrote the keys of locks like any others. All waiters of a lock then got one `create_revision`, and etcd's recipe gives the lock to whoever sees no older key, so to all of them.
+`a_lock_keeps_its_holder_and_the_order_of_its_waiters` showed it. New keys of that form are now written in turn, with one transaction for each place in the longest queue.
+Doing all of that at the switch was tried first. It is simpler, but registries of services name their keys in the same way, and thousands of those would be minutes of downtime.
+
+**Left as it is.** The first copy reads one revision twice, and fails if etcd compacts that meanwhile. Kubernetes does so after five to ten minutes, unless told otherwise.

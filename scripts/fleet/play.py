@@ -21,7 +21,8 @@ from plan import PEER_PORT, Plan, address, endpoint
 
 HERE = Path(__file__).resolve().parent
 TORC = os.environ.get("TORC", "torc")
-MEMORY_GROUP = Path("/sys/fs/cgroup/memory/torc-fleet")
+# A short period, since a node that has used its core's worth stands still for the rest of it.
+CORE_PERIOD_MICROSECONDS = 10_000
 POLL_SECONDS = 3
 # Every machine must have read the time of the start before it has come.
 NOTICE_SECONDS = 15
@@ -44,6 +45,14 @@ def certify(plan: Plan) -> None:
 
 def encoded(text: str) -> str:
     return base64.b64encode(text.encode()).decode()
+
+
+def join_group(controller: str, limits: dict[str, int]) -> None:
+    group = Path("/sys/fs/cgroup", controller, "torc-fleet")
+    group.mkdir(exist_ok=True)
+    for name, limit in limits.items():
+        (group / f"{controller}.{name}").write_text(str(limit))
+    (group / "cgroup.procs").write_text(str(os.getpid()))
 
 
 class Machine:
@@ -84,10 +93,9 @@ class Machine:
 
     def as_donor(self, *arguments: str) -> None:
         def confine() -> None:
-            MEMORY_GROUP.mkdir(exist_ok=True)
-            (MEMORY_GROUP / "memory.limit_in_bytes").write_text(f"{self.plan.memory_mib}M")
-            (MEMORY_GROUP / "cgroup.procs").write_text(str(os.getpid()))
-            os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+            join_group("memory", {"limit_in_bytes": self.plan.memory_mib << 20})
+            # One core's time on any core. A node that is pinned waits behind the machine's other work.
+            join_group("cpu", dict.fromkeys(["cfs_period_us", "cfs_quota_us"], CORE_PERIOD_MICROSECONDS))
 
         command = [str(HERE / "machine"), str(self.folder), *arguments]
         subprocess.run(command, check=True, preexec_fn=confine if self.plan.memory_mib else None)

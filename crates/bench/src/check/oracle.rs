@@ -81,6 +81,10 @@ impl Oracle {
         self.versions(stamp.article).lost(stamp).map_err(|flaw| self.at_article(stamp.article, flaw))
     }
 
+    pub fn edit_refused(&self, stamp: Stamp) -> Result<(), Anomaly> {
+        self.versions(stamp.article).refused(stamp).map_err(|flaw| self.at_article(stamp.article, flaw))
+    }
+
     pub fn known_commits(&self) -> Vec<Commit> {
         self.commits.read().values().copied().collect()
     }

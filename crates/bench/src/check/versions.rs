@@ -138,6 +138,18 @@ impl Versions {
         Ok(())
     }
 
+    /// Takes the store's word that the edit `stamp` has had no effect, and never will.
+    pub fn refused(&mut self, stamp: Stamp) -> Result<(), Flaw> {
+        if self.commit(stamp.version).is_some_and(|winner| winner.stamp == stamp) {
+            return Err(Flaw::Phantom);
+        }
+        self.contenders.retain(|(other, _)| *other != stamp);
+        if self.contenders.is_empty() && self.superseded.take().is_some() {
+            return Err(Flaw::LostToNobody);
+        }
+        Ok(())
+    }
+
     /// Takes evidence that a known `version` was the article's newest as of `snapshot`.
     pub fn current(&mut self, version: u32, snapshot: Snapshot) -> Result<(), Flaw> {
         if let Some(next) = self.commits.get(self.commits_before(version.saturating_add(1))) {

@@ -31,7 +31,8 @@ use crate::report::{Answer, Attempt, Cpu, JobReport, Miss, Tally, WatcherLog};
 const BOOKMARKS_PER_THREAD: usize = 64;
 /// Well within the history that a store keeps.
 const BOOKMARK_LIFE: Duration = Duration::from_secs(30);
-const FOLLOW_UPS_PER_THREAD: usize = 32;
+/// The shares of a run divide these among them, or their repeats would add to the overload that they time.
+const FOLLOW_UPS_PER_THREAD: u32 = 32;
 /// Or refusals that come at once would be most of the day's operations.
 const LEAST_TIME_PER_NEWS_EDIT: Duration = Duration::from_millis(10);
 const FOLLOW_UP_EVERY: Duration = Duration::from_millis(50);
@@ -46,6 +47,7 @@ pub struct Offered {
 pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng) -> Result<Offered> {
     let seeds: Vec<u64> = (0..args.threads()).map(|_| rng.random()).collect();
     let connected = Barrier::new(seeds.len());
+    let shares = args.sharing.share.count();
     let job = Job::prepare(args, oracle);
     read_starts(args, &oracle.counters)?;
     let appointed = start_time(args)?.map(instant_of).transpose()?;
@@ -69,7 +71,8 @@ pub fn traffic(args: &Args, oracle: &Arc<Oracle>, mix: &Mix, rng: &mut impl Rng)
                 pool: pool?,
                 oracle: oracle.clone(),
                 bookmarks: RefCell::default(),
-                follow_ups: Cell::new(0),
+                spare_follow_ups: Cell::new(FOLLOW_UPS_PER_THREAD.div_ceil(shares)),
+                follow_up_every: FOLLOW_UP_EVERY * shares.div_ceil(FOLLOW_UPS_PER_THREAD),
             };
             let worker = Rc::new(worker);
             let offer = worker.clone().offer(args, mix, seeds.len(), SmallRng::seed_from_u64(seeds[thread]));
@@ -113,7 +116,8 @@ struct Worker {
     oracle: Arc<Oracle>,
     tally: Arc<Tally>,
     bookmarks: RefCell<VecDeque<Bookmark>>,
-    follow_ups: Cell<usize>,
+    spare_follow_ups: Cell<u32>,
+    follow_up_every: Duration,
 }
 
 impl Worker {
@@ -172,17 +176,17 @@ impl Worker {
         let visitor = Visitor::new(&node, &self.oracle);
         let outcome = self.perform(&operation, &visitor).await;
         self.tally.record(attempt, lag, &visitor.timings.take(), &outcome);
-        if matches!(outcome, Err(Miss::Failed(_))) && self.follow_ups.get() < FOLLOW_UPS_PER_THREAD {
-            self.follow_ups.update(|running| running + 1);
+        if matches!(outcome, Err(Miss::Failed(_))) && self.spare_follow_ups.get() > 0 {
+            self.spare_follow_ups.update(|spare| spare - 1);
             Box::pin(self.follow_up(&operation, attempt)).await;
-            self.follow_ups.update(|running| running - 1);
+            self.spare_follow_ups.update(|spare| spare + 1);
         }
     }
 
     /// Repeats an operation that has failed, and stays a miss, only to learn how long its keys are stalled.
     async fn follow_up(&self, operation: &Operation, attempt: Attempt<'_>) {
         while Instant::now() < self.tally.end {
-            sleep(FOLLOW_UP_EVERY).await;
+            sleep(self.follow_up_every).await;
             let outcome = self.perform(operation, &Visitor::new(&self.pool.choose(), &self.oracle)).await;
             self.tally.followed_up(attempt, &outcome);
             if !matches!(outcome, Err(Miss::Failed(_))) {

@@ -61,6 +61,9 @@ impl<'a> Visitor<'a> {
         if let Some(count) = count {
             settle(count, answer.as_ref().map(|answer| answer.succeeded.then(|| last_put(answer))))?;
         }
+        if answer.as_ref().is_err_and(Failure::has_changed_nothing) {
+            self.oracle.edit_refused(stamp)?;
+        }
         let answer = answer?;
         if answer.succeeded {
             self.oracle.edit_won(stamp, revision(answer.header))?;

@@ -254,6 +254,23 @@ fn two_edits_of_one_version_cannot_both_win_or_both_lose() {
 }
 
 #[test]
+fn a_refused_edit_is_settled_and_never_wins() {
+    let mut world = World::new();
+    let refused = world.send_edit(ARTICLE);
+    world.oracle.edit_refused(refused).unwrap();
+    assert!(!world.oracle.is_in_doubt(ARTICLE));
+    world.apply(refused);
+    assert_eq!(world.check(&world.store, &BODY, world.now()), Some(Flaw::Phantom));
+
+    let seen = world.edit(1);
+    assert_eq!(flaw(world.oracle.edit_refused(seen)), Some(Flaw::Phantom));
+
+    let [loser, refused] = [2, 2].map(|article| world.send_edit(article));
+    world.oracle.edit_lost(loser).unwrap();
+    assert_eq!(flaw(world.oracle.edit_refused(refused)), Some(Flaw::LostToNobody));
+}
+
+#[test]
 fn an_edit_that_lost_is_never_seen() {
     let mut world = World::new();
     let [loser, _] = [ARTICLE, ARTICLE].map(|article| world.send_edit(article));

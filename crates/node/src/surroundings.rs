@@ -87,7 +87,9 @@ impl Surroundings {
         {
             return Ok(accepted);
         }
-        Invitation::read(file).and_then(&accept).or_else(|error| of_last_run().ok_or(error))
+        let renewed =
+            |invitation: Invitation| invitation.with_news_in(last_good.as_deref().unwrap_or_default());
+        Invitation::read(file).and_then(renewed).and_then(&accept).or_else(|error| of_last_run().ok_or(error))
     }
 
     /// The folder must have been claimed. A disk that is full or broken does not stop the node here.

@@ -11,6 +11,7 @@ use x509_parser::parse_x509_certificate;
 use x509_parser::x509::AttributeTypeAndValue;
 
 use crate::Prefixes;
+use crate::authorities::{common_name, is_authority, is_signed_by, name_of};
 
 /// A certificate begins this long before it is made, so that a slow clock does not refuse it.
 const CLOCK_SLACK: Duration = Duration::from_hours(24);
@@ -62,28 +63,44 @@ pub struct Certificate {
     pub prefixes: Option<Prefixes>,
     pub serial: u128,
     pub expires: SystemTime,
+    /// The name of the authority that it depends on.
+    pub authority: String,
 }
 
 impl Certificate {
     pub(crate) fn new(name: Name, role: Role, lifetime: Duration) -> Self {
         // Rises with time, and is random enough never to repeat.
         let serial = u128::from(microseconds_now()) << 64 | u128::from(rand::random::<u64>());
-        Self { name, role, prefixes: None, serial, expires: SystemTime::now() + lifetime }
+        let expires = SystemTime::now() + lifetime;
+        Self { name, role, prefixes: None, serial, expires, authority: String::new() }
     }
 
-    /// The one that the authority signed, out of a `chain` that a handshake has verified.
-    pub(crate) fn in_chain(chain: &[CertificateDer], authority: &CertificateDer) -> Result<Self> {
-        let (_, authority) = parse_x509_certificate(authority)?;
-        let is_direct = |der| {
-            parse_x509_certificate(der)
-                .is_ok_and(|(_, it)| it.issuer().as_raw() == authority.subject().as_raw())
-        };
-        match chain {
-            [own, ..] if is_direct(own) => Self::parse(own),
+    /// What an invitation has in common with all its renewals: the random half of the serial number. So to revoke one of
+    /// them revokes all, even those of which the revoker knows nothing.
+    pub fn lineage(&self) -> u64 {
+        lineage(self.serial)
+    }
+
+    pub(crate) fn renewal(&self, expires: SystemTime) -> Self {
+        let time = u128::from(microseconds_now()).max((self.serial >> 64) + 1);
+        Self { serial: time << 64 | u128::from(self.lineage()), expires, ..self.clone() }
+    }
+
+    /// The one that an authority signed, out of a `chain` that a handshake has verified with the `trusted` ones.
+    pub(crate) fn in_chain(chain: &[CertificateDer], trusted: &[CertificateDer]) -> Result<Self> {
+        let (own, rest) = chain.split_first().context("there is no certificate")?;
+        // The chain may go through a successor that this side has yet to hear of.
+        let is_of_authority =
+            |der| parse_x509_certificate(der).is_ok_and(|(_, it)| is_authority(it.subject()));
+        let signed = match Vec::from_iter(rest.iter().filter(|der| !is_of_authority(der)))[..] {
+            _ if is_authority(parse_x509_certificate(own)?.1.issuer()) => own,
+            [node] => node,
             // With a longer chain, it would be open which of the others the handshake went through.
-            [_, node] => Self::parse(node),
             _ => bail!("the chain of certificates is too long"),
-        }
+        };
+        // The issuer's name proves nothing, since the old authority can give any name to another successor.
+        let authority = trusted[1..].iter().find(|it| is_signed_by(signed, it)).unwrap_or(&trusted[0]);
+        Ok(Self { authority: name_of(authority), ..Self::parse(signed)? })
     }
 
     pub(crate) fn parse(der: &CertificateDer) -> Result<Self> {
@@ -102,6 +119,7 @@ impl Certificate {
             prefixes,
             serial: (&parsed.serial).try_into()?,
             expires: parsed.validity().not_after.to_datetime().into(),
+            authority: common_name(parsed.issuer())?,
         })
     }
 
@@ -133,6 +151,10 @@ impl Certificate {
             .chain(shared_name.map(Name::to_string))
             .collect()
     }
+}
+
+pub(crate) fn lineage(serial: u128) -> u64 {
+    serial as u64
 }
 
 pub(crate) fn uri_name(uri: String) -> SanType {

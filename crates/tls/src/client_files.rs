@@ -8,7 +8,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::parse_x509_certificate;
 
-use crate::{Certificate, Credentials, Revocations, Role, files};
+use crate::authorities::is_signed_by;
+use crate::{Authorities, Certificate, Revocations, Role, files};
 
 /// As `torc authority certify` writes them.
 #[derive(Clone, Debug)]
@@ -19,12 +20,11 @@ pub struct ClientFiles {
 
 impl ClientFiles {
     /// Fails unless the `ring` would admit a client with these files.
-    pub fn check(&self, ring: &Credentials, revocations: &Revocations) -> Result<Certificate> {
+    pub fn check(&self, ring: &Authorities, revocations: &Revocations) -> Result<Certificate> {
         let (certificate, public_key) = files::read(&self.cert, |text| {
             let der = chain_in(text)?.remove(0);
-            let (signed, signer) =
-                (parse_x509_certificate(&der)?.1, parse_x509_certificate(&ring.authority)?.1);
-            let is_signed = signed.verify_signature(Some(signer.public_key())).is_ok();
+            let (_, signed) = parse_x509_certificate(&der)?;
+            let is_signed = ring.trusted().iter().any(|authority| is_signed_by(&der, authority));
             ensure!(is_signed, "the authority of this ring has not signed it");
             let certificate = Certificate::parse(&der)?;
             ensure!(certificate.role != Role::Node, "it is an invitation, not a client's certificate");

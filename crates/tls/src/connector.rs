@@ -43,7 +43,7 @@ impl Flags {
                 .context("--cert needs --cacert and --key, unless it is an invitation")?
                 .credentials(&[])?,
             (Some(cacert), Some(cert), Some(key)) => Credentials::new(
-                files::read(cacert, chain_in)?.remove(0),
+                files::read(cacert, chain_in)?.into(),
                 files::read(cert, chain_in)?,
                 files::read(key, key_in)?,
             ),

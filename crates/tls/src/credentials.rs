@@ -1,4 +1,4 @@
-//! Handshakes. They are always TLS 1.3, and both sides always show a certificate of the same authority.
+//! Handshakes. They are always TLS 1.3, and both sides always show a certificate of an authority that the other trusts.
 //! No session is ever resumed, so each connection is judged by the latest revocations.
 
 use std::io;
@@ -40,23 +40,19 @@ impl Protocol {
 
 /// Whom one side trusts, and what it shows.
 pub struct Credentials {
-    pub(crate) authority: CertificateDer<'static>,
+    /// The oldest first.
+    pub(crate) trusted: Arc<[CertificateDer<'static>]>,
     pub(crate) chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 }
 
 impl Credentials {
     pub(crate) fn new(
-        authority: CertificateDer<'static>,
+        trusted: Arc<[CertificateDer<'static>]>,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Self {
-        Self { authority, chain, key }
-    }
-
-    /// Reads a list of revocations, if the trusted authority has signed it.
-    pub fn verify(&self, pem: &str) -> Result<Revocations> {
-        Revocations::verify(pem, &self.authority)
+        Self { trusted, chain, key }
     }
 
     pub fn acceptor(&self, protocols: &[Protocol], revocations: &Revocations) -> Result<Acceptor> {
@@ -71,7 +67,7 @@ impl Credentials {
             .context(MISMATCH)?;
         config.alpn_protocols = protocols.iter().map(Protocol::name).collect();
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), authority: self.authority.clone().into() })
+        Ok(Acceptor { tls: Arc::new(config).into(), trusted: self.trusted.clone() })
     }
 
     pub fn dialler(&self, protocol: Protocol, revocations: Option<&Revocations>) -> Result<Dialler> {
@@ -85,12 +81,12 @@ impl Credentials {
             .context(MISMATCH)?;
         config.alpn_protocols = vec![protocol.name()];
         config.resumption = Resumption::disabled();
-        Ok(Dialler { tls: Arc::new(config).into(), authority: self.authority.clone().into() })
+        Ok(Dialler { tls: Arc::new(config).into(), trusted: self.trusted.clone() })
     }
 
     fn roots(&self) -> Result<Arc<RootCertStore>> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.authority.clone())?;
+        self.trusted.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         Ok(roots.into())
     }
 }
@@ -107,33 +103,33 @@ fn provider() -> Arc<CryptoProvider> {
 #[derive(Clone)]
 pub struct Acceptor {
     tls: TlsAcceptor,
-    authority: Arc<CertificateDer<'static>>,
+    trusted: Arc<[CertificateDer<'static>]>,
 }
 
 impl Acceptor {
     /// Also says who has called.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
-        identify(self.tls.accept(ReadAhead::new(socket)).await?.into(), &self.authority)
+        identify(self.tls.accept(ReadAhead::new(socket)).await?.into(), &self.trusted)
     }
 }
 
 #[derive(Clone)]
 pub struct Dialler {
     tls: TlsConnector,
-    authority: Arc<CertificateDer<'static>>,
+    trusted: Arc<[CertificateDer<'static>]>,
 }
 
 impl Dialler {
     /// Also says who has answered. If that side refuses this one, the first read tells.
     pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
         let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        identify(self.tls.connect(host, ReadAhead::new(socket)).await?.into(), &self.authority)
+        identify(self.tls.connect(host, ReadAhead::new(socket)).await?.into(), &self.trusted)
     }
 }
 
-fn identify(tls: TlsStream<ReadAhead>, authority: &CertificateDer) -> io::Result<(Stream, Certificate)> {
+fn identify(tls: TlsStream<ReadAhead>, trusted: &[CertificateDer]) -> io::Result<(Stream, Certificate)> {
     let chain = tls.get_ref().1.peer_certificates().unwrap_or_default();
-    let certificate = Certificate::in_chain(chain, authority);
+    let certificate = Certificate::in_chain(chain, trusted);
     let certificate = certificate.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     Ok((Stream::tls(tls), certificate))
 }

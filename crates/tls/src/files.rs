@@ -14,6 +14,16 @@ pub fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> 
     parsed.with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// Keeps the file's owner and mode, and needs no right to write in its folder. A crash may leave a part of `text`.
+pub fn append(path: &Path, text: &str) -> Result<()> {
+    let append = || -> io::Result<()> {
+        let mut file = File::options().append(true).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    append().with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Writes the file durably, and so that only its owner can read it.
 pub fn write(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
     let replace = || -> io::Result<()> {

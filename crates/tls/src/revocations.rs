@@ -2,7 +2,8 @@
 //!
 //! Each list normally has all that the one before it had, and replaces it. But two copies of the authority's folder can
 //! sign lists of which neither includes the other. Both are then kept, so that no revocation is ever undone, and so that
-//! all who have seen the same lists agree, in whatever order they saw them.
+//! all who have seen the same lists agree, in whatever order they saw them. A list stays in force when its authority has
+//! been replaced, but nobody takes it in any more.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -16,17 +17,22 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Certificate, files};
+use crate::authorities::{common_name, name_of};
+use crate::{Authorities, Certificate, certificate, files};
+
+const FOREIGN: &str = "this ring's authority did not sign the list";
 
 #[derive(Clone, Debug)]
 pub struct Revocations {
     /// The longest first. There is at least one, and none includes another.
     lists: Vec<List>,
+    lineages: BTreeSet<u64>,
     pem: String,
 }
 
 #[derive(Clone, Debug)]
 struct List {
+    authority: String,
     edition: u64,
     serials: BTreeSet<u128>,
     der: CertificateRevocationListDer<'static>,
@@ -55,18 +61,33 @@ impl Revocations {
             revoked_certs: serials.iter().map(entry).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        Ok(Self::of(vec![List { edition, serials, der: params.signed_by(issuer)?.into() }]))
+        let der = CertificateRevocationListDer::from(params.signed_by(issuer)?);
+        let authority = common_name(parse_x509_crl(&der)?.1.issuer())?;
+        Ok(Self::of(vec![List { authority, edition, serials, der }]))
     }
 
-    /// Reads the lists in `text`, and nothing else of it.
-    pub(crate) fn verify(text: &str, authority: &CertificateDer) -> Result<Self> {
+    /// Reads the lists in `text` that an authority has signed which still counts.
+    pub fn offered(text: &str, authorities: &Authorities) -> Result<Self> {
+        Self::verify(text, authorities.trusted())
+    }
+
+    /// Also reads those of former authorities, so `text` must be what this node has accepted before.
+    pub fn recalled(text: &str, authorities: &Authorities) -> Result<Self> {
+        Self::verify(text, authorities.all())
+    }
+
+    /// Reads the lists of `authorities` in `text`, and nothing else of it.
+    pub(crate) fn verify(text: &str, authorities: &[CertificateDer]) -> Result<Self> {
         let ders: Result<Vec<_>, _> = CertificateRevocationListDer::pem_slice_iter(text.as_bytes()).collect();
         let mut ders = ders.context("the list of revocations is damaged")?;
         ensure!(!ders.is_empty(), "there is no list of revocations in it");
         // Repeats of one list must not cost a signature each.
         ders.sort_by(|one, other| one[..].cmp(other));
         ders.dedup();
-        Ok(Self::of(ders.into_iter().map(|der| List::verify(der, authority)).collect::<Result<_>>()?))
+        let lists = ders.into_iter().filter_map(|der| List::verify(der, authorities).transpose());
+        let lists: Vec<_> = lists.collect::<Result<_>>()?;
+        ensure!(!lists.is_empty(), FOREIGN);
+        Ok(Self::of(lists))
     }
 
     fn of(mut candidates: Vec<List>) -> Self {
@@ -79,12 +100,21 @@ impl Revocations {
             }
         }
         let pem = lists.iter().map(|list| pem::encode(&pem::Pem::new("X509 CRL", &list.der[..]))).collect();
-        Self { lists, pem }
+        let lineages =
+            lists.iter().flat_map(|list| &list.serials).copied().map(certificate::lineage).collect();
+        Self { lists, lineages, pem }
     }
 
     /// All that either has revoked.
     pub fn union(&self, other: &Self) -> Self {
         Self::of([&self.lists[..], &other.lists].concat())
+    }
+
+    /// Whether it has a list that whoever has the `other` ones would take in.
+    pub fn adds_to(&self, other: &Self, authorities: &Authorities) -> bool {
+        let names = authorities.names();
+        let current = self.lists.iter().filter(|list| names.contains(&list.authority));
+        Self::of(current.chain(&other.lists).cloned().collect()).fingerprint() != other.fingerprint()
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -125,20 +155,27 @@ impl Revocations {
     }
 
     pub fn contains(&self, certificate: &Certificate) -> bool {
-        self.lists.iter().any(|list| list.serials.contains(&certificate.serial))
+        self.lineages.contains(&certificate.lineage())
     }
 }
 
 impl List {
-    fn verify(der: CertificateRevocationListDer<'static>, authority: &CertificateDer) -> Result<Self> {
+    /// `None` if it is in some other authority's name.
+    fn verify(
+        der: CertificateRevocationListDer<'static>,
+        authorities: &[CertificateDer],
+    ) -> Result<Option<Self>> {
         let (rest, list) = parse_x509_crl(&der).context("the list of revocations is damaged")?;
-        let signed = list.verify_signature(parse_x509_certificate(authority)?.1.public_key());
-        signed.ok().filter(|()| rest.is_empty()).context("this ring's authority did not sign the list")?;
+        let authority = common_name(list.issuer())?;
+        let Some(signer) = authorities.iter().find(|it| name_of(it) == authority) else { return Ok(None) };
+        let signed = list.verify_signature(parse_x509_certificate(signer)?.1.public_key());
+        signed.ok().filter(|()| rest.is_empty()).context(FOREIGN)?;
         let serials = list.iter_revoked_certificates().map(|entry| entry.serial().try_into());
-        Ok(Self {
+        Ok(Some(Self {
+            authority,
             edition: list.crl_number().context("the list has no number")?.try_into()?,
             serials: serials.collect::<Result<_, _>>()?,
             der,
-        })
+        }))
     }
 }

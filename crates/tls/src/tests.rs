@@ -168,7 +168,7 @@ proptest! {
             if let Ok(damaged) = Invitation::parse(&text) {
                 prop_assert_eq!(&damaged.certificate, &intact.certificate);
             }
-            if let Ok(list) = Revocations::verify(&text, &authority) {
+            if let Ok(list) = Revocations::verify(&text, std::slice::from_ref(&authority)) {
                 prop_assert_eq!(says(&list), says(&intact.revocations));
             }
         }

@@ -38,7 +38,7 @@ impl Topology {
         };
         let name = |(_, node): &(_, &Report)| format!("{} ({})", node.location.host, node.client_address);
         let text = format!(
-            "The invitations of {} expire soon, the first in {}.{consequence} Renew them with `torc authority invite`.",
+            "The invitations of {} expire soon, the first in {}.{consequence} Renew them with `torc authority renew`.",
             name_some(expiring.iter().map(name).collect(), NODES_NAMED),
             in_words(soonest)
         );

@@ -102,6 +102,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "spare_bytes": node.room.spare,
             "disk_free_bytes": node.vitals.disk.map(|disk| disk.free),
             "invitation_seconds_left": node.vitals.invitation_secs,
+            "authority": node.vitals.authority,
         })
     };
     let gateway = |gateway: &Report| {
@@ -114,6 +115,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "wire": gateway.speaks,
             "client_ops_per_second": client_ops_per_second(gateway),
             "invitation_seconds_left": gateway.vitals.invitation_secs,
+            "authority": gateway.vitals.authority,
         })
     };
     let end_of =

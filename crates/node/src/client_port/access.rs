@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -22,6 +22,8 @@ use torc_topology::KEYLESS_REPORTS;
 use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
 
+/// Enough for several thousand invitations, while two authorities sign them.
+const MAX_RENEWALS_BYTES: usize = 16 << 20;
 const OPEN_TO_ALL: [&str; 7] = [
     // These two judge each call by the keys in it.
     "/v3",
@@ -152,13 +154,26 @@ async fn admit(State(routes): State<Routes>, mut request: Request, next: Next) -
     }
 }
 
-pub fn revocations(trust: Arc<Trust>) -> Router {
-    let show = async |State(trust): State<Arc<Trust>>| trust.tls().revocations.pem().to_owned();
-    Router::new().route("/revocations", get(show).post(adopt)).with_state(trust)
+pub fn routes(trust: Arc<Trust>) -> Router {
+    let lists = async |State(trust): State<Arc<Trust>>| trust.tls().revocations.pem().to_owned();
+    let renewals = async |State(trust): State<Arc<Trust>>| {
+        trust.tls().renewals.as_ref().map(|renewals| renewals.pem.clone()).unwrap_or_default()
+    };
+    let take_lists =
+        async |State(trust): State<Arc<Trust>>, pem: String| store(&trust, trust.adopt(&pem).map(drop)).await;
+    let take_renewals =
+        async |State(trust): State<Arc<Trust>>, pem: String| store(&trust, trust.adopt_renewals(&pem)).await;
+    Router::new()
+        .route("/revocations", get(lists).post(take_lists))
+        .route(
+            "/renewals",
+            get(renewals).post(take_renewals).layer(DefaultBodyLimit::max(MAX_RENEWALS_BYTES)),
+        )
+        .with_state(trust)
 }
 
-async fn adopt(State(trust): State<Arc<Trust>>, pem: String) -> Result<(), (StatusCode, String)> {
-    trust.adopt(&pem).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+async fn store(trust: &Trust, adopted: anyhow::Result<()>) -> Result<(), (StatusCode, String)> {
+    adopted.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     trust.store().await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
     let tls = trust.tls();
     if tls.revocations.contains(&tls.certificate) {

@@ -85,7 +85,7 @@ pub async fn serve(
     let pages = operator::routes(node.clone())
         .merge(recover::routes(node.clone()))
         .merge(ring::routes(node.clone()))
-        .merge(gate.trust().map(access::revocations).unwrap_or_default());
+        .merge(gate.trust().map(access::routes).unwrap_or_default());
     let parting = parting_of(&node);
     // There are only as many kinds of access as the authority has certified.
     let by_access = Mutex::new(BTreeMap::new());

@@ -104,9 +104,8 @@ impl PlainCertificate {
         let mut renewals = self.current.subscribe();
         loop {
             let current = renewals.borrow_and_update().clone();
-            if (Certificate { serial: admitted.serial, expires: admitted.expires, ..current.clone() })
-                != *admitted
-            {
+            let terms = |it: &Certificate| (it.name.clone(), it.role, it.prefixes.clone());
+            if terms(&current) != terms(admitted) {
                 return refusal(admitted, "has been replaced by one on other terms");
             }
             tokio::select! {

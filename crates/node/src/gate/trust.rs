@@ -1,7 +1,7 @@
 //! A node's certificate and the ring's revocations, both of which change while it runs.
 //!
-//! Renewing is replacing the invitation's file. The revocations only ever grow, by lists with the authority's
-//! signature, and are kept in the data folder.
+//! A node is renewed by a new invitation in its file, or by renewals that come through the ring. The revocations only ever
+//! grow. Both carry the authority's signature, and are kept in the data folder.
 
 use std::io;
 use std::net::IpAddr;
@@ -10,21 +10,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use prometheus_client::metrics::counter::Counter;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use torc_tls::{
-    Acceptor, Certificate, ClientFiles, Connector, Credentials, Dialler, Invitation, Protocol, Revocations,
-    Role, Stream,
+    Acceptor, Certificate, ClientFiles, Connector, Dialler, Invitation, Protocol, Renewals, Revocations,
+    Role, Stream, files,
 };
 
 use super::Port;
 use crate::Surroundings;
 
 const STORED_LIST: &str = "revoked.crl";
+const STORED_RENEWALS: &str = "renewals.pem";
 pub(super) const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
 pub(super) const DAY: Duration = Duration::from_hours(24);
 pub(super) const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
@@ -34,17 +35,28 @@ pub struct Trust {
     surroundings: Arc<Surroundings>,
     addresses: Vec<IpAddr>,
     tls: watch::Sender<TlsState>,
-    stored_list: Option<PathBuf>,
-    stored_fingerprint: Mutex<Option<u64>>,
+    data: Option<PathBuf>,
+    stored: Mutex<Stored>,
+    /// The newest edition of the renewals that a peer has claimed to have.
+    pub newest_edition: watch::Sender<u64>,
     pub refusals: Counter,
     /// While this is set, a client that speaks both versions of HTTP is given the first.
     pub prefers_http1: AtomicBool,
 }
 
+/// What the data folder has.
+struct Stored {
+    fingerprint: Option<u64>,
+    edition: u64,
+}
+
 pub struct TlsState {
     pub certificate: Certificate,
     pub revocations: Revocations,
-    credentials: Arc<Credentials>,
+    pub renewals: Option<Arc<Renewals>>,
+    invitation: Arc<Invitation>,
+    /// The names of those that count.
+    authorities: Vec<String>,
     from_peers: Acceptor,
     from_clients: Acceptor,
     from_clients_by_http1: Acceptor,
@@ -54,29 +66,62 @@ pub struct TlsState {
 
 impl TlsState {
     fn new(
-        certificate: Certificate,
-        credentials: Arc<Credentials>,
+        invitation: Arc<Invitation>,
+        addresses: &[IpAddr],
         revocations: Revocations,
+        renewals: Option<Arc<Renewals>>,
     ) -> Result<Self> {
+        let (for_peers, for_clients) =
+            (invitation.credentials(addresses)?, invitation.credentials_for_clients(addresses)?);
         Ok(Self {
-            from_peers: credentials.acceptor(&[Protocol::Peer], &revocations)?,
-            from_clients: credentials.acceptor(&[Protocol::Http2, Protocol::Http1], &revocations)?,
-            from_clients_by_http1: credentials.acceptor(&[Protocol::Http1, Protocol::Http2], &revocations)?,
-            to_client_ports: Connector::with(&credentials)?,
-            to_peers: credentials.dialler(Protocol::Peer, Some(&revocations))?,
-            certificate,
-            credentials,
+            from_peers: for_peers.acceptor(&[Protocol::Peer], &revocations)?,
+            from_clients: for_clients.acceptor(&[Protocol::Http2, Protocol::Http1], &revocations)?,
+            from_clients_by_http1: for_clients.acceptor(&[Protocol::Http1, Protocol::Http2], &revocations)?,
+            to_client_ports: Connector::with(&for_peers)?,
+            to_peers: for_peers.dialler(Protocol::Peer, Some(&revocations))?,
+            certificate: invitation.certificate.clone(),
+            authorities: invitation.authorities.names(),
+            invitation,
             revocations,
+            renewals,
         })
     }
 
-    /// Fails unless the invitation is still good, by its own list and by the `known` one.
-    fn of(invitation: Invitation, credentials: Credentials, known: Option<Revocations>) -> Result<Self> {
-        let Invitation { certificate, revocations, .. } = invitation;
-        let revocations = known.map(|known| known.union(&revocations)).unwrap_or(revocations);
-        ensure!(!certificate.time_left().is_zero(), "the invitation has expired; ask for a new one");
-        ensure!(!revocations.contains(&certificate), "the invitation has been revoked");
-        Self::new(certificate, credentials.into(), revocations)
+    /// Fails unless the invitation is still good, by what it says itself and by what the node knows.
+    fn of(
+        invitation: Invitation,
+        addresses: &[IpAddr],
+        known: Option<Revocations>,
+        renewals: Option<Renewals>,
+    ) -> Result<Self> {
+        let own = &invitation.revocations;
+        let revocations = known.map_or_else(|| own.clone(), |known| known.union(own));
+        let tls = Self::new(invitation.into(), addresses, revocations, renewals.map(Arc::new))?;
+        match tls.flaw_of(&tls.certificate) {
+            Some(flaw) => bail!("the invitation {flaw}; ask for a new one"),
+            None => Ok(tls),
+        }
+    }
+
+    fn flaw_of(&self, certificate: &Certificate) -> Option<&'static str> {
+        if self.revocations.contains(certificate) {
+            Some("has been revoked")
+        } else if !self.authorities.contains(&certificate.authority) {
+            Some("is from an authority that has been replaced")
+        } else {
+            certificate.time_left().is_zero().then_some("has expired")
+        }
+    }
+
+    /// Of the renewals, or 0 before the first.
+    pub fn edition(&self) -> u64 {
+        self.renewals.as_ref().map_or(0, |renewals| renewals.edition)
+    }
+
+    /// The oldest authority that this node depends on, together with its plain clients.
+    pub fn oldest_authority(&self, plain: Option<Certificate>) -> String {
+        let of_plain = plain.map(|it| it.authority).filter(|it| Some(it) != self.authorities.last());
+        of_plain.unwrap_or_else(|| self.certificate.authority.clone())
     }
 }
 
@@ -88,29 +133,30 @@ impl Trust {
         data: Option<&Path>,
         surroundings: &Arc<Surroundings>,
     ) -> Result<Arc<Self>> {
-        let stored_list = data.map(|data| data.join(STORED_LIST));
-        let (tls, stored_fingerprint) = surroundings.with_invitation(file, |invitation| {
-            let credentials = invitation.credentials(&addresses)?;
-            let stored = stored_list.as_ref().and_then(|stored_list| {
-                let pem = std::fs::read(stored_list).ok()?;
-                let list = credentials.verify(&String::from_utf8_lossy(&pem));
-                list.inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", stored_list.display())).ok()
+        let read = |name| Some(String::from_utf8_lossy(&std::fs::read(data?.join(name)).ok()?).into_owned());
+        let (stored_list, renewals) = (read(STORED_LIST), read(STORED_RENEWALS));
+        let (tls, stored) = surroundings.with_invitation(file, |mut invitation| {
+            let renewals = renewals.as_deref().and_then(|pem| take_up(pem, &mut invitation));
+            let recall = |pem: &String| Revocations::recalled(pem, &invitation.authorities);
+            let stored = stored_list.as_ref().map(recall).and_then(|list| {
+                list.inspect_err(|error| tracing::warn!("ignoring its {STORED_LIST}: {error:#}")).ok()
             });
             let fingerprint = stored.as_ref().map(Revocations::fingerprint);
             let of_last_run = surroundings.known.lock().revocations.clone();
-            let known = of_last_run.and_then(|pem| credentials.verify(&pem).ok()).or(stored);
-            let text = invitation.text.clone();
-            let tls = TlsState::of(invitation, credentials, known)?;
-            surroundings.known.lock().invitation = Some(text);
-            Ok((tls, fingerprint))
+            let known = of_last_run.and_then(|pem| recall(&pem).ok()).or(stored);
+            let tls = TlsState::of(invitation, &addresses, known, renewals)?;
+            surroundings.known.lock().invitation = Some(tls.invitation.text.clone());
+            let stored = Stored { fingerprint, edition: tls.edition() };
+            Ok((tls, stored))
         })?;
         Ok(Arc::new(Self {
-            stored_fingerprint: stored_fingerprint.into(),
+            stored: stored.into(),
             tls: watch::Sender::new(tls),
             invitation: file.into(),
             surroundings: surroundings.clone(),
             addresses,
-            stored_list,
+            data: data.map(Into::into),
+            newest_edition: watch::Sender::default(),
             refusals: Counter::default(),
             prefers_http1: false.into(),
         }))
@@ -154,45 +200,36 @@ impl Trust {
     }
 
     pub(super) fn check(&self, certificate: &Certificate) -> io::Result<()> {
-        if self.tls().revocations.contains(certificate) {
-            Err(refusal(certificate, "has been revoked"))
-        } else if certificate.time_left().is_zero() {
-            Err(refusal(certificate, "has expired"))
-        } else {
-            Ok(())
-        }
+        self.tls().flaw_of(certificate).map_or(Ok(()), |flaw| Err(refusal(certificate, flaw)))
     }
 
     /// Reads the files, and fails unless a client that showed them would be admitted.
     pub(super) fn check_client(&self, files: &ClientFiles) -> Result<Certificate> {
         // A slow disk must not hold the lock.
-        let (credentials, revocations) = {
+        let (invitation, revocations) = {
             let tls = self.tls();
-            (tls.credentials.clone(), tls.revocations.clone())
+            (tls.invitation.clone(), tls.revocations.clone())
         };
-        files.check(&credentials, &revocations)
+        files.check(&invitation.authorities, &revocations)
     }
 
     /// Returns once `certificate` is no longer good.
     pub(super) async fn withdrawal_of(&self, certificate: &Certificate) -> io::Error {
         let mut changes = self.changes();
-        let expiry = async {
-            while !certificate.time_left().is_zero() {
-                sleep(certificate.time_left().min(DAY)).await;
+        loop {
+            if let Err(refusal) = self.check(certificate) {
+                return refusal;
             }
-        };
-        tokio::select! {
-            _ = changes.wait_for(|tls| tls.revocations.contains(certificate)) => {
-                refusal(certificate, "has been revoked")
-            }
-            () = expiry => refusal(certificate, "has expired"),
+            _ = timeout(certificate.time_left().min(DAY), changes.changed()).await;
         }
     }
 
     /// Puts these revocations in force, beside all that are. Returns whether they lacked anything that this node has.
     pub fn adopt(&self, pem: &str) -> Result<bool> {
-        let offered = self.tls().credentials.verify(pem)?;
+        let mut has_more = false;
         self.replace_tls(|tls| {
+            let offered = Revocations::offered(pem, &tls.invitation.authorities)?;
+            has_more = tls.revocations.adds_to(&offered, &tls.invitation.authorities);
             let all = tls.revocations.union(&offered);
             if all.fingerprint() == tls.revocations.fingerprint() {
                 return Ok(None);
@@ -204,44 +241,88 @@ impl Trust {
                      --endpoint` brings a copy up to date"
                 );
             }
-            TlsState::new(tls.certificate.clone(), tls.credentials.clone(), all).map(Some)
+            TlsState::new(tls.invitation.clone(), &self.addresses, all, tls.renewals.clone()).map(Some)
         })?;
-        Ok(self.tls().revocations.fingerprint() != offered.fingerprint())
+        Ok(has_more)
+    }
+
+    /// Takes what these renewals have for this node, and keeps them for others, unless it has later ones.
+    pub fn adopt_renewals(&self, pem: &str) -> Result<()> {
+        self.replace_tls(|tls| {
+            let offered = Renewals::verify(pem, &tls.invitation.authorities)?;
+            let invitation = tls.invitation.with_news_in(&offered.pem)?;
+            let is_later = offered.edition > tls.edition();
+            if !is_later && invitation.text == tls.invitation.text {
+                return Ok(None);
+            }
+            let renewals = if is_later { Some(offered.into()) } else { tls.renewals.clone() };
+            TlsState::new(invitation.into(), &self.addresses, tls.revocations.clone(), renewals).map(Some)
+        })
     }
 
     /// No other change can come between what `next` sees and what it returns.
     fn replace_tls(&self, next: impl FnOnce(&TlsState) -> Result<Option<TlsState>>) -> Result<()> {
         let mut outcome = Ok(());
         self.tls.send_if_modified(|tls| match next(tls) {
-            Ok(next) => next.map(|next| *tls = next).is_some(),
+            Ok(None) => false,
+            Ok(Some(next)) => {
+                if next.certificate != tls.certificate {
+                    tracing::info!("renewed its certificate");
+                }
+                if next.authorities != tls.authorities {
+                    tracing::info!("now trusts {}", next.authorities.join(" and "));
+                }
+                *tls = next;
+                true
+            }
             Err(error) => {
                 outcome = Err(error);
                 false
             }
         });
-        self.surroundings.known.lock().revocations = Some(self.tls().revocations.pem().into());
+        let (tls, mut known) = (self.tls(), self.surroundings.known.lock());
+        known.revocations = Some(tls.revocations.pem().into());
+        known.invitation = Some(tls.invitation.text.clone());
         outcome
     }
 
-    /// Returns once the revocations in force would outlast a power cut.
+    /// Returns once the renewals and the revocations in force would outlast a power cut.
     pub async fn store(&self) -> Result<()> {
-        let mut stored_fingerprint = self.stored_fingerprint.lock().await;
-        let (lists, path) = (self.tls().revocations.clone(), self.stored_list.clone());
-        let fingerprint = Some(lists.fingerprint());
-        if let Some(path) = path
-            && lists.edition() > 0
-            && fingerprint != *stored_fingerprint
-        {
+        let Some(data) = &self.data else { return Ok(()) };
+        let mut stored = self.stored.lock().await;
+        let (lists, renewals) = {
+            let tls = self.tls();
+            (tls.revocations.clone(), tls.renewals.clone())
+        };
+        if let Some(renewals) = renewals.filter(|renewals| renewals.edition != stored.edition) {
+            let (edition, path) = (renewals.edition, data.join(STORED_RENEWALS));
+            spawn_blocking(move || files::write(&path, &renewals.pem)).await??;
+            stored.edition = edition;
+        }
+        let (fingerprint, path) = (Some(lists.fingerprint()), data.join(STORED_LIST));
+        if lists.edition() > 0 && fingerprint != stored.fingerprint {
             spawn_blocking(move || lists.save(&path)).await??;
-            *stored_fingerprint = fingerprint;
+            stored.fingerprint = fingerprint;
         }
         Ok(())
+    }
+
+    /// So the file stays good for its owner's commands, and for a start with an empty folder.
+    async fn add_to_file(&self, text: String) -> Result<()> {
+        let path = self.invitation.clone();
+        spawn_blocking(move || {
+            // A bad file has a warning of its own.
+            let news = Invitation::read(&path).and_then(|file| file.news_in(&text)).unwrap_or_default();
+            if news.is_empty() { Ok(()) } else { files::append(&path, &news) }
+        })
+        .await?
     }
 
     /// Stores new lists, takes up renewals, and warns daily of a bad file, or a certificate that needs renewing.
     pub async fn keep_up(self: Arc<Self>) {
         let mut changes = self.changes();
         let (mut last_seen, mut has_failed, mut next_warning) = (None, false, Instant::now());
+        let mut last_added = String::new();
         loop {
             let version = self.version_of_invitation().await;
             let is_warning_due = next_warning <= Instant::now();
@@ -252,6 +333,14 @@ impl Trust {
                 has_failed = renewal.is_err();
                 if is_news && let Err(error) = renewal {
                     tracing::warn!("keeps its old certificate: {error:#}");
+                }
+            }
+            let text = self.tls().invitation.text.clone();
+            if text != last_added || is_warning_due {
+                last_added.clone_from(&text);
+                self.surroundings.save_in_background().await;
+                if let Err(error) = self.add_to_file(text).await {
+                    tracing::warn!("its invitation's file lacks the latest renewal: {error:#}");
                 }
             }
             if is_warning_due {
@@ -275,27 +364,34 @@ impl Trust {
     async fn renew(&self) -> Result<()> {
         let path = self.invitation.clone();
         let invitation = spawn_blocking(move || Invitation::read(&path)).await??;
-        if invitation.certificate != self.tls().certificate {
-            let (credentials, text) = (invitation.credentials(&self.addresses)?, invitation.text.clone());
-            self.replace_tls(|tls| {
-                let known = credentials.verify(tls.revocations.pem());
-                let known = known.ok().context("the new invitation is to another ring")?;
-                TlsState::of(invitation, credentials, Some(known)).map(Some)
-            })?;
-            self.surroundings.known.lock().invitation = Some(text);
-            self.surroundings.save_in_background().await;
-            tracing::info!("renewed its certificate");
-        }
-        Ok(())
+        self.replace_tls(|tls| {
+            ensure!(invitation.is_for_ring_of(&tls.invitation), "the new invitation is to another ring");
+            let mut invitation = invitation.with_news_in(&tls.invitation.text)?;
+            if invitation.certificate == tls.certificate && invitation.authorities.names() == tls.authorities
+            {
+                return Ok(None);
+            }
+            let renewals = tls.renewals.as_ref().and_then(|it| take_up(&it.pem, &mut invitation));
+            TlsState::of(invitation, &self.addresses, Some(tls.revocations.clone()), renewals).map(Some)
+        })
     }
 
     fn warn_of_expiry(&self) {
         let left = self.tls().certificate.time_left();
         if left < WARN_BEFORE_EXPIRY {
             let (days, file) = (left.div_duration_f64(DAY).ceil(), self.invitation.display());
-            tracing::warn!("its certificate expires within {days} days; put a new invitation at {file}");
+            tracing::warn!(
+                "its certificate expires within {days} days; the operator must renew it, or send a new invitation for {file}"
+            );
         }
     }
+}
+
+/// Adds to `invitation` what the renewals have for it, unless they are damaged, or not from its newest authority.
+fn take_up(pem: &str, invitation: &mut Invitation) -> Option<Renewals> {
+    let renewals = Renewals::verify(pem, &invitation.authorities).ok()?;
+    *invitation = invitation.with_news_in(&renewals.pem).ok()?;
+    Some(renewals)
 }
 
 fn only_a_node((stream, certificate): (Stream, Certificate)) -> io::Result<(Stream, Certificate)> {

@@ -71,7 +71,7 @@ pub async fn run<P: Payload>(
                         }
                         inbox.put(packet, room).await?;
                     }
-                    Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox)?,
+                    Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox),
                     Frame::InAnotherVersion => {}
                 }
             }

@@ -202,6 +202,12 @@ pub struct Vitals {
     /// For how many more seconds its invitation is valid, if it has one.
     #[serde(default)]
     pub invitation_secs: Option<u64>,
+    /// The oldest certificate authority that it still depends on.
+    #[serde(default)]
+    pub authority: Option<String>,
+    /// Of the latest renewals of certificates that it has heard of.
+    #[serde(default)]
+    pub renewals_edition: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

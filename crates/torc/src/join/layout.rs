@@ -52,7 +52,7 @@ impl Layout {
                 torc_node::Surroundings::recall(Some(&self.data)).with_invitation(&self.invitation, Ok)
         {
             ensure!(
-                former.is_for_same_ring(invitation),
+                invitation.is_for_ring_of(&former),
                 "this invitation is for another ring than the data in {}; leave that ring and empty the folder first",
                 self.data.display()
             );

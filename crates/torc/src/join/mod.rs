@@ -111,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     plain.check(args.client, true)?;
     if let Some(files) = &plain.files {
-        files.check(&invitation.credentials(&[])?, &invitation.revocations)?;
+        files.check(&invitation.authorities, &invitation.revocations)?;
     }
 
     let (kind, unit) = if args.gateway { ("gateway", "torc-gateway") } else { ("node", "torc") };

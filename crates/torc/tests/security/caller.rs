@@ -68,6 +68,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Enter, "GET /version", ""),
         (Enter, "GET /revocations", ""),
         (Enter, "POST /revocations", &list),
+        (SeeTheRing, "GET /renewals", ""),
         (Read, &*hold.leak(), ""),
         (Read, "GET /eras", ""),
         (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
@@ -109,14 +110,15 @@ pub enum Reception {
 }
 
 pub struct Caller {
-    authority: CertificateDer<'static>,
+    authorities: Vec<CertificateDer<'static>>,
     pub shown: Option<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)>,
 }
 
 impl Caller {
     pub fn without_certificate(fleet: &Fleet) -> Self {
-        let authority = CertificateDer::from_pem_file(fleet.folder().join("torc-authority/ca.crt")).unwrap();
-        Self { authority, shown: None }
+        let authorities =
+            CertificateDer::pem_file_iter(fleet.folder().join("torc-authority/ca.crt")).unwrap();
+        Self { authorities: authorities.map(Result::unwrap).collect(), shown: None }
     }
 
     /// With the files that `torc authority certify` has written for `name`.
@@ -140,7 +142,7 @@ impl Caller {
 
     pub async fn connect(&self, to: SocketAddr, protocol: &str) -> io::Result<TlsStream<TcpStream>> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.authority.clone()).unwrap();
+        self.authorities.iter().for_each(|authority| roots.add(authority.clone()).unwrap());
         #[expect(deprecated, reason = "there is only one provider to choose from")]
         let config = ClientConfig::builder().with_root_certificates(roots);
         let mut config = match &self.shown {

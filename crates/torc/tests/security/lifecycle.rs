@@ -15,16 +15,16 @@ use crate::security::caller::{Caller, Reception, Route, await_hang_up};
 use crate::support::fleet::{Fleet, Node, eventually};
 use crate::support::torc;
 
-async fn reception(caller: &Caller, node: &Node) -> Reception {
+pub async fn reception(caller: &Caller, node: &Node) -> Reception {
     caller.visit(node.client, &Route::Http("GET /version", String::new())).await
 }
 
-async fn await_reception(caller: &Caller, node: &Node, expected: Reception) {
+pub async fn await_reception(caller: &Caller, node: &Node, expected: Reception) {
     eventually(async || (reception(caller, node).await == expected).then_some(()).ok_or(node.log())).await
 }
 
 /// An HTTP/2 connection that the node has answered on, and would keep for ever.
-async fn settle_in(caller: &Caller, node: &Node) -> impl AsyncReadExt + Unpin + use<> {
+pub async fn settle_in(caller: &Caller, node: &Node) -> impl AsyncReadExt + Unpin + use<> {
     let mut stream = caller.connect(node.client, "h2").await.unwrap();
     stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
     stream.read_u8().await.unwrap();

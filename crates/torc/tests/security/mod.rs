@@ -11,4 +11,5 @@ mod monitors;
 mod plain;
 mod prefixes;
 mod refusals;
+mod renewals;
 mod top;

@@ -1,17 +1,18 @@
-//! `torc authority`: lets machines and clients into a ring, and shuts them out again.
+//! `torc authority`: lets machines and clients into a ring, renews them, and shuts them out again.
 
+mod ring;
+
+use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tokio::time::timeout;
-use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Revocations, Role};
+use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Role};
 
-use crate::{caller, flags};
+use crate::flags;
 
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
-const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +36,7 @@ enum Action {
         #[arg(value_name = "HOST")]
         shared_name: Name,
     },
-    /// Write NAME.invitation, with which a machine joins; for a name that has one, this is a renewal
+    /// Write NAME.invitation, with which a machine joins; for a name that has one, this makes a new key
     Invite {
         #[command(flatten)]
         terms: Terms,
@@ -59,15 +60,36 @@ enum Action {
         #[arg(long, value_name = "PREFIX", value_parser = flags::key(), requires = "prefix")]
         read_prefix: Vec<Bytes>,
     },
+    /// Renew the invitations of all nodes and gateways through the ring, with the keys that they have
+    Renew {
+        /// How long they are good from now. None is shortened
+        #[arg(long, value_name = "TIME", default_value = "1year", value_parser = lifetime)]
+        valid_for: Duration,
+        /// The client addresses of some nodes; the first that answers tells all the others
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = flags::endpoint)]
+        endpoint: Vec<String>,
+    },
+    /// Replace the authority while the ring serves. Both count until you run this again with --finish
+    Replace {
+        /// End the old authority, once every client has a certificate of the new one
+        #[arg(long)]
+        finish: bool,
+        /// Finish although that may shut out some clients or nodes
+        #[arg(long, requires = "finish")]
+        force: bool,
+        /// The client addresses of some nodes; the first that answers tells all the others
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = flags::endpoint, required = true)]
+        endpoint: Vec<String>,
+    },
     /// Revoke all certificates of these names, and tell the ring
     Revoke {
         /// Without any, the ring is only told of the revocations so far
         #[arg(value_name = "NAME")]
         names: Vec<Name>,
         // Revokes a name's old certificates without locking out its holder. It is off because a name that is
-        // revoked for cause must lose them all. Turn it on after a renewal. The gain was not measured. No
+        // revoked for cause must lose them all. Turn it on after a new key. The gain was not measured. No
         // journal entry is about this flag; journal/certificates.md is about revocations.
-        /// Spare each name's newest invitation and client certificate, as after a renewal
+        /// Spare each name's newest invitation and client certificate, as after you have sent a new one
         #[arg(long)]
         keep_newest: bool,
         /// The client addresses of some nodes; the first that answers tells all the others
@@ -103,7 +125,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
     match action {
         Action::ShareName { shared_name } => {
             authority.set_shared_name(&shared_name)?;
-            eprintln!("A node answers to {shared_name} once its invitation has been renewed.")
+            eprintln!("A node answers to {shared_name} after the next `torc authority renew`.")
         }
         Action::Create { shared_name } => {
             shared_name.iter().try_for_each(|name| authority.set_shared_name(name))?;
@@ -116,7 +138,9 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                 println!("{}", file.display());
             }
             if join.is_empty() {
-                eprintln!("warning: without --join, this renews a node but is of no use to `torc join`");
+                eprintln!(
+                    "warning: without --join, this is good for a node that has joined, but is of no use to `torc join`"
+                );
             }
         }
         Action::Certify { terms, role, prefix, read_prefix } => {
@@ -127,6 +151,26 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                 println!("{}", files.arguments().join(" "));
             }
         }
+        Action::Renew { valid_for, endpoint } => {
+            let authority =
+                if endpoint.is_empty() { authority } else { ring::catch_up(authority, &endpoint).await? };
+            let since = Instant::now();
+            show(&authority, &authority.renew(valid_for)?)?;
+            if endpoint.is_empty() {
+                eprintln!(
+                    "The ring does not know yet. Add --endpoint, or post {} to /renewals on any node, as an admin.",
+                    authority.renewals_file().display()
+                );
+            } else {
+                ring::renew(&authority, &endpoint, valid_for, since).await?;
+            }
+        }
+        Action::Replace { finish: false, endpoint, .. } => {
+            ring::begin_replacement(authority, &endpoint).await?
+        }
+        Action::Replace { force, endpoint, .. } => {
+            ring::finish_replacement(authority, &endpoint, force).await?
+        }
         Action::Revoke { names, keep_newest, endpoint } => {
             revoke(&authority, &names, keep_newest)?;
             if endpoint.is_empty() {
@@ -135,13 +179,10 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
                     authority.revocations_file().display()
                 );
             } else {
-                tell_all(&authority, &endpoint).await?;
+                ring::tell_revocations(&authority, &endpoint).await?;
             }
         }
-        Action::List => {
-            let revocations = authority.revocations()?;
-            authority.issued()?.iter().for_each(|it| println!("{}", describe(it, &revocations)));
-        }
+        Action::List => show(&authority, &authority.issued()?)?,
     }
     Ok(())
 }
@@ -155,51 +196,48 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
         // A machine and a client may have one name, and neither's certificate renews the other's.
         let (invitations, of_clients): (Vec<_>, Vec<_>) =
             its.into_iter().partition(|it| it.role == Role::Node);
-        for its in [invitations, of_clients] {
-            revoked.extend_from_slice(&its[..its.len().saturating_sub(keep_newest.into())]);
+        for mut its in [invitations, of_clients] {
+            let newest = latest_of_each(&its).last().map(|it| it.lineage()).filter(|_| keep_newest);
+            its.retain(|it| Some(it.lineage()) != newest);
+            revoked.extend(its);
         }
     }
-    let revocations = authority.revoke(&revoked)?;
-    revoked.iter().for_each(|certificate| println!("{}", describe(certificate, &revocations)));
-    Ok(())
+    authority.revoke(&revoked)?;
+    show(authority, &revoked)
 }
 
-/// One is enough, but any of them may be cut off from the ring.
-async fn tell_all(authority: &Authority, nodes: &[String]) -> Result<()> {
-    let mut failures = Vec::new();
-    for node in nodes {
-        failures.extend(tell(authority, node).await.err());
+/// Puts the latest renewal of each invitation in the place of its first certificate.
+fn latest_of_each(certificates: &[Certificate]) -> Vec<&Certificate> {
+    let (mut latest, mut places) = (Vec::new(), HashMap::new());
+    for certificate in certificates {
+        let place = *places.entry(certificate.lineage()).or_insert(latest.len());
+        latest.resize(latest.len().max(place + 1), certificate);
+        latest[place] = certificate;
     }
-    if failures.len() == nodes.len() {
-        return Err(caller::all_of(failures).context("the ring does not know yet"));
-    }
-    failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
-    Ok(())
+    latest
 }
 
-async fn tell(authority: &Authority, node: &str) -> Result<()> {
-    let connector = authority.connector()?;
-    let exchange = async {
-        let theirs = connector.get(node, "/revocations").await?;
-        let list = authority.catch_up_with(str::from_utf8(&theirs)?)?;
-        connector.post(node, "/revocations", "application/x-pem-file", list.pem().into()).await
-    };
-    let told = timeout(TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
-    told.with_context(|| format!("{node} could not be told"))?;
-    eprintln!("{node} has stored the list, and passes it on");
-    Ok(())
-}
-
-fn describe(certificate: &Certificate, revocations: &Revocations) -> String {
-    let Certificate { name, role, prefixes, expires, .. } = certificate;
-    let day = &humantime::format_rfc3339(*expires).to_string()[.."YYYY-MM-DD".len()];
-    let state = match (revocations.contains(certificate), certificate.time_left().is_zero()) {
-        (true, _) => "revoked".to_owned(),
-        (_, true) => format!("expired on {day}"),
-        _ => format!("good until {day}"),
-    };
-    match prefixes {
-        Some(prefixes) => format!("{name:24} {role:11} {state}; {prefixes}"),
-        None => format!("{name:24} {role:11} {state}"),
+fn show(authority: &Authority, certificates: &[Certificate]) -> Result<()> {
+    let (revocations, trusted) = (authority.revocations()?, authority.authorities.names());
+    for certificate @ Certificate { name, role, prefixes, expires, authority, .. } in
+        latest_of_each(certificates)
+    {
+        let day = &humantime::format_rfc3339(*expires).to_string()[.."YYYY-MM-DD".len()];
+        let state = if revocations.contains(certificate) {
+            "revoked".to_owned()
+        } else if !trusted.contains(authority) {
+            "ended with its authority".to_owned()
+        } else if certificate.time_left().is_zero() {
+            format!("expired on {day}")
+        } else if trusted.last() != Some(authority) {
+            format!("good until {day}, or until the old authority ends")
+        } else {
+            format!("good until {day}")
+        };
+        match prefixes {
+            Some(prefixes) => println!("{name:24} {role:11} {state}; {prefixes}"),
+            None => println!("{name:24} {role:11} {state}"),
+        }
     }
+    Ok(())
 }

@@ -1,29 +1,43 @@
 //! The ring's authority: a folder that an operator keeps, away from the nodes.
 //!
 //! ```text
-//! ca.key        the one secret that lets anybody in
-//! ca.crt        what nodes and clients trust
-//! revoked.crl   the list of revocations
-//! shared-name   a host name that every invited node answers to, if there is one
-//! issued/       a copy of each certificate, without its key, so that it can be revoked by name
+//! ca.key            the one secret that lets anybody in
+//! ca.crt            what nodes and clients trust
+//! revoked.crl       the list of revocations
+//! renewals.pem      the latest certificate of each node, once there has been a renewal
+//! shared-name       a host name that every invited node answers to, if there is one
+//! issued/           a copy of each certificate, without its key, so that it can be renewed, and revoked by name
+//! next.pem          the secret and the certificates of a successor, while it is replacing this authority
+//! successions.pem   how the ring came from its first authority to this one
 //! ```
+
+mod renewing;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use rcgen::{BasicConstraints, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints};
+use pem::{EncodeConfig, LineEnding, Pem};
+use rcgen::{
+    BasicConstraints, CertificateParams, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    NameConstraints, PublicKeyData,
+};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use self::renewing::{Record, read_successor};
 use crate::certificate::{self, Certificate, Name, Role};
+use crate::renewals::{self, RENEWAL};
 use crate::terms::Terms;
-use crate::{Address, Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
+use crate::{Address, Authorities, Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
 
 const KEY: &str = "ca.key";
 const CERTIFICATE: &str = "ca.crt";
 const REVOCATIONS: &str = "revoked.crl";
+const RENEWALS: &str = "renewals.pem";
+const NEXT: &str = "next.pem";
+const SUCCESSIONS: &str = "successions.pem";
 const ISSUED: &str = "issued";
 const SHARED_NAME: &str = "shared-name";
 const LIFETIME: Duration = Duration::from_hours(30 * 365 * 24);
@@ -32,9 +46,11 @@ const VISIT: Duration = Duration::from_hours(1);
 
 pub struct Authority {
     folder: PathBuf,
-    issuer: Issuer<'static, KeyPair>,
+    pub authorities: Authorities,
+    /// One for each authority that counts, the oldest first.
+    issuers: Vec<Issuer<'static, KeyPair>>,
+    /// Their own certificates, for clients.
     pem: String,
-    der: CertificateDer<'static>,
 }
 
 impl Authority {
@@ -44,11 +60,7 @@ impl Authority {
 
     pub fn create(folder: &Path) -> Result<Self> {
         ensure!(!Self::exists(folder), "there is an authority in {} already", folder.display());
-        let name = format!("torc ring {:016x}", rand::random::<u64>());
-        let mut params = certificate::params(&name, SystemTime::now() + LIFETIME);
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
-        params.key_usages.extend([KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign]);
-        let key = certificate::new_key()?;
+        let (params, key) = new_root()?;
         files::write(&folder.join(CERTIFICATE), &params.self_signed(&key)?.pem())?;
         Revocations::sign([], 0, &Issuer::from_params(&params, &key))?.save(&folder.join(REVOCATIONS))?;
         files::write(&folder.join(KEY), &key.serialize_pem())?;
@@ -58,11 +70,19 @@ impl Authority {
     pub fn open(folder: &Path) -> Result<Self> {
         let shown = folder.display();
         ensure!(Self::exists(folder), "there is no authority in {shown}; `torc authority create` makes one");
+        let successor = read_successor(folder)?;
         let key = files::read(&folder.join(KEY), |text| Ok(KeyPair::from_pem(text)?))?;
-        files::read(&folder.join(CERTIFICATE), |pem| {
-            let der = CertificateDer::from_pem_slice(pem.as_bytes())?;
-            let issuer = Issuer::from_ca_cert_der(&der, key)?;
-            Ok(Self { folder: folder.into(), issuer, pem: pem.into(), der })
+        files::read(&folder.join(CERTIFICATE), |text| {
+            let der = CertificateDer::from_pem_slice(text.as_bytes())?;
+            let (mut issuers, mut pem) = (vec![Issuer::from_ca_cert_der(&der, key)?], encode(&der));
+            let mut authorities = Authorities::starting_with(der);
+            if let Some((key, own, named)) = successor {
+                authorities = authorities.after(&named);
+                ensure!(authorities.successor().is_some(), "it has not signed {NEXT}");
+                issuers.push(Issuer::from_ca_cert_pem(&own, key)?);
+                pem += &own;
+            }
+            Ok(Self { folder: folder.into(), authorities, issuers, pem })
         })
     }
 
@@ -87,15 +107,19 @@ impl Authority {
     ) -> Result<()> {
         let terms =
             Terms { seeds: seeds.into(), site: site.map(Into::into), shared_name: self.shared_name()? };
-        if let Some(shared) = &terms.shared_name {
-            ensure!(
-                !shared.to_string().ends_with(&format!(".{name}")),
-                "a node cannot be named {name}, since the shared name {shared} lies in that domain"
-            );
-        }
-        let (certificate, key) =
-            self.issue(Certificate::new(name.clone(), Role::Node, lifetime), terms.uris()?)?;
-        let blocks = [certificate, self.pem.clone(), key, self.revocations()?.pem().into()];
+        check_names(name, terms.shared_name.as_ref())?;
+        let (key, certificate) =
+            (certificate::new_key()?, Certificate::new(name.clone(), Role::Node, lifetime));
+        let first = self.issue(&certificate, terms.uris()?, &key, &self.issuers[0])?;
+        let own = self.sign_anew(&[first], SystemTime::UNIX_EPOCH)?;
+        let of_successor = own[1..].iter().map(|(_, der)| Pem::new(RENEWAL, &der[..]));
+        let blocks = [
+            encode(&own[0].1),
+            encode(&self.authorities.trusted()[0]),
+            key.serialize_pem(),
+            self.revocations()?.pem().into(),
+            renewals::compose(&Vec::from_iter(self.steps()?.into_iter().chain(of_successor))),
+        ];
         files::write(file, &Invitation::compose(name, &terms, &blocks))
     }
 
@@ -119,7 +143,9 @@ impl Authority {
         }
         let terms =
             Certificate { prefixes: prefixes.cloned(), ..Certificate::new(name.clone(), role, lifetime) };
-        let (certificate, key) = self.issue(terms, Vec::new())?;
+        let key = certificate::new_key()?;
+        let (_, der) = self.issue(&terms, Vec::new(), &key, self.newest_issuer())?;
+        let (certificate, key) = (encode(&der), key.serialize_pem());
         let write = |file: &str, text| {
             let path = folder.join(file);
             files::write(&path, text).map(|()| Some(path))
@@ -133,7 +159,14 @@ impl Authority {
 
     /// Every certificate so far, by name and then by age.
     pub fn issued(&self) -> Result<Vec<Certificate>> {
-        let parse = |text: &str| Certificate::parse(&CertificateDer::from_pem_slice(text.as_bytes())?);
+        Ok(self.records()?.into_iter().map(|(certificate, _)| certificate).collect())
+    }
+
+    fn records(&self) -> Result<Vec<Record>> {
+        let parse = |text: &str| {
+            let der = CertificateDer::from_pem_slice(text.as_bytes())?;
+            Ok((Certificate::parse(&der)?, der))
+        };
         let mut issued = Vec::new();
         for entry in fs::read_dir(self.folder.join(ISSUED)).into_iter().flatten() {
             let path = entry?.path();
@@ -141,7 +174,7 @@ impl Authority {
                 issued.push(files::read(&path, parse)?);
             }
         }
-        issued.sort_by_key(|certificate| (certificate.name.clone(), certificate.serial));
+        issued.sort_by_key(|(certificate, _)| (certificate.name.clone(), certificate.serial));
         Ok(issued)
     }
 
@@ -150,7 +183,7 @@ impl Authority {
     }
 
     pub fn revocations(&self) -> Result<Revocations> {
-        files::read(&self.revocations_file(), |pem| Revocations::verify(pem, &self.der))
+        files::read(&self.revocations_file(), |pem| Revocations::verify(pem, self.authorities.trusted()))
     }
 
     /// Signs a list of all that was revoked before, and `certificates`.
@@ -160,30 +193,46 @@ impl Authority {
 
     /// Signs a list that supersedes a node's and forgets none of it, even if this folder is an old copy.
     pub fn catch_up_with(&self, pem: &str) -> Result<Revocations> {
-        let theirs = Revocations::verify(pem, &self.der)?;
+        let theirs = Revocations::verify(pem, self.authorities.trusted())?;
         self.extend(theirs.serials(), theirs.edition())
     }
 
     /// Calls nodes with a certificate that is never written down.
     pub fn connector(&self) -> Result<Connector> {
         let key = certificate::new_key()?;
-        let params = Certificate::new("authority".parse()?, Role::ReadOnly, VISIT).params();
-        let chain = vec![params.signed_by(&key, &self.issuer)?.into()];
-        Connector::with(&Credentials::new(self.der.clone(), chain, key.into()))
+        let params = Certificate::new("authority".parse()?, Role::Admin, VISIT).params();
+        let mut chain = vec![params.signed_by(&key, self.newest_issuer())?.into()];
+        chain.extend(self.authorities.successor().cloned());
+        Connector::with(&Credentials::new(self.authorities.trusted().into(), chain, key.into()))
+    }
+
+    fn newest_issuer(&self) -> &Issuer<'static, KeyPair> {
+        self.issuers.last().expect("there is at least one")
+    }
+
+    fn lock(&self) -> Result<fs::File> {
+        let lock = fs::File::open(&self.folder)?;
+        lock.lock()?;
+        Ok(lock)
     }
 
     fn extend(&self, serials: impl Iterator<Item = u128>, beyond: u64) -> Result<Revocations> {
-        let lock = fs::File::open(&self.folder)?;
-        lock.lock()?;
+        let _lock = self.lock()?;
         let former = self.revocations()?;
         let edition = certificate::microseconds_now().max(former.edition().max(beyond) + 1);
-        let list = Revocations::sign(former.serials().chain(serials), edition, &self.issuer)?;
+        let list = Revocations::sign(former.serials().chain(serials), edition, self.newest_issuer())?;
         list.save(&self.revocations_file())?;
         Ok(list)
     }
 
-    /// The certificate and its key, as PEM.
-    fn issue(&self, certificate: Certificate, uris: Vec<String>) -> Result<(String, String)> {
+    /// Signs a certificate for `key`, and keeps a record of it.
+    fn issue(
+        &self,
+        certificate: &Certificate,
+        uris: Vec<String>,
+        key: &impl PublicKeyData,
+        issuer: &Issuer<KeyPair>,
+    ) -> Result<Record> {
         let mut params = certificate.params();
         params.subject_alt_names.extend(uris.into_iter().map(certificate::uri_name));
         if certificate.role == Role::Node {
@@ -200,10 +249,31 @@ impl Authority {
                 .collect();
             params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees });
         }
-        let key = certificate::new_key()?;
-        let pem = params.signed_by(&key, &self.issuer)?.pem();
+        let signed = params.signed_by(key, issuer)?;
         let Certificate { name, serial, .. } = certificate;
-        files::write(&self.folder.join(ISSUED).join(format!("{name}-{serial:x}.crt")), &pem)?;
-        Ok((pem, key.serialize_pem()))
+        files::write(&self.folder.join(ISSUED).join(format!("{name}-{serial:x}.crt")), &signed.pem())?;
+        Ok((Certificate::parse(signed.der())?, signed.into()))
     }
+}
+
+fn new_root() -> Result<(CertificateParams, KeyPair)> {
+    let name = format!("torc ring {:016x}", rand::random::<u64>());
+    let mut params = certificate::params(&name, SystemTime::now() + LIFETIME);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+    params.key_usages.extend([KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign]);
+    Ok((params, certificate::new_key()?))
+}
+
+fn check_names(node: &Name, shared: Option<&Name>) -> Result<()> {
+    let Some(shared) = shared else { return Ok(()) };
+    ensure!(
+        !shared.to_string().ends_with(&format!(".{node}")),
+        "a node cannot be named {node}, since the shared name {shared} lies in that domain"
+    );
+    Ok(())
+}
+
+fn encode(certificate: &[u8]) -> String {
+    let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+    pem::encode_config(&Pem::new("CERTIFICATE", certificate), config)
 }

@@ -1,0 +1,239 @@
+//! Certificates are renewed through the ring, and its authority is replaced, while clients write.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tonic::transport::Endpoint;
+use torc_etcd_api::pb::kv_client::KvClient;
+use torc_etcd_api::pb::{PutRequest, RangeRequest};
+use torc_tls::{Connector, Flags, Invitation};
+
+use crate::security::caller::{Caller, Reception, Route, await_hang_up};
+use crate::security::lifecycle::{await_reception, reception, settle_in};
+use crate::support::fleet::{Fleet, eventually};
+use crate::support::gateway::Gateway;
+use crate::support::{etcdctl, said_by, torc};
+
+const MONTH: Duration = Duration::from_hours(30 * 24);
+
+/// Writes and reads back without a pause, and takes no failure.
+struct Writer(oneshot::Sender<()>, JoinHandle<()>);
+
+impl Writer {
+    fn start(connector: Connector, at: SocketAddr) -> Self {
+        let mut kv =
+            KvClient::new(connector.channel(&Endpoint::from_shared(format!("http://{at}")).unwrap()));
+        let (stop, mut stopped) = oneshot::channel();
+        let write = async move {
+            for count in 0.. {
+                let (is_last, key, value) = (stopped.try_recv().is_ok(), at.to_string(), count.to_string());
+                let put =
+                    PutRequest { key: key.clone().into(), value: value.clone().into(), ..Default::default() };
+                kv.put(put).await.unwrap();
+                let read = kv.range(RangeRequest { key: key.into(), ..Default::default() }).await.unwrap();
+                assert_eq!(read.into_inner().kvs[0].value, value.as_bytes());
+                if is_last {
+                    return;
+                }
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        Self(stop, tokio::spawn(write))
+    }
+
+    async fn finish(self) {
+        _ = self.0.send(());
+        self.1.await.unwrap();
+    }
+}
+
+fn authority(fleet: &Fleet, line: &str) -> Result<String, String> {
+    said_by(torc().current_dir(fleet.folder()).arg("authority").args(line.split(' ')))
+}
+
+fn copy(fleet: &Fleet, from: &str, to: &str) {
+    said_by(Command::new("cp").current_dir(fleet.folder()).args(["-r", from, to])).unwrap();
+}
+
+fn append(file: &Path, more: &Path) {
+    fs::write(file, [fs::read(file).unwrap(), fs::read(more).unwrap()].concat()).unwrap();
+}
+
+/// With the files that `certify app --out FOLDER` has written.
+fn put_by_etcdctl(fleet: &Fleet, folder: &str, at: SocketAddr) -> Result<String, String> {
+    let mut command = etcdctl(format!("https://{at}"));
+    command.current_dir(fleet.folder().join(folder));
+    command.args("--cacert ca.crt --cert app.crt --key app.key --command-timeout 5s put k v".split(' '));
+    said_by(&mut command)
+}
+
+fn time_left(invitation: &Path) -> Duration {
+    Invitation::read(invitation).unwrap().certificate.time_left()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_renews_nodes_gateways_and_those_that_are_away() {
+    let mut fleet = Fleet::found_with_tls(6).await;
+    let mut gateway = Gateway::for_plain_clients(&fleet).await;
+    let (late, revoked, entrance) = (fleet.prepare(), fleet.prepare(), fleet[1].client);
+    let names = "node0 node1 node2 node3 node4 node5 node6 node7 web";
+    let terms = format!("--site default --join {},{}", fleet[0].peer, fleet[1].peer);
+    fleet.authority(&format!("invite {names} {terms} --valid-for 50s"));
+    fleet.authority(&format!("invite lapsed {terms} --valid-for 0s"));
+    let of_gateway = gateway.folder.join("gateway.invitation");
+    fs::copy(fleet.folder().join("web.invitation"), &of_gateway).unwrap();
+    gateway.await_log("renewed its certificate").await;
+    for node in fleet.running() {
+        node.await_log("renewed its certificate").await;
+    }
+    fleet.authority(&format!("revoke {names} --keep-newest --endpoint {entrance}"));
+    copy(&fleet, "torc-authority", "old-copy");
+    let (brief, unrenewed) =
+        (Caller::node(&fleet, &fleet[2].invitation), fs::read(&fleet[2].invitation).unwrap());
+    fleet[5].stop(Signal::SIGINT).await;
+    let writer = Writer::start(Connector::default(), gateway.client);
+
+    let said = authority(&fleet, &format!("renew --endpoint {entrance}")).unwrap();
+    assert!(
+        said.contains("All 6 nodes and gateways") && said.contains("node7") && !said.contains("lapsed"),
+        "{said}"
+    );
+    let renewals = fleet.folder().join("torc-authority/renewals.pem");
+    assert!(!fs::read_to_string(&renewals).unwrap().contains("PRIVATE"));
+    // This copy has never heard of the renewal that is waiting.
+    fleet.authority(&format!("revoke node7 --dir old-copy --endpoint {entrance}"));
+    fleet.start(5);
+    eventually(async || (time_left(&fleet[5].invitation) > MONTH).then_some(()).ok_or(fleet[5].log())).await;
+
+    tokio::time::sleep(time_left(&fleet.folder().join("web.invitation")) + Duration::from_secs(2)).await;
+    assert_eq!(reception(&brief, &fleet[0]).await, Reception::ShutOut);
+    for node in fleet.running() {
+        put_by_etcdctl(&fleet, ".", node.client).unwrap();
+    }
+    writer.finish().await;
+
+    // Either the file or the folder is enough for a start.
+    fleet.kill([2]).await;
+    fs::write(&fleet[2].invitation, unrenewed).unwrap();
+    fleet.start(2);
+    fs::remove_dir_all(gateway.folder.join("gateway-data")).unwrap();
+    gateway.restart().await;
+    eventually(async || put_by_etcdctl(&fleet, ".", fleet[2].client)).await;
+
+    // One that comes too late is not let in to ask, but needs no new secret either.
+    fleet.start(late);
+    assert!(!fleet[late].ended().await.success() && fleet[late].log().contains("has expired"));
+    [late, revoked].iter().for_each(|&number| append(&fleet[number].invitation, &renewals));
+    fleet.start(late);
+    fleet.await_whole().await;
+    assert!(time_left(&fleet[revoked].invitation) > MONTH);
+    let get = async |number: usize| {
+        let flags = Flags { cert: Some(fleet[number].invitation.clone()), ..Flags::default() };
+        flags.connector().unwrap().get(entrance, "/version").await
+    };
+    assert!(get(late).await.is_ok() && get(revoked).await.is_err());
+    // The folder that did not revoke it learns that from the ring.
+    assert!(!fleet.authority(&format!("renew --endpoint {entrance}")).contains("node7"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_authority_is_replaced_while_the_ring_serves() {
+    let mut fleet = Fleet::found_with_tls(6).await;
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    let (absent, revoked, entrance) = (fleet.prepare(), fleet.prepare(), fleet[1].client);
+    let replace = |fleet: &Fleet, flags| authority(fleet, &format!("replace --endpoint {entrance}{flags}"));
+    fleet.authority("certify thief forgotten --role read-write");
+    fleet.authority(&format!("revoke thief --endpoint {entrance}"));
+    copy(&fleet, "torc-authority", "stolen");
+    let unrenewed = fs::read(&fleet[2].invitation).unwrap();
+    assert!(replace(&fleet, " --finish").unwrap_err().contains("no replacement is under way"));
+    assert!(authority(&fleet, "replace --endpoint 127.0.0.1:1").unwrap_err().contains("nothing was changed"));
+    assert!(!fleet.folder().join("torc-authority/next.pem").exists());
+    fleet[5].stop(Signal::SIGINT).await;
+    let writer = Writer::start(Connector::default(), gateway.client);
+
+    replace(&fleet, "").unwrap();
+    fleet.authority(&format!("revoke node7 --endpoint {entrance}"));
+    let refusal = replace(&fleet, " --finish").unwrap_err();
+    assert!(
+        refusal.contains("to revoke: app, forgotten\n") && refusal.contains("old authority: web ("),
+        "{refusal}"
+    );
+    assert!(replace(&fleet, " --dir stolen").is_err() && !fleet.folder().join("stolen/next.pem").exists());
+    fleet.authority("certify app --role read-write --out new");
+    fleet.authority(&format!("renew --valid-for 2years --endpoint 127.0.0.1:1,{entrance}"));
+    fleet.start(5);
+    fleet.add();
+    fleet[5].await_log("now trusts").await;
+    for node in fleet.running() {
+        eventually(async || put_by_etcdctl(&fleet, ".", node.client)).await;
+        put_by_etcdctl(&fleet, "new", node.client).unwrap();
+    }
+    let (forgotten, thief) = (Caller::client(&fleet, "forgotten"), Caller::client(&fleet, "thief"));
+    assert_eq!(reception(&thief, &fleet[5]).await, Reception::ShutOut);
+    let stay = settle_in(&forgotten, &fleet[3]).await;
+    let [cacert, cert, key] =
+        ["ca.crt", "app.crt", "app.key"].map(|it| Some(fleet.folder().join("new").join(it)));
+    [(&cert, "plain.crt"), (&key, "plain.key")].iter().for_each(|(from, to)| {
+        fs::copy(from.as_ref().unwrap(), gateway.folder.join(to)).unwrap();
+    });
+    let second_writer = Writer::start(Flags { cacert, cert, key }.connector().unwrap(), fleet[0].client);
+    let only_forgotten = async || match replace(&fleet, " --finish").unwrap_err() {
+        refusal if refusal.matches("\n  ").count() == 1 && refusal.contains("revoke: forgotten") => Ok(()),
+        refusal => Err(refusal),
+    };
+    eventually(only_forgotten).await;
+
+    fleet[5].stop(Signal::SIGINT).await;
+    replace(&fleet, " --finish --force").unwrap();
+    await_hang_up(stay).await;
+    fleet.start(5);
+    fleet.authority("certify intruder --role admin --dir stolen --out stolen-files");
+    ["intruder.crt", "intruder.key"].iter().for_each(|it| copy(&fleet, &format!("stolen-files/{it}"), it));
+    for node in fleet.running() {
+        eventually(async || put_by_etcdctl(&fleet, "new", node.client)).await;
+        await_reception(&Caller::client(&fleet, "intruder"), node, Reception::ShutOut).await;
+        assert_eq!(reception(&forgotten, node).await, Reception::ShutOut);
+    }
+    writer.finish().await;
+    second_writer.finish().await;
+
+    // The old key signs nothing any more, whoever brings it.
+    fleet.authority("certify operator --role admin");
+    fleet.authority("renew --dir stolen");
+    fleet.authority("revoke node0 --dir stolen");
+    for (line, file) in
+        [("POST /renewals", "stolen/renewals.pem"), ("POST /revocations", "stolen/revoked.crl")]
+    {
+        let post = Route::Http(line, fs::read_to_string(fleet.folder().join(file)).unwrap());
+        let answer = Caller::client(&fleet, "operator").visit(entrance, &post).await;
+        assert_eq!(answer, Reception::Failed("HTTP/1.0 400".into()));
+    }
+
+    // Neither a restart of all, nor a file from before, brings it back.
+    let running = Vec::from_iter(fleet.running().map(|node| node.number));
+    fleet.kill(running.clone()).await;
+    fs::write(&fleet[2].invitation, unrenewed).unwrap();
+    for number in [absent, revoked] {
+        append(&fleet[number].invitation, &fleet.folder().join("torc-authority/renewals.pem"));
+    }
+    running.into_iter().chain([absent]).for_each(|number| fleet.start(number));
+    fleet.add();
+    fleet.await_whole().await;
+    assert_eq!(reception(&Caller::client(&fleet, "intruder"), &fleet[2]).await, Reception::ShutOut);
+    fleet.start(revoked);
+    assert!(!fleet[revoked].ended().await.success() && fleet[revoked].log().contains("has been replaced"));
+
+    // And so on, for the next one.
+    replace(&fleet, "").unwrap();
+    fleet.authority("certify app operator --role read-write --out newer");
+    replace(&fleet, " --finish --force").unwrap();
+    put_by_etcdctl(&fleet, "newer", fleet[2].client).unwrap();
+    put_by_etcdctl(&fleet, "new", fleet[2].client).unwrap_err();
+}

@@ -73,6 +73,12 @@ fn put_by_etcdctl(fleet: &Fleet, folder: &str, at: SocketAddr) -> Result<String,
     said_by(&mut command)
 }
 
+/// Whether another node accepts this one's invitation, as its file has it.
+async fn is_let_in(fleet: &Fleet, number: usize) -> bool {
+    let flags = Flags { cert: Some(fleet[number].invitation.clone()), ..Flags::default() };
+    flags.connector().unwrap().get(fleet[1].client, "/version").await.is_ok()
+}
+
 fn time_left(invitation: &Path) -> Duration {
     Invitation::read(invitation).unwrap().certificate.time_left()
 }
@@ -133,11 +139,7 @@ async fn one_command_renews_nodes_gateways_and_those_that_are_away() {
     fleet.start(late);
     fleet.await_whole().await;
     assert!(time_left(&fleet[revoked].invitation) > MONTH);
-    let get = async |number: usize| {
-        let flags = Flags { cert: Some(fleet[number].invitation.clone()), ..Flags::default() };
-        flags.connector().unwrap().get(entrance, "/version").await
-    };
-    assert!(get(late).await.is_ok() && get(revoked).await.is_err());
+    assert!(is_let_in(&fleet, late).await && !is_let_in(&fleet, revoked).await);
     // The folder that did not revoke it learns that from the ring.
     assert!(!fleet.authority(&format!("renew --endpoint {entrance}")).contains("node7"));
 }
@@ -159,6 +161,7 @@ async fn the_authority_is_replaced_while_the_ring_serves() {
     let writer = Writer::start(Connector::default(), gateway.client);
 
     replace(&fleet, "").unwrap();
+    append(&fleet[revoked].invitation, &fleet.folder().join("torc-authority/renewals.pem"));
     fleet.authority(&format!("revoke node7 --endpoint {entrance}"));
     let refusal = replace(&fleet, " --finish").unwrap_err();
     assert!(
@@ -227,8 +230,7 @@ async fn the_authority_is_replaced_while_the_ring_serves() {
     fleet.add();
     fleet.await_whole().await;
     assert_eq!(reception(&Caller::client(&fleet, "intruder"), &fleet[2]).await, Reception::ShutOut);
-    fleet.start(revoked);
-    assert!(!fleet[revoked].ended().await.success() && fleet[revoked].log().contains("has been replaced"));
+    assert!(is_let_in(&fleet, absent).await && !is_let_in(&fleet, revoked).await);
 
     // And so on, for the next one.
     replace(&fleet, "").unwrap();

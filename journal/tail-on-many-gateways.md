@@ -9,3 +9,23 @@
 3. How much of the loss came from pinning each node to the core that its machine's tunnel also uses?
 
 5,000 edits a second need about 70 nodes on these machines, so the cluster has 72 nodes and 72 gateways.
+
+## The first run
+
+This is `b6b94c87` with 2 million articles, 2 GB and 60 seats a node, donors' caps, no churn, and 4,000 reads, 500 pages, 2,000 newest pages and 5,000 edits a second. A node had one core's time on either of its machine's two cores, and was pinned to one from second 100 on. A gateway shared one core with its generator. A quarter of the nodes' hosts withheld over half a core.
+
+| | on time | read | page | newest page | edit | commits a second | floor |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| not pinned | 62.2% | 88.0% | 93.5% | 69.0% | 35.7% | 2,100 to 2,450 | 99.6% |
+| pinned | 44.7% | 88.1% | 93.3% | 14.1% | 17.4% | 2,800 to 3,850 | 99.5% |
+
+- **The collapse did not come** in 200 s. The simulator showed it meanwhile.
+- **The tail was not full when it refused half of the edits.** Its threads ran for 42 to 58% of the time, and later committed 3,850 a second at 55 to 66%, with longer queues. It received 1.7 KB for each edit, of which the entry is a tenth.
+- **Pinning did nothing to the reads.** The second row also has longer queues at the tail, whose nodes had shed seats by then, so it does not show what pinning alone does there.
+- **Every read was 15 ms late from the start.** At the central site hardly any took under 35 ms, where two thirds of the ideal reads took under 25.
+
+### Gateways that took themselves for one of hundreds
+
+[Between sites a thread does not rest](no-rests-between-sites.md), unless it has over 64 peers, gets under an eighth of a core, and waits for it. That was meant for hundreds of nodes on one machine. A gateway's protocol thread ran for 4% of the time and waited for 5%, behind its own port threads and the tunnel, so it rested for up to 15 ms in each turn. No smaller ring has so many peers, and the test bench's gateways have none either.
+
+The ratio of waiting to running cannot tell the two cases apart, since a thread that runs briefly has a high ratio anywhere. The wait for each turn on the core can, so a rest between sites now also needs that to be over 1.5 ms. Its effect on hundreds of nodes on one machine was not measured.

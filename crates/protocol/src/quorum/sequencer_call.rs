@@ -87,7 +87,9 @@ impl SequencerCall {
             return Poll::Pending;
         }
         let is_replaced = cx.io.appointments.sequencer() != Some(self.sequencer);
-        let is_silent = if is_replaced {
+        let is_silent = if self.sequencer == cx.io.me {
+            false
+        } else if is_replaced {
             !cx.peers.detector.heard_within(cx.io.now, self.sequencer.peer.id, self.overdue_at - self.began)
         } else {
             cx.io.appointments.heard_at <= self.began

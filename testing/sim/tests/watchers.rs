@@ -1,6 +1,6 @@
 //! Many watchers of one busy range share the reading of it, and keep up while its members change.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use torc_checker::Request;
 use torc_protocol::RequestKind;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
+use torc_protocol::events::Event;
 use torc_protocol::keys::KeyRange;
 use torc_sim::script::{PROMISE, SECOND, put, write};
 use torc_sim::{CallId, Fate, Layout, MachineId, Scenario, Topology};
@@ -21,13 +22,14 @@ struct Crowd {
     /// The node of each watcher's open call, and when that was made.
     open: BTreeMap<CallId, (MachineId, Duration)>,
     appended: usize,
+    batches: usize,
 }
 
 impl Crowd {
     fn gather(seed: u64) -> Self {
         let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(24, 3) }, Tuning::default());
         ring.settle();
-        let mut crowd = Self { ring, open: BTreeMap::new(), appended: 0 };
+        let mut crowd = Self { ring, open: BTreeMap::new(), appended: 0, batches: 0 };
         for via in crowd.ring.running() {
             crowd.ask(via, FollowFrom::Now);
         }
@@ -53,6 +55,7 @@ impl Crowd {
             self.ring.run_for(WRITE_EVERY);
             while let Some((call, until)) = self.ring.next_progress() {
                 let (via, asked_at) = self.open.remove(&call).expect("the call was made");
+                self.batches += 1;
                 longest = longest.max(self.ring.now() - asked_at);
                 self.ask(via, FollowFrom::After(until));
             }
@@ -64,15 +67,72 @@ impl Crowd {
 #[test]
 fn one_node_reads_the_replicas_for_all() {
     let mut crowd = Crowd::gather(1);
-    let queries = Rc::new(Cell::new(0));
-    let counter = queries.clone();
-    crowd.ring.intercept(move |packet| {
-        counter.set(counter.get() + usize::from(packet.carries(RequestKind::Changes)));
+    let askers = note_askers(&mut crowd.ring);
+    assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
+    // One feed reads each of 300 commits at most, and asks one other member each time.
+    let askers = askers.borrow();
+    assert!((50..=310).contains(&askers.len()), "{} queries", askers.len());
+    assert!(askers.iter().all(|&asker| asker == askers[0]));
+}
+
+/// The sender of each query for changes from now on.
+fn note_askers(ring: &mut Scenario) -> Rc<RefCell<Vec<MachineId>>> {
+    let askers = Rc::<RefCell<Vec<_>>>::default();
+    let noted = askers.clone();
+    ring.intercept(move |packet| {
+        let asks = packet.carries(RequestKind::Changes) || packet.carries(RequestKind::AwaitWrite);
+        noted.borrow_mut().extend(asks.then_some(packet.from));
         Fate::Deliver
     });
-    assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
-    // One feed sweeps about a hundred times, and asks one other member each time.
-    assert!((50..200).contains(&queries.get()), "{} queries", queries.get());
+    askers
+}
+
+#[test]
+fn a_lone_watcher_has_each_write_pushed_to_it_without_a_pause() {
+    for (via, with_previous) in (0..7).map(MachineId).zip([false, true].into_iter().cycle()) {
+        let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(7, 5) }, Tuning::default());
+        ring.settle();
+        let key = format!("k{via:?}");
+        let topic = Topic { range: KeyRange::single(key.as_bytes()), with_previous, with_ranges: false };
+        let follow = |ring: &mut Scenario, position| {
+            ring.follow_unrecorded(via, Follow { topic: topic.clone(), position }, PROMISE);
+        };
+        follow(&mut ring, FollowFrom::Now);
+        // The first sweep finds nothing, and the feed falls asleep.
+        for _ in 0..2 {
+            ring.run_for(SECOND / 10);
+            let (_, after) = ring.next_progress().expect("the watch has begun");
+            follow(&mut ring, FollowFrom::After(after));
+        }
+        let pushed = ring.events().get(Event::ChangesPushed);
+        for round in 0..20 {
+            write(&mut ring, MachineId(0), |attempt| {
+                Request::of([put(&key, format!("{key} {round} {attempt}"))])
+            });
+            ring.run_for(Duration::from_millis(5));
+            let (_, after) =
+                ring.next_progress().unwrap_or_else(|| panic!("write {round} is late at {via:?}"));
+            follow(&mut ring, FollowFrom::After(after));
+        }
+        // The root of the tree begins with a sweep.
+        assert!(ring.events().get(Event::ChangesPushed) - pushed >= 18);
+    }
+}
+
+#[test]
+fn changes_gather_at_a_node_that_has_a_crowd_of_watchers() {
+    const WATCHERS: usize = 1000;
+    for place in [0, 12] {
+        let mut crowd = Crowd::gather(1);
+        let root = Topology::of(&crowd.ring).group_of("log/").machines()[0];
+        let via = MachineId((root.0 + place) % 24);
+        (0..WATCHERS).for_each(|_| crowd.ask(via, FollowFrom::Now));
+        crowd.append_for(SECOND);
+        let before = crowd.batches;
+        assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
+        let each = (crowd.batches - before) / WATCHERS;
+        assert!(each < 120, "each watcher has had {each} batches for 300 commits");
+    }
 }
 
 /// The old root once joined the tree below its own descendant, and nobody read the replicas for several seconds.

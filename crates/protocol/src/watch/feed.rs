@@ -198,7 +198,7 @@ impl Feed {
                     return reader.advance(cx, shared, &self.topic, head, demand).map_ok(Arc::new);
                 }
                 FeedSource::Peer(upstream) => {
-                    if let Some(batch) = ready!(upstream.advance(cx, &self.topic, head, demand)) {
+                    if let Some(batch) = ready!(upstream.advance(cx, shared, &self.topic, head, demand)) {
                         return Poll::Ready(Ok(batch));
                     }
                     self.source = FeedSource::Replicas(Box::new(ChangeReader::new(cx.io.now)));
@@ -212,6 +212,7 @@ impl Feed {
         if matches!(self.source, FeedSource::Replicas(_)) && !batch.changes.is_empty() {
             self.join_tree_if_busy(cx, &batch);
         }
+        shared.note_hand_out(cx.io.now, self.waiters.len());
         self.backlog.push(shared, cx.io.now, batch);
         self.waiters
             .retain(|waiter| !serve(&mut cx.io, shared, &self.backlog, waiter.follower, waiter.after));

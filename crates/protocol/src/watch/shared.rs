@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::beginnings::Beginnings;
 use super::gathering::Gatherings;
-use super::pace::WideQueue;
+use super::pace::{Allowance, WideQueue};
 use super::recent::RecentChanges;
 use super::sweep::CHUNKS_PER_BATCH;
 use crate::io::{Io, Output, RequestId};
@@ -24,6 +24,8 @@ use crate::wire::TaskId;
 const SLOT_LASTS: Duration = Duration::from_secs(1);
 const SMALL_SLOTS_PER_SLOT: usize = 8;
 const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(30);
+/// What the feeds have handed out counts against them for no longer than this.
+const LONGEST_DEBT: Duration = Duration::from_secs(1);
 const CHANGES_PER_TURN: usize = 300_000;
 /// After a turn that has handed out so many, the node rests from that. Another client's request takes several turns, and
 /// would otherwise wait for a long one each time.
@@ -39,6 +41,8 @@ pub(crate) struct SharedByFeeds {
     answered_changes: usize,
     /// It is `NEVER` until the next turn ends, since the followers go through their changes before that.
     rests_until: Instant,
+    /// Each follower that is given a batch takes about as long as asking one segment.
+    hand_outs: Allowance,
     pub(super) beginnings: Beginnings,
     /// The feeds that have a slot, and since when.
     slots: BTreeMap<TaskId, Instant>,
@@ -78,6 +82,17 @@ impl SharedByFeeds {
     /// get a copy of their own.
     pub(super) fn has_answered_enough(&self, now: Instant) -> bool {
         self.answered_changes >= CHANGES_PER_TURN || now < self.rests_until
+    }
+
+    pub(super) fn note_hand_out(&mut self, now: Instant, followers: usize) {
+        if self.hand_outs.has_room(now + LONGEST_DEBT) {
+            self.hand_outs.spend(now, followers + 1);
+        }
+    }
+
+    /// Whether the feeds can afford a batch for each commit. Otherwise they let changes gather.
+    pub(super) fn has_time_to_spare(&self, cx: &Context) -> bool {
+        self.hand_outs.has_room(cx.io.now) && !cx.health().is_overloaded()
     }
 
     /// The feeds that have to be run, since they may get a slot or their turn now.

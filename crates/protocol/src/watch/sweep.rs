@@ -136,6 +136,25 @@ impl Sweep {
         }
     }
 
+    /// A frugal sweep that has the `pages` of a majority already. Each replica has marked its own clock, and the lowest end
+    /// holds for all of them. Gives nothing unless they have a change.
+    pub fn of_pushed(
+        cx: &mut Context,
+        range: &KeyRange,
+        after: Timestamp,
+        pages: Vec<ChangePage>,
+    ) -> Option<Self> {
+        let goal = pages.iter().map(|page| page.until).min()?;
+        pages.iter().flat_map(|page| &page.rows).find(|row| row.version.at <= goal)?;
+        cx.io.clock.hear(cx.io.now, goal);
+        let mut sweep = Self::new(cx.io.now, vec![range.clone()], after, goal, true, true);
+        let piece = sweep.unread.pop_front()?;
+        sweep.calls += 1;
+        sweep.take_pages(cx, piece, pages).ok()?;
+        cx.io.count(Event::ChangesPushed);
+        Some(sweep)
+    }
+
     pub fn bytes_held(&self) -> usize {
         self.bytes + self.rows.len() * ROW_BYTES + self.bytes_in_wave() + self.wave.len() * CALL_BYTES
     }
@@ -169,7 +188,7 @@ impl Sweep {
             let ended: Vec<_> = self.wave.extract_if(.., has_ended).collect();
             for ((piece, call), polled) in ended.into_iter().zip(outcomes) {
                 match polled {
-                    Ok(()) => self.take_pages(cx, piece, call)?,
+                    Ok(()) => self.take_pages(cx, piece, pages_of(call)?)?,
                     Err(_) => self.unread.push_back(piece),
                 }
             }
@@ -285,17 +304,12 @@ impl Sweep {
     }
 
     /// Unites a majority's pages, and notes what is left to read of the piece.
-    fn take_pages(&mut self, cx: &mut Context, piece: UnreadRange, call: Call) -> Result<(), FollowError> {
-        let mut pages = Vec::new();
-        for answered in call.into_answers() {
-            match answered.reply {
-                Reply::ChangePage(page) => pages.push(*page),
-                Reply::ChangesCollected { oldest, given_up_at } => {
-                    return Err(FollowError::Collected { oldest, given_up_at });
-                }
-                _ => return Err(FollowError::Unavailable),
-            }
-        }
+    fn take_pages(
+        &mut self,
+        cx: &mut Context,
+        piece: UnreadRange,
+        mut pages: Vec<ChangePage>,
+    ) -> Result<(), FollowError> {
         for page in pages.iter().filter(|page| !page.is_full && page.until < piece.asked_until) {
             self.end_at(page.until, Limit::Writer);
         }
@@ -414,6 +428,17 @@ impl Sweep {
         let batch = ChangeBatch::new(self.after, self.until, changes);
         Swept { batch, limit: self.limit, calls: self.calls, bytes: self.bytes }
     }
+}
+
+fn pages_of(call: Call) -> Result<Vec<ChangePage>, FollowError> {
+    let page = |reply| match reply {
+        Reply::ChangePage(page) => Ok(*page),
+        Reply::ChangesCollected { oldest, given_up_at } => {
+            Err(FollowError::Collected { oldest, given_up_at })
+        }
+        _ => Err(FollowError::Unavailable),
+    };
+    call.into_answers().into_iter().map(|answered| page(answered.reply)).collect()
 }
 
 #[cfg(test)]

@@ -5,10 +5,11 @@
 //! from it reads for itself again.
 
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::reader::Demand;
+use super::reader::{Demand, SWEEP_INTERVAL};
+use super::shared::SharedByFeeds;
 use crate::quorum::Context;
 use crate::replica::MAX_SLEEP;
 use crate::types::changes::{ChangeBatch, Topic};
@@ -41,6 +42,7 @@ impl Upstream {
     pub fn advance(
         &mut self,
         cx: &mut Context,
+        shared: &SharedByFeeds,
         topic: &Topic,
         after: Timestamp,
         demand: Demand,
@@ -72,6 +74,10 @@ impl Upstream {
             return Poll::Ready(None);
         }
         if demand != Demand::Nobody {
+            // The parent may have a batch for each commit, and joins those that gather meanwhile.
+            if !shared.has_time_to_spare(cx) {
+                ready!(cx.io.sleep_until(self.last_progress + SWEEP_INTERVAL));
+            }
             let call = cx.io.new_call_id();
             let gives_up =
                 cx.io.now + MAX_WAIT_OF_CHILD * 3 / 2 + 2 * cx.peers.detector.distance(self.parent.id);

@@ -126,6 +126,17 @@ fn a_long_lease_ends_nearly_on_time_although_no_node_lives_that_long() {
 }
 
 #[test]
+fn a_lease_with_few_keys_is_revoked_by_one_commit() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 600 });
+    ["k1", "k2", "k3"].into_iter().for_each(|key| done(&mut ring, attach(key, 1)));
+    let before = ring.events().get(Event::Committed);
+    done(&mut ring, Request::Revoke { lease: 1 });
+    assert_eq!(ring.events().get(Event::Committed) - before, 1);
+    assert_eq!(entries(&mut ring).len(), 0);
+}
+
+#[test]
 fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
     let mut ring = ring_with(1, None);
     done(&mut ring, Request::Grant { lease: 1, seconds: 3600 });

@@ -244,7 +244,7 @@ fn parse_duration(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
-fn parse_span(text: &str) -> Result<Duration> {
+pub(crate) fn parse_span(text: &str) -> Result<Duration> {
     let duration = parse_duration(text)?;
     ensure!(!duration.is_zero(), "it must be more than zero");
     Ok(duration)

@@ -4,6 +4,7 @@
 //! comes back, and `report` adds it up. `docs/performance.md` describes it all for users.
 
 mod args;
+pub mod calls;
 mod check;
 mod client;
 mod locks;

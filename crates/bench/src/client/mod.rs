@@ -7,7 +7,7 @@ mod node;
 mod pool;
 mod watch;
 
-pub use connection::{Call, Failure};
+pub use connection::{Call, Connection, Failure};
 pub use cpu::{CpuMeter, own_cpu_time};
 pub use endpoints::{Address, Endpoints, read_addresses};
 pub use node::Node;

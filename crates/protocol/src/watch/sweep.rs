@@ -438,7 +438,7 @@ fn pages_of(call: Call) -> Result<Vec<ChangePage>, FollowError> {
         }
         _ => Err(FollowError::Unavailable),
     };
-    call.into_answers().into_iter().map(|answered| page(answered.reply)).collect()
+    call.into_answers().map(|answered| page(answered.reply)).collect()
 }
 
 #[cfg(test)]

@@ -1,9 +1,10 @@
-//! Remembers which pages are worth sharing among many callers, and whether a gateway may do that itself.
+//! Remembers which pages are worth sharing among many callers, and who collects their callers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::types::{Instant, NodeId, Read};
+use crate::types::{Instant, NodeId, Peer, Read};
+use crate::wire::Referral;
 
 /// How long a page counts as popular after it was last seen to be.
 const POPULAR_FOR: Duration = Duration::from_secs(10);
@@ -12,8 +13,17 @@ const MAX_POPULAR: usize = 8;
 
 /// A replica lets so many gateways read for their own clients. More would need too many reads, or wait too long between them.
 const MAX_SHARING_GATEWAYS: usize = 5;
-/// After this long a gateway asks again, so that the replica can count them.
-const PERMITTED_FOR: Duration = Duration::from_secs(5);
+/// A gateway asks the replica again this often, so that it can count them. A referral lasts while that is answered.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+const REFERRED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct Referred {
+    read: Read,
+    referral: Referral,
+    given_at: Instant,
+    asked_at: Instant,
+}
 
 /// The pages that this node has lately been told are popular.
 #[derive(Debug, Default)]
@@ -23,8 +33,10 @@ pub(crate) struct PopularPages {
     pub usual_wait: Option<Duration>,
     /// At a replica: when each gateway last asked it for a shared page.
     gateways: BTreeMap<NodeId, Instant>,
-    /// At a gateway: when a replica last let it share pages itself, and how many gateways that replica had.
-    permit: Option<(Instant, u8)>,
+    /// At a replica: the neighbours to which it refers gateways, if there are many of those.
+    pub collectors: Vec<Peer>,
+    /// At a gateway: the latest referral for each page.
+    referred: Vec<Referred>,
 }
 
 impl PopularPages {
@@ -41,21 +53,25 @@ impl PopularPages {
     /// Counts a gateway that has asked this replica for a page. Returns their number if each may share pages itself.
     pub fn permit(&mut self, now: Instant, gateway: NodeId) -> Option<u8> {
         self.gateways.insert(gateway, now);
-        self.gateways.retain(|_, asked_at| now - *asked_at < 2 * PERMITTED_FOR);
+        self.gateways.retain(|_, asked_at| now - *asked_at < REFERRED_FOR);
         (self.gateways.len() <= MAX_SHARING_GATEWAYS).then_some(self.gateways.len() as u8)
     }
 
-    pub fn note_permit(&mut self, now: Instant, gateways: u8) {
-        self.permit = Some((now, gateways));
+    pub fn note_referral(&mut self, now: Instant, read: &Read, referral: Referral) {
+        self.referred.retain(|known| known.read != *read);
+        self.referred.insert(0, Referred { read: read.clone(), referral, given_at: now, asked_at: now });
+        self.referred.truncate(MAX_POPULAR);
     }
 
-    pub fn has_permit(&self, now: Instant) -> bool {
-        self.permit.is_some_and(|(given_at, _)| now - given_at < PERMITTED_FOR)
-    }
-
-    /// How many nodes collect callers in the place of one replica, if this is one of them.
-    pub fn collectors(&self) -> u32 {
-        self.permit.map_or(1, |(_, gateways)| gateways.into())
+    /// Also says whether this caller is the one to have it renewed.
+    pub fn use_referral(&mut self, now: Instant, read: &Read) -> Option<(Referral, bool)> {
+        let known =
+            self.referred.iter_mut().find(|it| it.read == *read && now - it.given_at < REFERRED_FOR)?;
+        let is_due = now - known.asked_at >= RENEWAL_INTERVAL;
+        if is_due {
+            known.asked_at = now;
+        }
+        Some((known.referral, is_due))
     }
 
     pub fn contains(&self, now: Instant, read: &Read) -> bool {

@@ -16,7 +16,7 @@ mod value_tree;
 
 pub(crate) use facts::{Facts, Need, Seen};
 pub(crate) use fetch::Fetch;
-pub(crate) use page_queue::{PageQueue, SHARED_READ_TIMEOUT};
+pub(crate) use page_queue::{PageQueue, SHARED_READ_TIMEOUT, refer};
 pub(crate) use reading::{Audience, Consistency, Findings, Reading};
 pub(crate) use round::timeout;
 pub(crate) use sharing::{SharedPageCall, only_page, popular_page};

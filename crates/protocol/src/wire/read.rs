@@ -8,7 +8,7 @@ use super::page::PackedPage;
 use super::range_write::RangeTombstone;
 use super::row::Version;
 use super::txn::{Heat, Stamper};
-use crate::types::{Direction, Key, KeyRange, NodeId, Timestamp, Value};
+use crate::types::{Direction, Key, KeyRange, NodeId, Peer, Timestamp, Value};
 
 /// One round of a read, as far as it concerns one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,4 +144,12 @@ pub(crate) enum Disturbers {
     Stragglers,
     /// Many writers without stamps hold locks there even now.
     Crowd,
+}
+
+/// Who collects a gateway's callers of a popular page in the replica's place. That may be the gateway itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Referral {
+    pub collector: Peer,
+    /// How many do so at its site.
+    pub collectors: u8,
 }

@@ -11,7 +11,7 @@ use super::call::Ballot;
 use super::changes::ChangePage;
 use super::count::{Counted, RecentKeys};
 use super::cover::RangeActivity;
-use super::read::{Disturbers, FenceToken, Newest, Readout, SliceAnswer};
+use super::read::{Disturbers, FenceToken, Newest, Readout, Referral, SliceAnswer};
 use super::row::Row;
 use super::sequencer::Acceptance;
 use super::transfer::{Chunk, SourceStatus, TxnStatePage, ViewPromise};
@@ -82,10 +82,8 @@ pub(crate) enum Reply {
         /// Whether the same read answered others too.
         was_shared: bool,
     },
-    /// Answers a gateway's `SharePage` instead: it is one of so few gateways here that each may read for its own clients.
-    ShareAtGateway {
-        gateways: u8,
-    },
+    /// Answers a gateway's `SharePage` instead.
+    ShareAt(Referral),
 
     // Counts.
     /// It has nothing if there are too many.

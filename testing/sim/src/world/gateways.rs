@@ -5,7 +5,8 @@ use torc_protocol::{Kind, MessageKind, Packet};
 use super::{Image, MachineId, World};
 
 /// Whoever sends one of these counts on its receiver, as does whoever sends a request.
-const JOBS: [MessageKind; 10] = [
+const JOBS: [MessageKind; 11] = [
+    MessageKind::CollectPage,
     MessageKind::AskHotValue,
     MessageKind::ReadForCallers,
     MessageKind::Relay,

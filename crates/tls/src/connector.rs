@@ -67,7 +67,7 @@ impl Flags {
 
 /// Whether an endpoint, as a person has written it, asks for TLS.
 pub fn is_https(endpoint: &str) -> bool {
-    endpoint.split_once("://").is_some_and(|(scheme, _)| scheme.eq_ignore_ascii_case("https"))
+    endpoint.trim().split_once("://").is_some_and(|(scheme, _)| scheme.eq_ignore_ascii_case("https"))
 }
 
 /// For a command without certificates, which would speak plain text to this endpoint.

@@ -52,6 +52,10 @@ impl Invitation {
         let (text, added) = whole.split_once(HEADING).unwrap_or((&whole, ""));
         let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
         let Ok(Ok([own, authority])) = certificates.map(<[_; 2]>::try_from) else {
+            ensure!(
+                !text.contains("An invitation for "),
+                "the invitation is cut off, is there twice, or has lost its line ends; save it again as it was sent"
+            );
             bail!("it is not an invitation, such as `torc authority invite` makes");
         };
         let first = Certificate::parse(&own)?;

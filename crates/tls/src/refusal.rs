@@ -10,9 +10,13 @@ pub fn explain_refusal(error: &anyhow::Error) -> Option<&'static str> {
     Some(match cause? {
         Error::AlertReceived(AlertDescription::CertificateExpired) => "your certificate has expired",
         Error::AlertReceived(AlertDescription::CertificateRevoked) => "your certificate has been revoked",
-        Error::AlertReceived(AlertDescription::UnknownCA) => "your certificate is of another ring",
+        Error::AlertReceived(AlertDescription::UnknownCA) => {
+            "your certificate is of another ring, or of a replaced authority"
+        }
         Error::AlertReceived(AlertDescription::NoApplicationProtocol) => "that is not a client port",
-        Error::InvalidCertificate(CertificateError::UnknownIssuer) => "it is of another ring than yours",
+        Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
+            "it is of another ring than yours, or the ring's authority has been replaced"
+        }
         Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
             "its certificate is not for that address; give the one that `torc status` lists for it"
         }

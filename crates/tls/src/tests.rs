@@ -123,6 +123,15 @@ fn only_the_signed_site_and_addresses_count() {
 }
 
 #[test]
+fn an_invitation_that_mail_has_spoilt_is_not_called_something_else() {
+    let text = invitation();
+    for spoilt in [&text[..text.len() / 3], &text.repeat(2), &text.replace('\n', " ")] {
+        let error = Invitation::parse(spoilt).err().unwrap().to_string();
+        assert!(error.contains("save it again"), "{error}");
+    }
+}
+
+#[test]
 fn an_invitation_with_unsigned_terms_keeps_its_site() {
     let text = include_str!("unsigned-terms.invitation");
     assert_eq!(terms_when_mailed(text), vec![(Some("north".into()), vec!["192.0.2.11:2380".into()]); 5]);

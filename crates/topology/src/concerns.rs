@@ -100,6 +100,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(topology.damage())
         .chain(topology.long_hold())
         .chain(topology.expiring_invitations())
+        .chain(topology.expiring_plain_certificates())
         .chain(spared_leases(topology))
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())

@@ -1,8 +1,8 @@
-//! Invitations that are about to expire. Those that were made together expire together, which can stop a whole ring.
+//! Certificates that are about to expire. Invitations that were made together expire together, which can stop a whole ring.
 
 use std::collections::HashSet;
 
-use torc_protocol::report::Report;
+use torc_protocol::report::{Report, Vitals};
 
 use crate::concerns::{NODES_NAMED, name_some};
 use crate::{Concern, Segment, Severity, Topology};
@@ -16,10 +16,7 @@ const URGENT_SECS: u64 = 14 * DAY;
 impl Topology {
     /// The ring replaces a few such nodes as it does dead ones, but nobody can stand in for a gateway.
     pub(crate) fn expiring_invitations(&self) -> Option<Concern> {
-        let with_time =
-            self.nodes_and_gateways().filter_map(|node| Some((node.vitals.invitation_secs?, node)));
-        let mut expiring = Vec::from_iter(with_time.filter(|(secs, _)| *secs < NOTICE_SECS));
-        expiring.sort_by_key(|(secs, _)| *secs);
+        let expiring = self.expiring(|vitals| vitals.invitation_secs);
         let (soonest, _) = *expiring.first()?;
 
         let urgent = || expiring.iter().filter(|(secs, _)| *secs < URGENT_SECS).map(|(_, node)| node);
@@ -36,14 +33,41 @@ impl Topology {
         } else {
             (Severity::Notice, "")
         };
-        let name = |(_, node): &(_, &Report)| format!("{} ({})", node.location.host, node.client_address);
         let text = format!(
             "The invitations of {} expire soon, the first in {}.{consequence} Renew them with `torc authority renew`.",
-            name_some(expiring.iter().map(name).collect(), NODES_NAMED),
+            names_of(&expiring),
             in_words(soonest)
         );
         Some(Concern { severity, text })
     }
+
+    pub(crate) fn expiring_plain_certificates(&self) -> Option<Concern> {
+        let expiring = self.expiring(|vitals| vitals.plain_certificate_secs);
+        let (soonest, _) = *expiring.first()?;
+        let when =
+            if soonest == 0 { "has expired".into() } else { format!("expires in {}", in_words(soonest)) };
+        let text = format!(
+            "Plain clients need a new --plain-cert at {}, since the first {when}. Make one with `torc authority certify`.",
+            names_of(&expiring)
+        );
+        Some(Concern {
+            severity: if soonest < URGENT_SECS { Severity::NeedsPerson } else { Severity::Notice },
+            text,
+        })
+    }
+
+    /// With the seconds that are left, the soonest first.
+    fn expiring(&self, secs_of: fn(&Vitals) -> Option<u64>) -> Vec<(u64, &Report)> {
+        let with_time = self.nodes_and_gateways().filter_map(|node| Some((secs_of(&node.vitals)?, node)));
+        let mut expiring = Vec::from_iter(with_time.filter(|(secs, _)| *secs < NOTICE_SECS));
+        expiring.sort_by_key(|(secs, _)| *secs);
+        expiring
+    }
+}
+
+fn names_of(expiring: &[(u64, &Report)]) -> String {
+    let names = expiring.iter().map(|(_, node)| format!("{} ({})", node.location.host, node.client_address));
+    name_some(names.collect(), NODES_NAMED)
 }
 
 fn in_words(secs: u64) -> String {

@@ -64,6 +64,7 @@ pub fn refuse_plain_text(line: &ArgMatches) -> anyhow::Result<()> {
 
 /// Takes what `etcdctl` takes. With certificates a command uses TLS, whatever the scheme.
 pub fn endpoint(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
     let (scheme, address) = text.split_once("://").unwrap_or(("http", text));
     if !scheme.eq_ignore_ascii_case("http") && !torc_tls::is_https(text) {
         return Err("its scheme must be http or https");

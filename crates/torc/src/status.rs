@@ -115,6 +115,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
             "wire": gateway.speaks,
             "client_ops_per_second": client_ops_per_second(gateway),
             "invitation_seconds_left": gateway.vitals.invitation_secs,
+            "plain_certificate_seconds_left": gateway.vitals.plain_certificate_secs,
             "authority": gateway.vitals.authority,
         })
     };

@@ -26,6 +26,16 @@ fn assert_refused(folder: &Path, line: &str, complaint: &str) {
 }
 
 #[test]
+fn a_space_in_a_list_of_endpoints_or_before_utc_is_understood() {
+    let said = |arguments: &[&str]| crate::support::said_by(torc().args(arguments)).unwrap_err();
+    assert!(said(&["status", "--endpoint", "127.0.0.1:1, 127.0.0.1:2"]).contains("answers at 127.0.0.1:2"));
+    assert!(said(&["status", "--endpoint", "127.0.0.1:1, https://127.0.0.1:2"]).contains("asks for TLS"));
+    let restore =
+        said(&["restore", "missing", "--until", "2027-01-09 23:15:49 UTC", "--endpoint", "127.0.0.1:1"]);
+    assert!(!restore.contains("--until <TIME>"), "{restore}");
+}
+
+#[test]
 fn wrong_flags() {
     let dir = tempfile::tempdir().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

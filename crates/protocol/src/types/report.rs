@@ -202,6 +202,9 @@ pub struct Vitals {
     /// For how many more seconds its invitation is valid, if it has one.
     #[serde(default)]
     pub invitation_secs: Option<u64>,
+    /// The same for the certificate that a gateway's plain clients count as.
+    #[serde(default)]
+    pub plain_certificate_secs: Option<u64>,
     /// The oldest certificate authority that it still depends on.
     #[serde(default)]
     pub authority: Option<String>,

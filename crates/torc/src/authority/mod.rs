@@ -11,6 +11,7 @@ use bytes::Bytes;
 use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Role};
 
 use crate::flags;
+use crate::status::print;
 
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
 
@@ -135,7 +136,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
             for name in &terms.names {
                 let file = terms.out.join(format!("{name}.invitation"));
                 authority.invite(name, terms.valid_for, &join, site.as_deref(), &file)?;
-                println!("{}", file.display());
+                print(&file.display().to_string())?;
             }
             if join.is_empty() {
                 eprintln!(
@@ -148,7 +149,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
             let prefixes = is_limited.then_some(Prefixes { full: prefix, read_only: read_prefix });
             for name in &terms.names {
                 let files = authority.certify(name, role, prefixes.as_ref(), terms.valid_for, &terms.out)?;
-                println!("{}", files.arguments().join(" "));
+                print(&files.arguments().join(" "))?;
             }
         }
         Action::Renew { valid_for, endpoint } => {
@@ -234,10 +235,8 @@ fn show(authority: &Authority, certificates: &[Certificate]) -> Result<()> {
         } else {
             format!("good until {day}")
         };
-        match prefixes {
-            Some(prefixes) => println!("{name:24} {role:11} {state}; {prefixes}"),
-            None => println!("{name:24} {role:11} {state}"),
-        }
+        let prefixes = prefixes.as_ref().map(|prefixes| format!("; {prefixes}")).unwrap_or_default();
+        print(&format!("{name:24} {role:11} {state}{prefixes}"))?;
     }
     Ok(())
 }

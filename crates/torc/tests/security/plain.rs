@@ -156,6 +156,25 @@ async fn plain_clients_outlast_a_renewal_but_not_other_terms_or_a_revocation_or_
 }
 
 #[tokio::test]
+async fn status_calls_for_a_person_before_and_after_the_certificate_of_plain_clients_expires() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    for (lifetime, said) in [("3days", Some("in 2 days")), ("5s", Some("has expired")), ("1year", None)] {
+        fleet.authority(&format!("certify app --role read-write --valid-for {lifetime}"));
+        for (from, to) in [("app.crt", "plain.crt"), ("app.key", "plain.key")] {
+            fs::copy(fleet.folder().join(from), gateway.folder.join(to)).unwrap();
+        }
+        eventually(async || {
+            let status = fleet.status();
+            let concerns = status["concerns"].to_string();
+            let is_said = said.map_or(!concerns.contains("--plain-cert"), |said| concerns.contains(said));
+            (is_said && status["needs_person"] == said.is_some()).then_some(()).ok_or(format!("{status:#}"))
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_with_a_unix_socket_takes_plain_clients_only_there() {
     let fleet = Fleet::found_with_tls(5).await;
     fleet.authority("certify app --role read-write --prefix app/");

@@ -144,6 +144,21 @@ async fn one_command_renews_nodes_gateways_and_those_that_are_away() {
     assert!(!fleet.authority(&format!("renew --endpoint {entrance}")).contains("node7"));
 }
 
+#[tokio::test]
+async fn the_ring_is_told_although_nobody_reads_the_commands_output() {
+    let fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify thief --role admin");
+    for line in ["renew --valid-for 2years", "revoke thief"] {
+        // The reader's end is closed at once, as `head` does.
+        let (_, unread) = std::io::pipe().unwrap();
+        let mut command = torc();
+        command.current_dir(fleet.folder()).arg("authority").args(line.split(' ')).stdout(unread);
+        said_by(command.args(["--endpoint", &format!("{}, {}", fleet[0].client, fleet[1].client)])).unwrap();
+    }
+    fleet[4].await_log("renewed its certificate").await;
+    assert_eq!(reception(&Caller::client(&fleet, "thief"), &fleet[1]).await, Reception::ShutOut);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_authority_is_replaced_while_the_ring_serves() {
     let mut fleet = Fleet::found_with_tls(6).await;

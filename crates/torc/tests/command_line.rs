@@ -11,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::support::Ring;
+use crate::support::{said_by, torc};
 
 const FOUND: &str = "found --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 const NODE: &str = "node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
@@ -27,7 +28,7 @@ fn assert_refused(folder: &Path, line: &str, complaint: &str) {
 
 #[test]
 fn a_space_in_a_list_of_endpoints_or_before_utc_is_understood() {
-    let said = |arguments: &[&str]| crate::support::said_by(torc().args(arguments)).unwrap_err();
+    let said = |arguments: &[&str]| said_by(torc().args(arguments)).unwrap_err();
     assert!(said(&["status", "--endpoint", "127.0.0.1:1, 127.0.0.1:2"]).contains("answers at 127.0.0.1:2"));
     assert!(said(&["status", "--endpoint", "127.0.0.1:1, https://127.0.0.1:2"]).contains("asks for TLS"));
     let restore =

@@ -10,8 +10,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::support::Ring;
-use crate::support::{said_by, torc};
+use crate::support::{Ring, said_by, torc};
 
 const FOUND: &str = "found --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 const NODE: &str = "node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";

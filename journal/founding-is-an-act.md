@@ -34,7 +34,9 @@ created, and a node that finds another time there gives up founding. The first i
 would stop a ring, and it is saved only at a milestone. Here a wrong verdict costs a second `torc found`, so every file system that has such times will do. A copy does not refuse to start, because it may be the only
 backup of a member. The price is that a prepared folder cannot be moved to another disk before its ring has begun.
 
-**What stays.** A snapshot of the whole volume keeps those times, and some file systems have none. Such a founder still makes a second ring if it meets enough new nodes before any member or seed. It is among the assumptions.
+A model testing `b6b94c87` got past that twice: by copying the folder over its original, which keeps that file, and on a file system without births. So the time is now that of an empty file, `MAY-FOUND`, which the node deletes once it is in a ring. Any tool has to create it anew. Without births, the time of its inode's last change counts.
+
+**What stays.** A snapshot of the whole volume keeps those times. Such a founder still makes a second ring if it meets enough new nodes before any member or seed. It is among the assumptions.
 The check of seeds does not wait for them, so a seed that is silent protects nobody.
 
 ## Smaller decisions

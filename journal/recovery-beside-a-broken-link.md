@@ -21,4 +21,4 @@ a majority of the seats has not voted in the new era, and a view does not record
 ## A detour
 
 [General detours](broken-links.md) have since replaced this one. No new rule was needed, only another route. A member that has yet to merge, and has not heard a source for two seconds, sends copies of its packets through a node that it does hear. The source answers the same way, for as long as it gets a catch-up's
-requests like that. Any direct packet ends the detour. The test now passes, and also checks that nothing is relayed after the merge. The cost is that the third node carries those copies. A source that no such node reaches still holds its ranges up.
+requests like that. Any direct packet ends the detour. The test now passes, and also checks that the detours end once the links are mended. The cost is that the third node carries those copies. A source that no such node reaches still holds its ranges up.

@@ -1,7 +1,9 @@
 //! Prepares a folder as the first of a new ring. A node that starts never does this, since it cannot tell an empty
 //! folder that is new from one that has lost a ring's data.
 
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use torc_storage::{Folder, Sizes};
@@ -9,6 +11,9 @@ use torc_storage::{Folder, Sizes};
 use crate::driver::birth;
 use crate::start::open_store;
 use crate::{Error, Settings, Surroundings, memory};
+
+/// An empty file that goes once the ring has begun, so that any tool which puts a copy back has to create it anew.
+const PERMIT_FILE: &str = "MAY-FOUND";
 
 /// Only its last write makes the folder a founder's, so after a crash it either has succeeded or can be repeated.
 pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
@@ -25,6 +30,7 @@ pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
     if !store.is_blank() || store.replaces_damaged() || has_left() {
         return Err(in_use());
     }
+    File::create(data.join(PERMIT_FILE))?.sync_all()?;
     let mut known = surroundings.known.lock();
     (known.site, known.birth_at_founding) = (Some(settings.location.site.to_string()), birth_of(data));
     drop(known);
@@ -41,7 +47,16 @@ pub(crate) fn is_copy(data: &Path, surroundings: &Surroundings) -> bool {
     surroundings.known.lock().birth_at_founding.is_some_and(|birth| birth_of(data) != Some(birth))
 }
 
-/// Any file system's word will do, since to be taken for a copy costs a founder no data.
+/// To be called once the disk says that the node belongs to a ring.
+pub(crate) fn end(data: &Path) {
+    // Only a founder has it, and only until its first such call.
+    _ = fs::remove_file(data.join(PERMIT_FILE));
+}
+
+/// Any file system's word will do, since to be taken for a copy costs a founder no data. Where there are no births, the
+/// time of the inode's last change cannot be copied either.
 fn birth_of(data: &Path) -> Option<u64> {
-    birth::of(data.join(birth::LASTING_FILE).metadata())
+    let metadata = data.join(PERMIT_FILE).metadata().ok()?;
+    let changed = metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64;
+    Some(birth::of(Ok(metadata)).unwrap_or(changed))
 }

@@ -33,7 +33,7 @@ pub(crate) struct Known {
     pub peers: Vec<SocketAddr>,
     #[serde(deserialize_with = "unless_ended")]
     pub site: Option<String>,
-    /// When the store's files were created, if the ring was founded in this folder.
+    /// When the permit to found was created, if the ring was founded in this folder.
     #[serde(deserialize_with = "unless_ended")]
     pub birth_at_founding: Option<u64>,
 }

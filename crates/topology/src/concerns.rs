@@ -95,6 +95,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(recoveries::other_eras(topology))
         .chain(unreachable(topology))
         .chain(ailments)
+        .chain(crate::broken_links::concerns(topology))
         .chain(sick(topology))
         .chain(failed_check(topology))
         .chain(topology.damage())

@@ -89,6 +89,7 @@ pub fn node(number: u16, seats: impl Into<Vec<SeatReport>>) -> Report {
         contacts: Vec::new(),
         is_gateway: false,
         gateways: Vec::new(),
+        detours: Vec::new(),
         witnesses: Vec::new(),
         seats: seats.into(),
         former_copies: Vec::new(),

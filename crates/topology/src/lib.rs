@@ -5,6 +5,7 @@
 
 pub mod abridge;
 mod absentees;
+mod broken_links;
 mod concerns;
 mod damage;
 mod failures;

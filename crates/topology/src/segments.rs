@@ -68,6 +68,8 @@ pub struct Member {
     pub status: ReplicaStatus,
     /// How many members have lately told it that they vote, itself included. One that is cut off still says that it votes.
     pub hears: usize,
+    /// The other members that it reaches only through a third node.
+    pub detours: Vec<NodeId>,
     /// Whether it votes, or will again as soon as it has been seated.
     pub is_trusted: bool,
     /// Whether it answers, and the other disks have all that its seat was counted on for.
@@ -154,9 +156,15 @@ impl Segment {
         self.silent_secs >= MISSED_HEARTBEATS
     }
 
-    /// Whether it would have no majority of voters without the members that are `lost`.
+    /// Whether it would have no majority of voters without the members that are `lost`. Any detour may lead through those, so
+    /// one of the others must reach a majority directly.
     pub fn needs(&self, lost: impl Fn(&Member) -> bool) -> bool {
-        self.members.iter().filter(|member| member.status.votes() && !lost(member)).count() < self.majority()
+        let left =
+            Vec::from_iter(self.members.iter().filter(|member| member.status.votes() && !lost(member)));
+        let are_linked = |one: &Member, other: &Member| {
+            !one.detours.contains(&other.peer.id) && !other.detours.contains(&one.peer.id)
+        };
+        left.iter().all(|hub| left.iter().filter(|other| are_linked(hub, other)).count() < self.majority())
     }
 
     pub fn serves(&self) -> bool {
@@ -248,6 +256,9 @@ fn segment(range: KeyRange, view: &SeatReport, nodes: &HashMap<NodeId, &Report>)
             client: node.map(|node| node.client_address),
             status,
             hears: seat.map_or(0, |seat| seat.healthy),
+            detours: (node.iter().flat_map(|node| &node.detours).map(|&(to, _)| to))
+                .filter(|&to| view.members.iter().any(|(peer, _)| peer.id == to))
+                .collect(),
             is_trusted: status.votes() || seat.is_some_and(|seat| seat.trusted),
             damaged: seat
                 .iter()

@@ -120,6 +120,14 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
             .chain(&segment.relieved)
             .chain(&segment.holders);
         let affected: BTreeSet<_> = peers.map(|peer| peer.id).filter(|id| stopping.contains(id)).collect();
+        // A node that holds none of it may still be the way between its replicas.
+        let is_bridged = segment.voters() >= segment.majority() + affected.len()
+            && segment.needs(|member| affected.contains(&member.peer.id));
+        ensure!(
+            !is_bridged,
+            "the other replicas of {} reach each other only through third nodes; `torc status` names the broken links",
+            abridge::range(&segment.range)
+        );
         if affected.is_empty() {
             continue;
         }

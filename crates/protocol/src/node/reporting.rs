@@ -130,6 +130,7 @@ impl Node {
             lookups_by_hops: ring.lookups_by_hops.into(),
             contacts: ring.contacts.all().map(contact).collect(),
             gateways: ring.contacts.gateways().map(contact).collect(),
+            detours: cx.peers.detours.ages_in_secs(cx.io.now),
             witnesses: witnesses.map(|witness| (witness.peer, witness.location.clone())).collect(),
             seats: seats.collect(),
             former_copies: self.former_copies(),

@@ -53,6 +53,10 @@ impl Detours {
         self.0.contains_key(&node)
     }
 
+    pub fn ages_in_secs(&self, now: Instant) -> Vec<(NodeId, u64)> {
+        self.0.iter().map(|(&node, detour)| (node, (now - detour.chosen_at).as_secs())).collect()
+    }
+
     /// Whether a detour to the peer has been chosen within this `span`.
     pub fn is_new(&self, now: Instant, node: NodeId, span: Duration) -> bool {
         self.0.get(&node).is_some_and(|detour| now - detour.chosen_at < span)

@@ -70,6 +70,9 @@ pub struct Report {
     /// The gateways that have probed it in the last seconds.
     #[serde(default)]
     pub gateways: Vec<ContactReport>,
+    /// The peers that it reaches only through a third node, and for how many seconds it has gone that way.
+    #[serde(default)]
+    pub detours: Vec<(NodeId, u64)>,
     /// Unlike its contacts, it still knows of these after a restart.
     pub witnesses: Vec<(Peer, Location)>,
     /// The segments whose newest known view names this node.

@@ -24,6 +24,7 @@ pub fn check(topology: &Topology, chosen: &Ids) -> Result<()> {
     );
     let staying = staying(topology, chosen);
     let staying_ids = Ids::from_iter(staying.iter().map(|node| node.peer.id));
+    check_links(topology, &staying, &staying_ids)?;
     let has_seat = |node: &Report, segment: &Segment| segment.members.iter().any(|it| it.peer == node.peer);
     let concerned = Vec::from_iter(topology.segments.iter().filter(|it| stakes_in(it, chosen) > 0));
     let mut needed = 0;
@@ -56,6 +57,20 @@ pub fn check(topology: &Topology, chosen: &Ids) -> Result<()> {
         "{} would have to move, and the other nodes can take only {}; add machines or room first",
         HumanBytes(needed),
         HumanBytes(room)
+    );
+    Ok(())
+}
+
+/// Two sites that have lost each other need the third. A broken link here and there finds another way round.
+fn check_links(topology: &Topology, staying: &[&Report], ids: &Ids) -> Result<()> {
+    let links = topology.broken_links().into_iter().map(|ends| ends.map(|node| node.peer.id));
+    let ends = Ids::from_iter(links.filter(|ends| ends.iter().all(|id| ids.contains(id))).flatten());
+    let sites = BTreeSet::from_iter(staying.iter().map(|node| &node.location.site));
+    let is_parted =
+        |site| staying.iter().all(|node| node.location.site != site || ends.contains(&node.peer.id));
+    ensure!(
+        sites.len() > 2 || !sites.into_iter().cloned().any(is_parted),
+        "the nodes that would stay reach each other only through third nodes; `torc status` names the broken links"
     );
     Ok(())
 }

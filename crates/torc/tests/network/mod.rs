@@ -1,5 +1,6 @@
 //! Real processes on a donor's network: behind forwarded ports, under names that move, and on their way out.
 
+mod bridges;
 mod endpoints;
 mod forwarded;
 pub mod forwarder;

@@ -18,7 +18,7 @@ use crate::peers::Detector;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
-use crate::wire::{Ballot, Invitation, NodeDescriptor, Origin, Reason, View};
+use crate::wire::{Ballot, Invitation, Message, NodeDescriptor, Origin, Reason, View};
 
 /// How long an invitation holds unless it is renewed.
 pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
@@ -39,6 +39,8 @@ pub(crate) struct Handoff {
     has_copied: bool,
     /// Fetches what a very busy segment has got during the copy. Left to the catch-up, that would be compared with each source.
     second_pass: Option<Pull>,
+    /// When to ask for the present view's pedigree.
+    next_question: Instant,
     /// Begins when the copy is done.
     change: Option<ViewChange>,
 }
@@ -59,6 +61,7 @@ impl Handoff {
             renewed: now,
             has_copied: false,
             second_pass: None,
+            next_question: now,
             change: None,
         }
     }
@@ -111,6 +114,7 @@ impl Handoff {
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.carry_over(new);
         self.second_pass = None;
+        self.next_question = self.renewed;
         self.is_copying()
             && replica.is_intact()
             && new.range == old.range
@@ -148,6 +152,7 @@ impl Handoff {
         destination: &mut Destination,
         descriptor: &NodeDescriptor,
         rival: Ballot,
+        pedigrees_from: &[NodeId],
     ) -> Poll<HandoffEnd> {
         if self.change.is_none() {
             if self.pull.is_interrupted()
@@ -171,6 +176,9 @@ impl Handoff {
                 _ = ready!(pass.advance(cx, destination));
                 self.second_pass = None;
             }
+            if is_newcomer && let Some(replica) = destination.server.replicas.get(destination.key) {
+                ready!(self.poll_pedigree(cx, replica, pedigrees_from));
+            }
             if is_too_risky(&cx.peers.detector, &self.invitation) {
                 return Poll::Pending;
             }
@@ -189,6 +197,22 @@ impl Handoff {
             Some(change) => change.advance(cx).map(HandoffEnd::ViewChange),
             None => Poll::Ready(HandoffEnd::Pledged),
         }
+    }
+
+    /// The member that makes way may be the last to know some ancestors, however quickly the seats move. A repair does not wait.
+    fn poll_pedigree(&mut self, cx: &mut Context, replica: &Replica, heard: &[NodeId]) -> Poll<()> {
+        let incumbent = replica.view.members[usize::from(self.invitation.arc)].peer;
+        let is_repair = matches!(self.invitation.reason, Reason::Repair { .. });
+        if is_repair || replica.has_whole_pedigree || heard.contains(&incumbent.id) {
+            return Poll::Ready(());
+        }
+        if cx.io.sleep_until(self.next_question).is_ready() {
+            let incumbent = cx.peers.detector.locate(cx.io.now, incumbent);
+            cx.io.send(incumbent, Message::AskViewPedigree(replica.segment()));
+            self.next_question = cx.io.now + invitation_lifetime(&cx.io);
+            cx.io.wake_at(self.next_question);
+        }
+        Poll::Pending
     }
 
     fn proposal(&self, io: &mut Io, descriptor: &NodeDescriptor) -> ViewProposal {

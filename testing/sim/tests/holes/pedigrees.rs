@@ -178,24 +178,10 @@ fn return_after_quick_moves() -> (Scenario, MachineId) {
 }
 
 #[test]
-#[should_panic(expected = "the straggler waits for a person")]
 fn a_member_that_has_missed_many_quick_moves_gives_way() {
     let (ring, straggler) = return_after_quick_moves();
     assert!(ring.running().into_iter().all(|node| node == straggler || !has_dispute(&ring, node)));
     assert!(!has_dispute(&ring, straggler), "the straggler waits for a person");
     let epoch = Topology::of(&ring).groups[0].epoch;
     assert!(ring.report(straggler).expect("it runs").seats.iter().all(|seat| seat.epoch == epoch));
-}
-
-#[test]
-fn an_empty_folder_ends_the_dispute_of_a_member_that_has_missed_many_quick_moves() {
-    let (mut ring, straggler) = return_after_quick_moves();
-    assert!(has_dispute(&ring, straggler));
-    ring.crash(straggler);
-    ring.wipe(straggler);
-    ring.start(straggler);
-    ring.run_for(3 * PROMISE);
-    ring.settle();
-    assert!(ring.running().into_iter().all(|node| !has_dispute(&ring, node)));
-    assert_eq!(read(&mut ring, straggler, Span::new("a", "z")), ["k"]);
 }

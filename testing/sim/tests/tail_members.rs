@@ -158,3 +158,73 @@ fn a_node_asks_a_silent_sequencer_for_no_more_stamps_once_one_is_overdue() {
     let recovered = ring.events().get(Event::SequencerMissed) - before;
     assert!((1..25).contains(&recovered), "{recovered}");
 }
+
+/// Fifteen nodes that hold a share each, and two newcomers for each site. From then on copies are slow.
+fn full_ring_with_newcomers() -> (Scenario, Vec<MachineId>) {
+    let sizes = Tuning {
+        sample_bytes: 1000,
+        min_segment_bytes: 100_000,
+        max_segment_bytes: 1 << 20,
+        ..Tuning::default()
+    };
+    let mut ring = busy_ring(Tuning { light_work: 20, ..sizes });
+    for number in 0..1500 {
+        let row = put(&format!("row/{:04}", number * 389 % 1500), format!("{number:50000}"));
+        ring.submit(MachineId(number % 15), number, Request::of([row]), 5 * SECOND);
+        ring.run_for(SECOND / 50);
+    }
+    ring.run_for(20 * SECOND);
+    ring.retune(|tuning| tuning.copy_bandwidth = 100_000);
+    let newcomers = [0, 0, 1, 1, 2, 2].map(|site| ring.add_machine_at(site));
+    ring.run_for(3 * SECOND);
+    (ring, newcomers.into())
+}
+
+fn bytes_of(ring: &Scenario, node: MachineId) -> u64 {
+    ring.report(node).expect("it runs").bytes
+}
+
+#[test]
+fn a_hot_tail_moves_to_nodes_that_hold_little_and_stays_there() {
+    let (mut ring, newcomers) = full_ring_with_newcomers();
+    traffic_until(&mut ring, 40 * SECOND, |ring| {
+        voters(ring).iter().filter(|member| newcomers.contains(member)).count() == 5
+    });
+    traffic(&mut ring, 2 * SECOND);
+    let hosts = members(&ring);
+    let held =
+        |ring: &Scenario| hosts.iter().map(|&host| ring.report(host).unwrap().seats.len()).sum::<usize>();
+    let before = held(&ring);
+    let victim =
+        ring.running().into_iter().find(|&id| id != sequencer(&ring) && bytes_of(&ring, id) > 5 << 20);
+    ring.destroy(victim.unwrap());
+    traffic(&mut ring, 15 * SECOND);
+    assert_eq!(members(&ring), hosts);
+    assert!(held(&ring) <= before, "repairs have given the hosts {} seats", held(&ring) - before);
+}
+
+#[test]
+fn a_busy_sequencer_hands_over_to_a_node_that_holds_little() {
+    let (mut ring, mut newcomers) = full_ring_with_newcomers();
+    newcomers.push(ring.add_machine_at(0));
+    assert!(!newcomers.contains(&sequencer(&ring)));
+    traffic(&mut ring, 30 * SECOND);
+    let (successor, changes) = (sequencer(&ring), ring.events().get(Event::SequencerReplaced));
+    assert!(newcomers.contains(&successor) && !members(&ring).contains(&successor));
+    traffic(&mut ring, 10 * SECOND);
+    assert_eq!(ring.events().get(Event::SequencerReplaced), changes);
+}
+
+/// Its turns are too short to make packets late.
+#[test]
+fn a_tail_leaves_a_member_that_waits_for_its_core_unless_all_do() {
+    let mut ring = busy_ring(Tuning::default());
+    traffic(&mut ring, 5 * SECOND);
+    let (hosts, turn) = (members(&ring), Duration::from_millis(3));
+    hosts.iter().for_each(|&host| ring.overload(host, turn, 15 * SECOND));
+    traffic(&mut ring, 15 * SECOND);
+    assert_eq!(members(&ring), hosts);
+    let starved = member_at(&ring, 2);
+    ring.overload(starved, turn, 30 * SECOND);
+    traffic_until(&mut ring, 15 * SECOND, |ring| !members(ring).contains(&starved));
+}

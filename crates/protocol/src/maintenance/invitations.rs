@@ -8,7 +8,7 @@ use crate::quorum::Context;
 use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
-use crate::transfer::{Handoff, is_too_risky};
+use crate::transfer::{Handoff, is_too_risky, urgency};
 use crate::types::Sender;
 use crate::wire::{Expected, Invitation, Message, NodeDescriptor, Reason, Reply};
 
@@ -52,9 +52,10 @@ impl Maintenance {
             return io.send(from.peer, Message::Views(vec![replica.view.clone()]));
         }
         self.balancer.expectations.note(&invitation.expected);
-        let ahead = self.handoffs().filter(|other| other.invitation.reason <= invitation.reason).count();
+        let own_urgency = urgency(io, &invitation);
+        let ahead = self.handoffs().filter(|other| urgency(io, &other.invitation) <= own_urgency).count();
         let is_thin = invitation.base.is_some();
-        let is_wanted = (is_thin || !self.has_full_queue(io, server, invitation.reason))
+        let is_wanted = (is_thin || !self.has_full_queue(io, server, own_urgency))
             && self.balancer.welcomes(io, &server.replicas, descriptor, replica, &invitation)
             && !descriptor.leaving
             && !is_hopeless
@@ -111,12 +112,12 @@ impl Maintenance {
     }
 
     pub(super) fn is_busy_copying(&self, io: &Io, server: &Server) -> bool {
-        self.has_full_queue(io, server, Reason::Leave)
+        self.has_full_queue(io, server, Some(Reason::Leave))
     }
 
-    /// Counts the copies that are at least as urgent as one for this `reason`.
-    fn has_full_queue(&self, io: &Io, server: &Server, reason: Reason) -> bool {
-        let ahead = self.handoffs().filter(|it| it.is_copying() && it.invitation.reason <= reason);
+    /// Counts the copies that are at least so urgent.
+    fn has_full_queue(&self, io: &Io, server: &Server, least: Option<Reason>) -> bool {
+        let ahead = self.handoffs().filter(|it| it.is_copying() && urgency(io, &it.invitation) <= least);
         let left = ahead.map(|Handoff { invitation, .. }| {
             let stored = server.replicas.get(&invitation.view.range.start).map_or(0, |it| it.load().size());
             invitation.load.size().saturating_sub(stored)

@@ -9,6 +9,7 @@ use crate::wire::NodeDescriptor;
 
 /// The nodes that could be given a seat, as far as this one knows.
 pub(crate) struct Candidates<'a> {
+    pub me: Arc<NodeDescriptor>,
     /// Every contact that is live, or has been suspected only briefly. That must not cost a copy which has taken minutes.
     pub present: Vec<&'a Arc<NodeDescriptor>>,
     /// The live contacts that are neither leaving nor full, and have not just declined an offer.
@@ -21,8 +22,6 @@ pub(crate) struct Candidates<'a> {
     pub restarted: Vec<NodeId>,
     /// Every known node that is sick, this one included.
     pub sick: Vec<NodeId>,
-    /// Every known node that cannot carry a full share, this one included.
-    pub weak: Vec<NodeId>,
     /// Every live node that is out of room, this one included.
     pub full: Vec<NodeId>,
     pub scale: Scale,
@@ -42,6 +41,11 @@ impl<'a> Candidates<'a> {
     /// Finds a node that may go on with a copy that it has begun, even if it has declined another.
     pub fn descriptor_of(&self, peer: Peer) -> Option<&'a Arc<NodeDescriptor>> {
         self.present.iter().copied().find(|descriptor| descriptor.peer == peer && !descriptor.leaving)
+    }
+
+    /// The same, and also for this node.
+    pub fn describe(&self, peer: Peer) -> Option<&NodeDescriptor> {
+        if peer == self.me.peer { Some(&self.me) } else { self.descriptor_of(peer).map(|it| &**it) }
     }
 
     pub fn is_willing(&self, node: NodeId) -> bool {

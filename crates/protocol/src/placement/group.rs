@@ -18,8 +18,9 @@ use crate::wire::{Member, Merging, NodeDescriptor, Reason};
 const SETTLED_AFTER: u32 = 40;
 /// In probe intervals.
 const NEXT_HEARTBEAT_WITHIN: u32 = 4;
-/// Crowding is compared in so many steps to the unit, so that rival stewards mostly agree.
+/// Crowding is compared in so many steps to the unit, so that rival stewards mostly agree. So are a tail's hosts.
 const CROWDING_STEPS: f64 = 16.0;
+const HOSTING_STEPS: f64 = 4.0;
 
 pub(crate) struct Group<'a, 'b> {
     pub(super) cx: &'b Context,
@@ -226,18 +227,20 @@ impl<'a, 'b> Group<'a, 'b> {
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let load = self.replica.load();
         let is_small = load.size() <= self.cx.io.tuning.copy_bandwidth;
-        let willing = self.candidates.willing.iter().copied();
+        let (scale, willing) = (&self.candidates.scale, self.candidates.willing.iter().copied());
+        let hosting = scale.hosting_of(&self.cx.io, self.replica);
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
-            let need = (!(is_small && descriptor.is_spare()), self.candidates.scale.is_busy(descriptor));
-            let lacks_room = !descriptor.terms.room.suits(load);
+            let need = (!(is_small && descriptor.is_spare()), scale.is_busy(descriptor));
+            let lacks_room = hosting.is_none() && !descriptor.terms.room.suits(load);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,
                 descriptor.is_sick,
-                lacks_room,
+                (scale.is_saturated(descriptor) || !descriptor.terms.holds(load), lacks_room),
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
                 self.was_out_of_reach(descriptor.peer.id, 1),
-                descriptor.is_weak() && self.candidates.scale.has_tail(self.replica),
+                descriptor.is_weak() && scale.has_tail(self.replica),
+                hosting.map(|hosting| (HOSTING_STEPS * hosting.rank(descriptor)) as u64),
                 need,
                 rank(descriptor),
                 self.lot(arc, descriptor.peer.id),

@@ -49,6 +49,7 @@ impl<'a> Group<'a, '_> {
             .or_else(|| self.leave())
             .or_else(|| self.fullness())
             .or_else(|| self.placement())
+            .or_else(|| self.better_host())
             .or_else(|| self.sickness())
     }
 
@@ -149,26 +150,57 @@ impl<'a> Group<'a, '_> {
 
     /// A sick member still votes, so nothing is urgent. Its seat moves only while all the others are there, and only to
     /// a node that is well, has room, and spreads the group no worse.
-    ///
-    /// A much-read tail leaves a merely weak member too. Balance would wait for every thin seat, and so for a lost site.
     fn sickness(&self) -> Option<SeatOffer<'a>> {
-        let members = &self.replica.view.members;
-        let Candidates { sick, weak, scale, .. } = self.candidates;
-        let is_hot_tail = scale.has_tail(self.replica) && self.replica.stats.is_hot_anchor(self.cx.io.now);
-        let is_unfit = |peer: Peer| sick.contains(&peer.id) || is_hot_tail && weak.contains(&peer.id);
-        let mut sick = self.arcs().filter(|&arc| is_unfit(members[arc].peer));
+        let is_sick = |peer: Peer| self.candidates.sick.contains(&peer.id);
+        let mut sick =
+            self.arcs().filter(|&arc| is_sick(self.member(arc).peer) && self.are_others_there(arc));
         sick.find_map(|arc| {
-            let is_there =
-                |other: usize| other == arc || self.reconciler.is_healthy(self.cx, members[other].peer.id);
             let candidate = self.candidate_for(arc)?;
             let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
-            let is_better = !is_unfit(candidate.peer)
+            let is_better = !is_sick(candidate.peer)
                 && !candidate.keeps_restarting
                 && (has_begun || candidate.terms.room.suits(self.replica.load()))
                 && fits(self.replica, arc, candidate);
-            (is_better && self.arcs().all(is_there))
-                .then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
+            is_better.then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
         })
+    }
+
+    /// A much-read tail leaves its worst host for a clearly better one. Balance would wait for every thin seat, and so for a lost site.
+    fn better_host(&self) -> Option<SeatOffer<'a>> {
+        let Group { cx, replica, candidates, .. } = *self;
+        let hosting = candidates.scale.hosting_of(&cx.io, replica)?;
+        let offer = |arc, to| self.offer(arc, to, Reason::Placement, OfferCause::Hosting);
+        // A candidate that has begun counts the tail's work as its own, and would no longer seem better.
+        if let Some(begun) = self.reconciler.offer.filter(|offer| offer.cause == OfferCause::Hosting)
+            && let Some(copier) = self.copier(begun.arc)
+        {
+            return self.are_others_there(begun.arc).then(|| offer(begun.arc, copier.peer));
+        }
+        // A thin member's seat is for its holder, or for a repair.
+        let arcs = self.arcs().filter(|&arc| self.member(arc).thin.is_none() && self.are_others_there(arc));
+        let mut hosts = Vec::from_iter(arcs.filter_map(|arc| {
+            Some((
+                hosting.handicap_of_host(candidates.describe(self.member(arc).peer)?, replica.stats.bytes),
+                arc,
+            ))
+        }));
+        hosts.sort_by(|a, b| b.0.total_cmp(&a.0));
+        hosts.into_iter().find_map(|(handicap, arc)| {
+            let present = self.drawbacks_of_member(arc);
+            let able = candidates.steady().map(|node| &**node).filter(|node| {
+                node.terms.holds(replica.load())
+                    && fits(replica, arc, node)
+                    && !replica.view.is_holder(node.peer.id)
+                    && !self.is_needed_elsewhere(node.peer.id, arc)
+                    && self.drawbacks_of(arc, node) <= present
+            });
+            Some(offer(arc, hosting.relief(cx, handicap, able)?.peer))
+        })
+    }
+
+    fn are_others_there(&self, arc: usize) -> bool {
+        self.arcs()
+            .all(|other| other == arc || self.reconciler.is_healthy(self.cx, self.member(other).peer.id))
     }
 
     pub(super) fn offer(&self, arc: usize, to: Peer, reason: Reason, cause: OfferCause) -> SeatOffer<'a> {

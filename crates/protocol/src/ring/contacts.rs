@@ -120,7 +120,10 @@ impl Contacts {
         let total: Load = descriptors.iter().map(|descriptor| descriptor.load).sum();
         let others = || descriptors.iter().skip(count);
         let half_empty = || {
-            others().find(|it| !it.is_weak() && it.load.bytes < total.bytes / 2 / descriptors.len() as u64)
+            let count = descriptors.len() as u64;
+            // The hosts of a tail stay empty.
+            let mut free = others().filter(|it| !it.is_weak() && it.terms.spot_work <= total.work / count);
+            free.find(|it| it.load.bytes < total.bytes / 2 / count)
         };
         let spare = others().find(|descriptor| descriptor.is_spare()).or_else(half_empty);
         descriptors.iter().take(count).chain(spare).map(|&descriptor| descriptor.clone()).collect()

@@ -20,6 +20,9 @@ use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
 use crate::wire::{Ballot, Invitation, Message, NodeDescriptor, Origin, Reason, View};
 
+/// So many small segments make one of the largest.
+const SMALL_SEGMENTS: u64 = 8;
+
 /// How long an invitation holds unless it is renewed.
 pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
     5 * io.tuning.probe_interval
@@ -29,6 +32,14 @@ pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
 pub(crate) fn is_too_risky(detector: &Detector, invitation: &Invitation) -> bool {
     let Invitation { view, risks_voter, .. } = invitation;
     *risks_voter && view.peers().filter(|peer| detector.loses_probes(peer.id)).count() > view.slack()
+}
+
+/// Lower is more urgent. A small copy of a very busy segment goes before all others, since it soon ends and many clients wait for it.
+pub(crate) fn urgency(io: &Io, invitation: &Invitation) -> Option<Reason> {
+    let Invitation { load, reason, .. } = *invitation;
+    let is_small = load.size() < io.tuning.copy_bandwidth.max(io.tuning.max_segment_bytes / SMALL_SEGMENTS);
+    let goes_first = reason != Reason::Balance && may_outrun_a_copy(io, load) && is_small;
+    (!goes_first).then_some(reason)
 }
 
 #[derive(Debug)]

@@ -139,6 +139,8 @@ pub enum Transition {
 pub enum SuccessionCause {
     #[strum(to_string = "this node is nearer to the other sites, or in better health")]
     BetterPlaced,
+    #[strum(to_string = "that node has more time than this one")]
+    LessBusy,
     #[strum(to_string = "neither this node nor another got an answer from it")]
     Silent,
 }
@@ -196,6 +198,8 @@ pub enum OfferCause {
     Leave,
     #[strum(to_string = "it has long been slower than its peers")]
     Sickness,
+    #[strum(to_string = "the segment is very busy, and another node has more time for it")]
+    Hosting,
     #[strum(to_string = "the group should be spread over more sites or hosts")]
     Placement,
     #[strum(to_string = "it has more than its share of the load")]

@@ -82,6 +82,8 @@ pub(crate) struct BalanceHints {
     pub limit: u64,
     /// Whether it has as many repairs under way as it takes at once.
     pub is_copying: bool,
+    /// How late its timers have been on average in the last minute or so.
+    pub delay_micros: u16,
     /// That of its present [`Holdings`].
     pub holdings_version: u32,
 }
@@ -90,6 +92,11 @@ impl BalanceHints {
     /// What it will hold once the moves and the planned loads are over.
     pub fn final_bytes(&self) -> u64 {
         self.prospect.bytes.saturating_add(self.bytes_to_come)
+    }
+
+    /// Whether a further seat would fit, even if the node is too busy to take one for balance.
+    pub fn holds(&self, load: Load) -> bool {
+        self.final_bytes().saturating_add(load.size()) < self.limit
     }
 }
 

@@ -64,7 +64,7 @@ impl Balancer {
                 is_ready(cx, scale, replica, reconciler)
                     && is_worth_moving(&cx.io, &scale.for_node(me), replica, reconciler)
                     && !self.expectations.governs(&cx.io, replica)
-                    && (me.is_weak() || !scale.has_tail(replica))
+                    && !scale.keeps_tail(&cx.io, me, replica)
             };
             let bytes = replica.stats.bytes.saturating_add(self.expectations.bytes_to_come(replica));
             let surcharge = if is_empty { 0.0 } else { scale.for_node(me).surcharge(&cx.io.tuning, replica) };

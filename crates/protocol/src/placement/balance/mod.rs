@@ -10,6 +10,7 @@ mod choice;
 pub(super) mod crowding;
 mod dispersal;
 mod expectations;
+mod hosts;
 mod intake;
 mod profile;
 pub(super) mod scale;

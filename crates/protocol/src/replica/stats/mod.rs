@@ -19,6 +19,11 @@ pub(crate) struct Stats {
 
 impl Stats {
     pub fn is_hot_anchor(&self, now: crate::types::Instant) -> bool {
-        self.contention.anchors_most_writers() && self.contention.heat(now).is_some()
+        self.anchors_stamped_writes() && self.contention.heat(now).is_some()
+    }
+
+    /// This also holds at a member of a hot anchor that no reader asks.
+    pub fn anchors_stamped_writes(&self) -> bool {
+        self.contention.anchors_most_writers()
     }
 }

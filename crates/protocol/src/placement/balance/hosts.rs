@@ -1,0 +1,116 @@
+//! Which machines should do the work that all writers wait for: that of a much-read tail, and that of the sequencer.
+//!
+//! Neither can be divided, and both move in a moment, whereas a node needs many minutes to give its other seats away. So the work
+//! goes to nodes that hold little, and repairs then pass those over. `journal/hosts-of-the-tail.md` has the reasons.
+
+use super::balancer::Balancer;
+use super::scale::Scale;
+use crate::io::Io;
+use crate::placement::candidates::Candidates;
+use crate::quorum::Context;
+use crate::replica::Replica;
+use crate::transfer::may_outrun_a_copy;
+use crate::wire::NodeDescriptor;
+
+/// A host is relieved only by a node whose handicap is lower by this factor.
+const MARGIN: f64 = 1.25;
+/// A node whose timers are usually so late is half as good a choice as a punctual one.
+const HALVING_DELAY_MICROS: f64 = 10_000.0;
+/// In units of light work: a sequencer that gives so many stamps a second is busy.
+const BUSY_STAMPING: u64 = 5;
+/// In probe intervals. Each change of the sequencer delays some readers, and the next one may be starved too.
+const LEAST_TENURE: u32 = 10;
+const STARVED_TENURE: u32 = 60;
+/// What a starved sequencer's handicap is multiplied by, so that an equal node relieves it.
+const STARVED: f64 = 1.3;
+
+/// Compares nodes as hosts of one piece of work.
+#[derive(Clone, Copy)]
+pub(in crate::placement) struct Hosting {
+    scale: Scale,
+    /// Whether the work is so much that a host's other seats are in its way.
+    needs_whole_node: bool,
+}
+
+impl Scale {
+    /// Returns nothing unless the segment is a much-read tail. A copy may never catch up with one that is only written.
+    pub(in crate::placement) fn hosting_of(&self, io: &Io, replica: &Replica) -> Option<Hosting> {
+        let load = replica.load();
+        let needs_whole_node = self.is_swamped_by(load.work) && may_outrun_a_copy(io, load);
+        (self.has_tail(replica) && replica.stats.anchors_stamped_writes())
+            .then_some(Hosting { scale: *self, needs_whole_node })
+    }
+
+    /// A tail is as much work anywhere else. So balance moves it only off a weak node, and leaves a much-read one to its steward.
+    pub(super) fn keeps_tail(&self, io: &Io, me: &NodeDescriptor, seat: &Replica) -> bool {
+        self.has_tail(seat) && (!me.is_weak() || self.hosting_of(io, seat).is_some())
+    }
+}
+
+impl Balancer {
+    /// The node to which this one should hand the sequencer's office. It is at the same site, which is the most central.
+    pub fn next_sequencer<'a>(
+        &self,
+        cx: &Context,
+        candidates: &Candidates<'a>,
+    ) -> Option<&'a NodeDescriptor> {
+        let (io, me) = (&cx.io, &*candidates.me);
+        let tenure = io.now - io.appointments.changed_at;
+        if io.appointments.sequencer() != Some(io.me)
+            || tenure < io.tuning.probe_interval * LEAST_TENURE
+            || self.stamping < (BUSY_STAMPING * io.tuning.light_work) as f64
+        {
+            return None;
+        }
+        let is_starved = cx.flow.checkup.is_starved() && tenure > io.tuning.probe_interval * STARVED_TENURE;
+        let hosting = Hosting { scale: candidates.scale, needs_whole_node: true };
+        let handicap = hosting.handicap_of_host(me, 0) * if is_starved { STARVED } else { 1.0 };
+        let neighbours = candidates.steady().map(|node| &**node).filter(|node| {
+            node.location.site == me.location.site
+                && !node.is_weak()
+                && (!is_starved || node.terms.delay_micros < me.terms.delay_micros / 2)
+        });
+        hosting.relief(cx, handicap, neighbours)
+    }
+}
+
+impl Hosting {
+    /// How many times as long as an empty, sound machine the node should take over the work, beside so many `shares` of
+    /// other seats. A full share took half of a host's time.
+    fn handicap(self, node: &NodeDescriptor, shares: f64) -> f64 {
+        let shares = if self.needs_whole_node { shares } else { 0.0 };
+        (1.0 + shares) * 100.0 / f64::from(node.capacity.max(1))
+    }
+
+    /// A host's other work cannot be told from the noise of this one, so only its bytes count, apart from `own_bytes`.
+    pub fn handicap_of_host(self, node: &NodeDescriptor, own_bytes: u64) -> f64 {
+        let others = node.terms.final_bytes().saturating_sub(own_bytes);
+        self.handicap(node, (others as f64 / self.scale.share.bytes as f64).min(1.0))
+    }
+
+    fn handicap_of_candidate(self, node: &NodeDescriptor) -> f64 {
+        let work = self.scale.weigh(node.terms.prospect).work;
+        self.handicap_of_host(node, 0).max(self.handicap(node, work))
+    }
+
+    /// Lower is better. A host's own delay comes from the work, so delays are compared only among candidates.
+    pub fn rank(self, node: &NodeDescriptor) -> f64 {
+        self.handicap_of_candidate(node) * (1.0 + f64::from(node.terms.delay_micros) / HALVING_DELAY_MICROS)
+    }
+
+    /// The best of `nodes` that is clearly better than a host with this `handicap`.
+    pub fn relief<'a>(
+        self,
+        cx: &Context,
+        handicap: f64,
+        nodes: impl Iterator<Item = &'a NodeDescriptor>,
+    ) -> Option<&'a NodeDescriptor> {
+        let better = nodes.filter(|node| {
+            MARGIN * self.handicap_of_candidate(node) < handicap
+                && !self.scale.is_saturated(node)
+                && !cx.avoids(node.peer.id)
+                && !cx.health_of(node.peer.id).has_slow_disk
+        });
+        better.min_by(|a, b| self.rank(a).total_cmp(&self.rank(b)))
+    }
+}

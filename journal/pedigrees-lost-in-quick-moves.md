@@ -1,7 +1,5 @@
 # Quick moves lost a pedigree, and stranded a former member
 
-This bug is open.
-
 **How it showed.** On 400 machines, the presplit of a bulk load spread 4,402 empty segments with 135,918 moves in three minutes, and some overloaded nodes were evicted alive. Afterwards `torc status` said for good
 that two groups held two to five ranges. For one of them, `torc recover` listed one evicted node in epoch 33, which did not serve, and five others in epoch 60, which did. No node halted, and no answer was wrong.
 
@@ -21,16 +19,16 @@ and reports its doubt as a dispute. The gap also keeps the group from taking it 
 | One segment, 14 leaves in 8 to 10 s, three seeds | It gives way. |
 | The same, with each pedigree held up until 0.1 s after the next move, and a newcomer's for one move more | It gives way. |
 | The same, with all pedigrees held up until the end | It is stuck in epoch 1 beside epoch 16, in all three. |
-| 15 leaves, with pedigrees held up until a view has stood for 2 s | It is stuck. This is `a_member_that_has_missed_many_quick_moves_gives_way`, which is expected to fail. |
+| 15 leaves, with pedigrees held up until a view has stood for 2 s | It is stuck. This is `a_member_that_has_missed_many_quick_moves_gives_way`, which failed. |
 | A presplit of 200 segments on 30 nodes, with 1,000 moves and turns of up to 10 ms, four runs | It gives way. |
 | A plan for 240 segments on 24 nodes that changes every 2 s, with 19,500 moves up to epoch 122 and turns of 3 or 8 ms, two runs | It gives way. A third run, with turns of 20 ms on a quarter of the nodes, was stopped unfinished. |
 
 So overload alone has not shown it in the simulator, and the story delays pedigrees on purpose. The machines' logs say nothing of pedigrees. The story ends just as they did, but that they got there in this way is an inference.
 
-**A fix that is not in yet.** In commit 6e5f8c70, a candidate that has its copy fetches the pedigree of the member that makes way, and only then proposes itself. A move can then lose no ancestor, however slow the answers are.
+**The fix.** A candidate that has its copy fetches the pedigree of the member that makes way, and only then proposes itself. A move can then lose no ancestor, however slow the answers are.
 A repair does not wait, since the member may be dead. The story passes with it, and so do the five older ones of `holes/pedigrees.rs`.
 
-It adds a round trip to each move, so it changes ordinary simulated runs, from the digest of seed 0 on. The next commit takes it back, because all seeds and stories must run with it first. Its cost to a presplit is not measured.
+It adds a round trip to each move, so it changes ordinary simulated runs, from the digest of seed 0 on. It was first made in 6e5f8c70, and taken back until all seeds and stories could run with it.
 It needs no new message, and changes no rule of who may adopt a view. Evictions alone could still lose a pedigree, if they replaced all five members before any answer came. It does not free a node that is already stuck.
 
 **What was rejected without a trial.**
@@ -39,5 +37,4 @@ It needs no new message, and changes no rule of who may adopt a view. Evictions 
 - To keep a newcomer in its seat until it has the pedigree does not keep the five old members in theirs.
 - To let a straggler with an empty copy give way unasked changes [the rule of proof](forgotten-ancestors.md#two-attempts-for-a-disk-from-a-forgotten-view), and helps only while segments are empty.
 
-**What an operator does.** The straggler was evicted by its own group, which has every write. So no recovery is needed, although `torc status` advises one. Emptying the straggler's folder ends the dispute
-(`an_empty_folder_ends_the_dispute_of_a_member_that_has_missed_many_quick_moves`), and costs the ring what any lost disk does. Only the operator can know that no machine was restored.
+**A node that is already stuck** was evicted by its own group, which has every write. So no recovery is needed, although `torc status` advises one. Emptying the straggler's folder ends the dispute, and costs the ring what any lost disk does. Only the operator can know that no machine was restored.

@@ -68,7 +68,7 @@ Seven slow shares were moved to other machines after five minutes of loading. Af
 4. **Reads are refused and left without precautions** where members say that they are overloaded. Of the first row's 2.9 million missed reads, 1.2 million were `read/peer_overloaded`, 0.8 `read/round_trip` and 0.7 `refused/window_full`. Which windows were narrowed, at nodes that used 0.4 of a core, was not recorded. No metric shows it.
 5. **Copies never stopped,** at 500 to 750 MB/s. Moves for balance ended two to four times a second, and repairs under one. The 56 seats of the first death were all still thin 75 s later, and the ring then stayed about two deaths behind. Copies now [yield for longer](forty-five-donors.md#reads-during-a-repair), which may be part of that.
 6. **The benchmark doubles the load on a tail that refuses.** Each generator repeats up to 32 failed operations every 50 ms, to time their stalls. With 72 generators the gateways saw 11,300 writes a second, and not 5,000. Nearly all of those ended at the gateway.
-7. **The presplit left a few stragglers in a dispute that never ended,** and `torc status` called for a person. [That is open](pedigrees-lost-in-quick-moves.md).
+7. **The presplit left a few stragglers in a dispute that never ended,** and `torc status` called for a person. [That has its own entry](pedigrees-lost-in-quick-moves.md).
 
 ## Wrong guesses
 

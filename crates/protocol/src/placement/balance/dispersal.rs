@@ -14,7 +14,7 @@ use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::reconciler::Reconciler;
 use crate::replica::{Replica, Replicas};
-use crate::types::Key;
+use crate::types::{Instant, Key, NodeId};
 use crate::wire::{Ceiling, Load, NodeDescriptor};
 
 /// In units of crowding: what a move must gain.
@@ -99,7 +99,7 @@ impl Balancer {
             if !may_move || misses.is_empty() {
                 break;
             }
-            let Some((recipient, ceiling)) = dispersal.give(&seat) else {
+            let Some((recipient, ceiling)) = dispersal.give(&seat, &self.declined) else {
                 misses.next();
                 continue;
             };
@@ -193,7 +193,7 @@ impl<'a> Dispersal<'a> {
     }
 
     /// Who should have the seat, if anybody, and the most that it may then have. Other givers may have picked it too.
-    fn give(&mut self, seat: &Movable) -> Option<(&'a NodeDescriptor, Ceiling)> {
+    fn give(&mut self, seat: &Movable, declined: &BTreeMap<(NodeId, Key), Instant>) -> Option<(&'a NodeDescriptor, Ceiling)> {
         let (mine, fullness) = (self.urge(seat)?, self.fullness());
         let Self { crowding, scale, .. } = *self;
         let Movable { replica, arc, bytes, is_empty, surcharge } = *seat;
@@ -226,7 +226,9 @@ impl<'a> Dispersal<'a> {
             (theirs + surcharge < highest).then_some((theirs, taker))
         }));
         ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (theirs, taker) = ranked.into_iter().find(|(_, taker)| fits(replica, arc, taker.node))?;
+        let (theirs, taker) = ranked.into_iter().find(|(_, Taker { node, .. })| {
+            fits(replica, arc, node) && !declined.contains_key(&(node.peer.id, replica.range.start.clone()))
+        })?;
         taker.load = taker.load + load;
         taker.promised.push(crowding.map.point(&replica.range.start, bytes));
         self.own.retain(|(start, _)| **start != replica.range.start);

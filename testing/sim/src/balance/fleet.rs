@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use torc_checker::{Outcome, Request};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::keys::{Key, KeyRange};
@@ -27,6 +27,9 @@ const SEGMENTS_PER_NODE: usize = 11;
 const ROW_BYTES: usize = 3_400;
 /// A byte of the articles, which are the first stretch of the keys, makes so many times the work of another.
 const WORK_OF_ARTICLES: f64 = 15.0;
+const READS_PER_NODE: u32 = 25;
+const SLOW_ONCE_IN: Duration = Duration::from_secs(3600);
+const SLOW_FOR: Duration = Duration::from_secs(60);
 /// A loading tool waits no longer for its ranges.
 const LONGEST_PRESPLIT: Duration = Duration::from_secs(180);
 
@@ -45,6 +48,7 @@ pub struct Fleet {
     /// Of each planned segment.
     rows: Vec<usize>,
     dice: Dice,
+    has_clients: bool,
 }
 
 /// Peaks are of the node with the most, as a multiple of the mean.
@@ -53,7 +57,7 @@ pub struct Evenness {
     pub peak_articles: f64,
     /// In whichever twelfth of the keys has the highest.
     pub peak_twelfth: f64,
-    /// As reads of the articles would make it. None are made, so no seat moves for work.
+    /// As reads of the articles would make it. They are computed from the placement.
     pub peak_work: f64,
     pub peak_bytes: f64,
 }
@@ -88,7 +92,7 @@ impl Fleet {
         ring.ignore_invariants();
         ring.run_for(10 * SECOND);
         let rows = Vec::from_iter((0..SEGMENTS_PER_NODE * nodes).map(|_| dice.among(8..=12)));
-        Self { ring, rows, dice }
+        Self { ring, rows, dice, has_clients: false }
     }
 
     pub fn load(&mut self, loading: Loading) {
@@ -174,7 +178,33 @@ impl Fleet {
 
     /// `span` is in the fleet's time.
     pub fn rest(&mut self, span: Duration) {
-        self.ring.run_for(span / SPEED);
+        self.run_for(span / SPEED);
+    }
+
+    /// From now on clients read, and each machine is slow now and then, although not for long enough to fall sick.
+    pub fn open_to_clients(&mut self) {
+        self.has_clients = true;
+        self.ring.retune(|tuning| {
+            (tuning.sick_after, tuning.light_work) = (Tuning::default().sick_after / SPEED, 20)
+        });
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let (until, nodes) = (self.ring.now() + span, self.ring.running());
+        let pause = SECOND / READS_PER_NODE / nodes.len() as u32;
+        while self.has_clients && self.ring.now() < until {
+            let node = nodes[self.dice.among(0..=nodes.len() - 1)];
+            let part = if self.dice.chance(0.6) { 12 } else { 1 };
+            let segment = self.dice.among(0..=self.rows.len() / part - 1);
+            let key = format!("{}/{:02}", border(segment), self.dice.among(0..=self.rows[segment] - 1));
+            self.ring.submit(node, 0, Request::of([Step::Read(Read::of(Span::key(&key)))]), SECOND);
+            if self.dice.chance(f64::from(SPEED) / f64::from(READS_PER_NODE) / SLOW_ONCE_IN.as_secs_f64()) {
+                self.ring.overload(node, Duration::from_millis(60), SLOW_FOR / SPEED);
+            }
+            self.ring.run_for(pause);
+        }
+        let rest = until.saturating_sub(self.ring.now());
+        self.ring.run_for(rest);
     }
 
     pub fn evenness(&self) -> Evenness {
@@ -209,7 +239,7 @@ impl Fleet {
             self.ring.destroy(victim);
             self.ring.add_machine_at(site);
             while self.ring.now() < died_at + gap / SPEED {
-                self.ring.run_for(SECOND);
+                self.run_for(SECOND);
                 let (groups, now) = (Topology::of(&self.ring).groups, self.ring.now());
                 let is_back = |(victim, start, _): &mut (MachineId, Key, Duration)| {
                     let group = groups.iter().find(|group| group.range.contains(start));

@@ -193,7 +193,11 @@ impl<'a> Dispersal<'a> {
     }
 
     /// Who should have the seat, if anybody, and the most that it may then have. Other givers may have picked it too.
-    fn give(&mut self, seat: &Movable, declined: &BTreeMap<(NodeId, Key), Instant>) -> Option<(&'a NodeDescriptor, Ceiling)> {
+    fn give(
+        &mut self,
+        seat: &Movable,
+        declined: &BTreeMap<(NodeId, Key), Instant>,
+    ) -> Option<(&'a NodeDescriptor, Ceiling)> {
         let (mine, fullness) = (self.urge(seat)?, self.fullness());
         let Self { crowding, scale, .. } = *self;
         let Movable { replica, arc, bytes, is_empty, surcharge } = *seat;

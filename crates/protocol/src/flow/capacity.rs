@@ -23,19 +23,29 @@ pub(crate) struct Capacity {
     strained_for: Duration,
     well_for: Duration,
     has_risen: bool,
+    /// Since it last took note of its holdings.
+    has_fallen: bool,
     relapses: u32,
 }
 
 impl Default for Capacity {
     fn default() -> Self {
         let (strained_for, well_for) = Default::default();
-        Self { percent: FULL, strained_for, well_for, has_risen: false, relapses: 0 }
+        Self { percent: FULL, strained_for, well_for, has_risen: false, has_fallen: false, relapses: 0 }
     }
 }
 
 impl Capacity {
     pub fn percent(&self) -> u8 {
         self.percent as u8
+    }
+
+    /// The capacity falls far sooner than seats can leave. A node that is well again while it still holds so many `percent` of a
+    /// full share need give no more away.
+    pub fn note_holdings(&mut self, sick_after: Duration, percent: f32) {
+        if self.well_for >= 2 * sick_after / FALLS && std::mem::take(&mut self.has_fallen) {
+            self.percent = self.percent.max(percent).min(FULL);
+        }
     }
 
     pub fn tick(&mut self, elapsed: Duration, sick_after: Duration, is_strained: bool) {
@@ -50,6 +60,7 @@ impl Capacity {
             let fall =
                 if self.percent == FULL || self.has_risen || self.relapses > 0 { FALL } else { STEEP_FALL };
             self.percent = (self.percent * fall).max(LEAST);
+            self.has_fallen = true;
             self.relapses = MAX_RELAPSES.min(self.relapses + u32::from(std::mem::take(&mut self.has_risen)));
         } else if self.well_for >= sick_after * (1 << self.relapses) {
             self.well_for = Duration::ZERO;

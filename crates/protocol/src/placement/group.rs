@@ -231,12 +231,16 @@ impl<'a, 'b> Group<'a, 'b> {
         let hosting = scale.hosting_of(&self.cx.io, self.replica);
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), scale.is_busy(descriptor));
-            let lacks_room = hosting.is_none() && !descriptor.terms.room.suits(load);
+            let lacks_room = !descriptor.terms.room.suits(load);
             (
                 self.drawbacks_of(arc, descriptor),
                 descriptor.keeps_restarting,
                 descriptor.is_sick,
-                (scale.is_saturated(descriptor) || !descriptor.terms.holds(load), lacks_room),
+                (
+                    lacks_room,
+                    scale.is_saturated(descriptor),
+                    hosting.is_none() && descriptor.terms.is_strained,
+                ),
                 self.cx.health_of(descriptor.peer.id).has_slow_disk,
                 self.was_out_of_reach(descriptor.peer.id, 1),
                 descriptor.is_weak() && scale.has_tail(self.replica),

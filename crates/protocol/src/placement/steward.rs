@@ -159,7 +159,7 @@ impl<'a> Group<'a, '_> {
             let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
             let is_better = !is_sick(candidate.peer)
                 && !candidate.keeps_restarting
-                && (has_begun || candidate.terms.room.suits(self.replica.load()))
+                && (has_begun || candidate.terms.welcomes(self.replica.load()))
                 && fits(self.replica, arc, candidate);
             is_better.then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
         })
@@ -188,7 +188,7 @@ impl<'a> Group<'a, '_> {
         hosts.into_iter().find_map(|(handicap, arc)| {
             let present = self.drawbacks_of_member(arc);
             let able = candidates.steady().map(|node| &**node).filter(|node| {
-                node.terms.holds(replica.load())
+                node.terms.room.suits(replica.load())
                     && fits(replica, arc, node)
                     && !replica.view.is_holder(node.peer.id)
                     && !self.is_needed_elsewhere(node.peer.id, arc)

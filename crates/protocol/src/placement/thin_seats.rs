@@ -219,6 +219,8 @@ impl<'a, 'b> Group<'a, 'b> {
                 cx.peers.detector.suspects(it.peer.id) || cx.health_of(it.peer.id).has_slow_disk;
             !(is_unfit || is_doubtful)
                 && it.terms.room.suits(load)
+                // The copies themselves strain a new machine. To pass it over would mean a second copy later.
+                && (!it.terms.is_strained || crowding.is_light(it))
                 && it.terms.final_bytes().saturating_add(load.bytes) as f64 <= crowding.most_bytes(it)
                 && work as f64 <= scale.for_node(it).most_work()
                 && is_free(it.peer)

@@ -202,8 +202,12 @@ pub enum OfferCause {
     Hosting,
     #[strum(to_string = "the group should be spread over more sites or hosts")]
     Placement,
-    #[strum(to_string = "it has more than its share of the load")]
-    Balance,
+    #[strum(to_string = "it has more than its share of the work")]
+    Work,
+    #[strum(to_string = "it holds far too much")]
+    Room,
+    #[strum(to_string = "it holds more than its share of the data near these keys")]
+    Crowding,
     #[strum(to_string = "the segment needs its neighbour's members in order to merge with it")]
     Alignment,
 }

@@ -76,6 +76,9 @@ pub(crate) struct BalanceHints {
     pub spot_work: u64,
     /// How much more it will accept for the sake of balance.
     pub room: Headroom,
+    /// Whether it has lately been overloaded. In a ring that is overloaded everywhere, measured work means little and copying only
+    /// adds to it.
+    pub is_strained: bool,
     /// What the planned bulk loads will add to `prospect`.
     pub bytes_to_come: u64,
     /// The most that it can hold.
@@ -94,9 +97,9 @@ impl BalanceHints {
         self.prospect.bytes.saturating_add(self.bytes_to_come)
     }
 
-    /// Whether a further seat would fit, even if the node is too busy to take one for balance.
-    pub fn holds(&self, load: Load) -> bool {
-        self.final_bytes().saturating_add(load.size()) < self.limit
+    /// Whether it would take a seat that need not move.
+    pub fn welcomes(&self, load: Load) -> bool {
+        !self.is_strained && self.room.suits(load)
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) fn alignment<'a>(
         scale.is_saturated(descriptor)
             || descriptor.keeps_restarting
             || descriptor.is_sick
-            || !descriptor.terms.room.suits(replica.load())
+            || !descriptor.terms.welcomes(replica.load())
     };
     if wanted.iter().any(|(_, descriptor)| is_unfit(descriptor)) {
         return None;

@@ -16,6 +16,8 @@ pub(super) const OVERFULL: f64 = 1.75;
 const EASY: f64 = 1.25;
 /// In shares: a seat with less is not worth a change of view, which costs as much as copying that much.
 const SLIGHT: f64 = 0.02;
+/// A move for work must gain this part of the seat's own, or a very busy seat would follow the noise from node to node.
+const NOISE: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Motive {
@@ -63,8 +65,8 @@ impl<'a> Giver<'a, '_> {
             let offers = recipients.iter().filter_map(|&(recipient, load)| {
                 let scale = self.full_scale.for_node(recipient);
                 let after = scale.weigh(load + seat.load());
-                let ceiling = self.ceiling(motive, after)?;
-                let is_possible = recipient.terms.room.suits(seat.load())
+                let ceiling = self.ceiling(motive, seat, after)?;
+                let is_possible = recipient.terms.welcomes(seat.load())
                     && fits(seat, arc, recipient)
                     && !(recipient.is_weak() && scale.has_tail(seat));
                 let fullness = after.work.powi(2) + after.bytes.powi(2) / 2.0;
@@ -94,14 +96,15 @@ impl<'a> Giver<'a, '_> {
 
     /// The most that a recipient may end up with, given its load `after` the move. Returns nothing if the
     /// move is not a good one.
-    fn ceiling(&self, motive: Motive, after: Weight) -> Option<Weight> {
+    fn ceiling(&self, motive: Motive, seat: &Replica, after: Weight) -> Option<Weight> {
         let mine = self.scale.weigh(self.load);
         let slack = self.scale.work_slack;
         let easy = Weight { bytes: EASY, work: 1.0 + slack / 2.0 };
+        let margin = (slack / 2.0).max(NOISE * self.scale.weigh(seat.load()).work);
         let most = match motive {
             Motive::Room if self.is_disk_crowded => Weight { bytes: f64::INFINITY, work: f64::INFINITY },
             Motive::Room => Weight { bytes: FULL, work: f64::INFINITY },
-            Motive::Work => Weight { bytes: FULL, work: easy.work.max(mine.work - slack / 2.0) },
+            Motive::Work => Weight { bytes: FULL, work: easy.work.max(mine.work - margin) },
         };
         let allowed = |after: f64, easy: f64, most: f64| {
             (after <= most).then_some((after + slack / 2.0).max(easy).min(most))

@@ -16,7 +16,7 @@ pub(super) const DISK_FILLED: f64 = 0.8;
 /// This part of a seat's weight does not depend on its distance, so that the nodes' totals even out too.
 const AT_ANY_DISTANCE: f64 = 0.1;
 /// In shares: how far above its share a node's bytes may be, if they have to be copied and if they are only planned.
-const SLACK: f64 = 0.25;
+pub(super) const SLACK: f64 = 0.25;
 const PLANNED_SLACK: f64 = 0.02;
 /// In shares: a node with less is worth filling.
 const LIGHT: f64 = 0.8;

@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 
 use super::balancer::{Balancer, Move, is_ready, is_worth_moving};
-use super::crowding::Crowding;
-use super::scale::Scale;
+use super::crowding::{Crowding, SLACK};
+use super::scale::{Scale, is_large};
 use super::seat_map::Point;
 use crate::membership::fits;
 use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::reconciler::Reconciler;
 use crate::replica::{Replica, Replicas};
+use crate::types::transitions::OfferCause;
 use crate::types::{Instant, Key, NodeId};
 use crate::wire::{Ceiling, Load, NodeDescriptor};
 
@@ -95,6 +96,7 @@ impl Balancer {
         seats.sort_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)));
         let mut misses = 0..MISSES_PER_TICK;
         for (_, _, seat) in seats {
+            let urge = dispersal.urge(&seat).unwrap_or(1.0).max(dispersal.fullness() * (1.0 + SLACK));
             let may_move = if is_empty { self.moves.len() < SPREAD_AT_ONCE } else { self.may_move_more(cx) };
             if !may_move || misses.is_empty() {
                 break;
@@ -103,9 +105,22 @@ impl Balancer {
                 misses.next();
                 continue;
             };
+            let fills_newcomer = crowding.usual_under_churn.is_none() && crowding.is_light(recipient);
+            if is_large(&cx.io.tuning, seat.replica.stats.bytes)
+                && cx.flow.has_clients(cx.io.now)
+                && !is_empty
+                && !fills_newcomer
+            {
+                // One slow spell can take a node's capacity to next to nothing.
+                let most = if me.is_weak() { scale.pace_of_the_weak.sqrt() } else { f64::INFINITY };
+                if !self.move_pace.allows(&cx.io, (urge - 1.0).min(most), seat.replica.load().size()) {
+                    break;
+                }
+            }
             self.moves.push(Move {
                 range: seat.replica.range.clone(),
                 recipient: recipient.peer,
+                cause: OfferCause::Crowding,
                 load: seat.replica.load(),
                 bytes_to_come: self.expectations.bytes_to_come(seat.replica),
                 ceiling,
@@ -219,7 +234,7 @@ impl<'a> Dispersal<'a> {
             let (node, after) = (taker.node, taker.load + load);
             (after.bytes as f64) < allowed * crowding.most_bytes(node)
                 && after.work <= most_work(node)
-                && (is_empty || !node.terms.is_copying && node.terms.room.suits(load))
+                && (is_empty || !node.terms.is_copying && node.terms.welcomes(load))
                 && !(node.is_weak() && scale.has_tail(replica))
         });
         let mut ranked = Vec::from_iter(able.filter_map(|taker| {

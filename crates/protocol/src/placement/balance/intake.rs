@@ -28,7 +28,11 @@ impl Balancer {
         let history =
             if invitation.base.is_some() { 0 } else { load.history.saturating_sub(replica.load().history) };
         let load = Load { history, ..load };
+        let is_too_busy = reason == Reason::Balance
+            && io.now < self.strained_until
+            && !self.expectations.is_spreadable(replica);
         has_space
+            && !(is_too_busy && ceiling.is_some())
             && self.headroom(io, replicas, part).holds(load)
             && ceiling.is_none_or(|ceiling| self.stays_within(ceiling, io, replicas, me, replica, load))
     }
@@ -86,9 +90,8 @@ impl Balancer {
         }
     }
 
-    /// What balance may still bring to this node. An overloaded one takes nothing: in a ring that is
-    /// overloaded everywhere, measured work means little and copying only adds to it.
+    /// What balance may still bring to this node.
     pub(super) fn room(&self, io: &Io, replicas: &Replicas) -> Headroom {
-        self.headroom(io, replicas, if io.now < self.strained_until { 0.0 } else { DISK_FILLED })
+        self.headroom(io, replicas, DISK_FILLED)
     }
 }

@@ -12,6 +12,7 @@ mod dispersal;
 mod expectations;
 mod hosts;
 mod intake;
+mod move_pace;
 mod profile;
 pub(super) mod scale;
 mod seat_map;

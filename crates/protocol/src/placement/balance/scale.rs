@@ -15,6 +15,8 @@ const MIN_SHARE: u64 = 5;
 const WORK_SLACK: f64 = 0.1;
 /// Measured work varies by about its square root, and the slack grows by this multiple of that.
 const NOISE_SLACK: f64 = 2.0;
+/// So large a part of the nodes may be weak, and each still give seats away as fast as a lone one.
+const RARELY_WEAK: f64 = 0.01;
 /// In units of the smallest segment: such a seat is worth moving, however large a share is.
 const LARGE_SEAT: u64 = 32;
 /// In shares: a seat that is not large and has less is *slight*.
@@ -39,6 +41,8 @@ pub(crate) struct Scale {
     /// In shares: how far above its share a node's work may be.
     pub(super) work_slack: f64,
     mean_work: u64,
+    /// The part of a lone weak node's pace at which each gives large seats away. If many are weak, the cause is seldom their load.
+    pub(super) pace_of_the_weak: f64,
 }
 
 impl Scale {
@@ -46,6 +50,8 @@ impl Scale {
         let total: Load = descriptors.clone().map(|descriptor| descriptor.load).sum();
         let count = descriptors.clone().count() as u64;
         let mean_capacity = descriptors.clone().map(|it| u64::from(it.capacity.max(1))).sum::<u64>() / count;
+        let weak = descriptors.clone().filter(|it| it.is_weak()).count().max(1);
+        let pace_of_the_weak = ((count as f64 * RARELY_WEAK).max(1.0) / weak as f64).min(1.0);
         let for_full_capacity = |mean: u64| mean.saturating_mul(100) / mean_capacity;
         let least_work = (MIN_SHARE * tuning.light_work).max(1);
         let mean_work = (total.work / count).max(least_work);
@@ -75,7 +81,7 @@ impl Scale {
             work: share.work / SEGMENTS_PER_SHARE,
         };
         let work_slack = WORK_SLACK + NOISE_SLACK / (share.work as f64).sqrt();
-        Self { share, segment, work_slack, mean_work }
+        Self { share, segment, work_slack, mean_work, pace_of_the_weak }
     }
 
     /// A weak node's share is smaller.
@@ -110,13 +116,17 @@ impl Scale {
         (self.share.work as f64 * (1.0 + self.work_slack / 2.0)) as u64
     }
 
+    pub(super) fn has_large_seats(&self, tuning: &Tuning) -> bool {
+        is_large(tuning, self.segment.bytes)
+    }
+
     pub(super) fn is_slight(&self, tuning: &Tuning, seat: &Replica) -> bool {
-        !is_large(tuning, seat) && self.weigh(seat.load()).bytes <= SLIGHT_SEAT
+        !is_large(tuning, seat.stats.bytes) && self.weigh(seat.load()).bytes <= SLIGHT_SEAT
     }
 
     /// A small seat is placed mainly to fill light nodes. Any other taker counts as more crowded by this much.
     pub(in crate::placement) fn surcharge(&self, tuning: &Tuning, seat: &Replica) -> f64 {
-        match is_large(tuning, seat) {
+        match is_large(tuning, seat.stats.bytes) {
             true => 0.0,
             false if self.is_slight(tuning, seat) => SLIGHT_SURCHARGE,
             false => SURCHARGE,
@@ -160,6 +170,6 @@ impl Scale {
     }
 }
 
-fn is_large(tuning: &Tuning, seat: &Replica) -> bool {
-    seat.stats.bytes > tuning.min_segment_bytes.saturating_mul(LARGE_SEAT)
+pub(super) fn is_large(tuning: &Tuning, bytes: u64) -> bool {
+    bytes > tuning.min_segment_bytes.saturating_mul(LARGE_SEAT)
 }

@@ -30,6 +30,8 @@ const WORK_OF_ARTICLES: f64 = 15.0;
 const READS_PER_NODE: u32 = 25;
 const SLOW_ONCE_IN: Duration = Duration::from_secs(3600);
 const SLOW_FOR: Duration = Duration::from_secs(60);
+/// A node forgets its symptoms no faster than on the fleet, so this is scaled less than the other times.
+const SICK_AFTER: Duration = Duration::from_secs(45);
 /// A loading tool waits no longer for its ranges.
 const LONGEST_PRESPLIT: Duration = Duration::from_secs(180);
 
@@ -184,9 +186,7 @@ impl Fleet {
     /// From now on clients read, and each machine is slow now and then, although not for long enough to fall sick.
     pub fn open_to_clients(&mut self) {
         self.has_clients = true;
-        self.ring.retune(|tuning| {
-            (tuning.sick_after, tuning.light_work) = (Tuning::default().sick_after / SPEED, 20)
-        });
+        self.ring.retune(|tuning| (tuning.sick_after, tuning.light_work) = (SICK_AFTER, 20));
     }
 
     fn run_for(&mut self, span: Duration) {

@@ -18,10 +18,11 @@ use crate::types::transitions::OfferCause;
 use crate::types::{Instant, Key, NodeId};
 use crate::wire::{Ceiling, Load, NodeDescriptor};
 
-/// In units of crowding: what a move must gain.
-const PRICE: f64 = 0.1;
+/// In units of crowding: what a move must gain. A load waits for those of its planned seats, so they must gain more.
+const PRICE: f64 = 0.08;
+const PLANNED_PRICE: f64 = 0.1;
 /// A node with only a few seats gains much by moving any of them, so a copy costs at least this part of what one weighs.
-const LEAST_PRICE: f64 = 0.3;
+const LEAST_PRICE: f64 = 0.25;
 /// The same two for a seat so small that its change of view matters.
 const SMALL_PRICE: f64 = 0.15;
 const LEAST_SMALL_PRICE: f64 = 0.5;
@@ -224,7 +225,7 @@ impl<'a> Dispersal<'a> {
         let highest = match (fullness > 1.0, is_empty) {
             (true, _) => f64::INFINITY,
             _ if gives_position => return None,
-            (false, true) => mine - PRICE,
+            (false, true) => mine - PLANNED_PRICE,
             (false, false) if surcharge > 0.0 => mine - SMALL_PRICE.max(LEAST_SMALL_PRICE * weight),
             (false, false) => mine - PRICE.max(LEAST_PRICE * weight),
         };

@@ -76,12 +76,17 @@ pub(crate) struct BalanceHints {
     pub spot_work: u64,
     /// How much more it will accept for the sake of balance.
     pub room: Headroom,
+    /// Whether it has lately been overloaded. In a ring that is overloaded everywhere, measured work means little and copying only
+    /// adds to it.
+    pub is_strained: bool,
     /// What the planned bulk loads will add to `prospect`.
     pub bytes_to_come: u64,
     /// The most that it can hold.
     pub limit: u64,
     /// Whether it has as many repairs under way as it takes at once.
     pub is_copying: bool,
+    /// How late its timers have been on average in the last minute or so.
+    pub delay_micros: u16,
     /// That of its present [`Holdings`].
     pub holdings_version: u32,
 }
@@ -90,6 +95,11 @@ impl BalanceHints {
     /// What it will hold once the moves and the planned loads are over.
     pub fn final_bytes(&self) -> u64 {
         self.prospect.bytes.saturating_add(self.bytes_to_come)
+    }
+
+    /// Whether it would take a seat that need not move.
+    pub fn welcomes(&self, load: Load) -> bool {
+        !self.is_strained && self.room.suits(load)
     }
 }
 

@@ -55,6 +55,8 @@ The 91 are from the listing's first second, before it was hot.
 
 - That the tail had cooled. It takes ten seconds without any reader to do so, and has its stamps back within a second of the first, under overload too.
 - That orphans could not stay for minutes.
+- That a sequencer could wait longer for its managers at no cost. Its coordinators then took it for silent, and did without stamps. They now ping it.
+- That the longer wait should go for every relief. A simulated day with noise kept its sequencer at the far site, so the wait is now only for slow ones.
 
 ## What it costs, and what stays
 

@@ -1,15 +1,16 @@
 //! Readers who share pages, while packets go astray and nodes restart. Random runs seldom have such a crowd.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rayon::prelude::*;
 use torc_checker::{Read, Request, Span, Step};
-use torc_protocol::ReplyKind;
 use torc_protocol::config::{Bug, Tuning};
 use torc_protocol::events::Event;
+use torc_protocol::{MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::{PROMISE, SECOND, heal, lose, put};
-use torc_sim::{Fate, Layout, MachineId, Scenario};
+use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const NODES: usize = 9;
 
@@ -92,6 +93,46 @@ fn a_few_gateways_share_a_page_among_their_own_clients() {
 fn many_gateways_leave_the_sharing_to_the_replica() {
     let (passed_on, shared) = crowd_at_gateways(12, None).unwrap();
     assert!(passed_on > 200 && shared > 200, "{shared} pages were shared, and {passed_on} came from nodes");
+}
+
+/// A replica of a busy listing is slow to take up anything, so it should be in a page's way only once.
+#[test]
+fn many_gateways_ask_a_replicas_neighbours_and_outlive_them() {
+    let mut ring = Scenario::calm(1, Layout::even(24, 5), Tuning::default());
+    let gateways = Vec::from_iter((0..12).map(|_| ring.add_gateway_at(2)));
+    ring.settle();
+    let newest = Read { limit: Some(3), descending: true, ..Read::of(Span::new("tail/", "tail0")) };
+    let (calls_at, mut pages) = (Rc::new(RefCell::new(BTreeMap::new())), Vec::new());
+    for client in 0..5000 {
+        if client == 3000 {
+            let (calls_at, gateways) = (calls_at.clone(), gateways.clone());
+            ring.intercept(move |it| {
+                let is_call = it.carries(RequestKind::SharePage) || it.carries(MessageKind::CollectPage);
+                if is_call && gateways.contains(&it.from) {
+                    *calls_at.borrow_mut().entry(it.to).or_insert(0) += 1;
+                }
+                Fate::Deliver
+            });
+        }
+        if client == 4000 {
+            let (members, calls_at) = (Topology::of(&ring).group_of("tail/z").machines(), calls_at.take());
+            let at_members: usize = members.iter().filter_map(|member| calls_at.get(member)).sum();
+            assert!(at_members < 80, "{members:?} got {at_members} of 800 calls: {calls_at:?}");
+            ring.crash(calls_at.into_iter().max_by_key(|&(_, calls)| calls).unwrap().0);
+        }
+        if client % 5 == 0 {
+            let append = put(&format!("tail/{client:04}"), client.to_string());
+            ring.submit(gateways[0], client, Request::of([append]), PROMISE);
+        } else {
+            let via = gateways[client % gateways.len()];
+            pages.push(ring.submit(via, client, Request::of([Step::Read(newest.clone())]), PROMISE));
+        }
+        ring.run_for(SECOND / 400);
+    }
+    ring.run_for(SECOND);
+    let slowest = pages.iter().rev().take(900).map(|&call| ring.time_to_answer(call).unwrap()).max().unwrap();
+    assert!(slowest < SECOND / 2, "{slowest:?}");
+    ring.judge().unwrap();
 }
 
 /// That read may have begun before a write which was acknowledged before the client asked.

@@ -35,6 +35,13 @@ const MOST_STALLED_IN_A_BURST: f64 = 0.4;
 const HOLDS: Tail = Tail(&[(2.0, 1.0), (7.0, 0.6), (15.0, 0.14), (35.0, 0.013), (85.0, 1e-3), (200.0, 2e-5)]);
 const MEAN_GAP_BETWEEN_HOLDS_MS: f64 = 2.5;
 
+/// On overcommitted hosts, the share of the time in which others have a thread's core, and the share of the machines that are
+/// worse. The median thread of journal/whole-site-again.md waited about as long as it ran.
+const WITHHELD_SHARES: Tail = Tail(&[(0.15, 1.0), (0.45, 0.5), (0.6, 0.25), (0.7, 0.1), (0.8, 0.02)]);
+/// How many milliseconds they keep it at a time. These were not measured.
+const SLICES: Tail = Tail(&[(1.0, 1.0), (3.0, 0.5), (8.0, 0.1), (25.0, 0.01), (60.0, 1e-3)]);
+const MEAN_SLICE_MS: f64 = 4.3;
+
 /// A distribution that follows a power law between these points, each a value and the chance of a larger one.
 struct Tail(&'static [(f64, f64)]);
 
@@ -67,11 +74,23 @@ impl Noise {
     }
 
     pub fn stalls(self, machine: usize) -> Interruptions {
-        // Steps of the golden ratio spread even a few machines evenly from the best to the worst.
-        let first: f64 = SmallRng::seed_from_u64(self.seed).random();
-        let rank = (first + machine as f64 * std::f64::consts::GOLDEN_RATIO).fract();
-        let usual_share = STALLED_SHARES.exceeded_by(rank);
+        let usual_share = STALLED_SHARES.exceeded_by(self.rank(machine));
         self.interruptions(2 * machine, Cause::Stalls { usual_share, share: 0.0, burst_ends_ms: 0.0 })
+    }
+
+    /// In the place of its stalls, on a host that has too few cores.
+    pub fn starvation(self, machine: usize) -> Interruptions {
+        let share = WITHHELD_SHARES.exceeded_by(self.rank(machine));
+        self.interruptions(
+            2 * machine,
+            Cause::Starvation { mean_gap_ms: MEAN_SLICE_MS * (1.0 / share - 1.0) },
+        )
+    }
+
+    /// Steps of the golden ratio spread even a few machines evenly from the best to the worst.
+    fn rank(self, machine: usize) -> f64 {
+        let first: f64 = SmallRng::seed_from_u64(self.seed).random();
+        (first + machine as f64 * std::f64::consts::GOLDEN_RATIO).fract()
     }
 
     pub fn holds(self, machine: usize) -> Interruptions {
@@ -86,6 +105,7 @@ impl Noise {
 
 enum Cause {
     Stalls { usual_share: f64, share: f64, burst_ends_ms: f64 },
+    Starvation { mean_gap_ms: f64 },
     Holds,
 }
 
@@ -114,6 +134,18 @@ impl Interruptions {
         if next.start < time { next.end } else { time }
     }
 
+    /// When so much `work` ends that begins at `time`.
+    pub fn end_of_work(&mut self, mut time: Duration, mut work: Duration) -> Duration {
+        loop {
+            let next = self.first_to_end_after(time);
+            let free = next.start.saturating_sub(time);
+            if work <= free {
+                return time + work;
+            }
+            (time, work) = (next.end, work - free);
+        }
+    }
+
     /// No earlier time will be asked about.
     pub fn forget_until(&mut self, time: Duration) {
         while self.ahead.pop_front_if(|it| it.end <= time).is_some() {}
@@ -123,6 +155,9 @@ impl Interruptions {
         let (start_ms, lengths) = match &mut self.cause {
             Cause::Holds => {
                 (self.drawn_until_ms + MEAN_GAP_BETWEEN_HOLDS_MS * self.rng.sample::<f64, _>(Exp1), HOLDS)
+            }
+            Cause::Starvation { mean_gap_ms } => {
+                (self.drawn_until_ms + *mean_gap_ms * self.rng.sample::<f64, _>(Exp1), SLICES)
             }
             Cause::Stalls { usual_share, share, burst_ends_ms } => loop {
                 if self.drawn_until_ms >= *burst_ends_ms {

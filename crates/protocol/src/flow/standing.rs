@@ -26,12 +26,6 @@ pub(crate) struct Sample {
     pub is_known_to_stand: bool,
 }
 
-impl Sample {
-    pub(super) fn less(self, noise: Duration) -> Self {
-        Self { delay: self.delay.saturating_sub(noise), least: self.least.saturating_sub(noise), ..self }
-    }
-}
-
 impl From<Duration> for Sample {
     fn from(delay: Duration) -> Self {
         Self { delay, least: delay, from_work: Duration::ZERO, is_known_to_stand: false }
@@ -69,8 +63,8 @@ impl StandingQueue {
             self.believed_for.saturating_sub(gap)
         };
         if is_known_to_stand || shortest > harmless || !self.believed_for.is_zero() {
-            if crate::x(3) == 1.0 { delay.max(from_work) } else { delay }
-        } else if if crate::x(3) == 2.0 { is_calm } else { is_growing || !is_calm } {
+            delay
+        } else if is_growing || !is_calm {
             // A flood would multiply its backlog while that is shown to stand, so work that piles up counts at once.
             shortest.max(from_work)
         } else {

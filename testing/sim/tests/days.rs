@@ -24,6 +24,15 @@ fn the_floor_shows_what_stalls_cost_a_coordinator() {
 }
 
 #[test]
+fn neither_starved_threads_nor_links_that_jitter_get_anything_refused() {
+    for flags in ["--starved", "--real-cpu --noise 6"] {
+        let flags = format!("days --nodes 24 --gateways 2 --seconds 12 --warm-up 4 --churn 0 {flags}");
+        let summary = days::play(Day::Calm, &Setup::parse_from(flags.split_whitespace())).unwrap();
+        assert_eq!(summary.failures(), 0, "{}", summary.details());
+    }
+}
+
+#[test]
 fn the_command_plays_every_day_without_a_wrong_answer() {
     let flags = "days --nodes 12 --seconds 6 --warm-up 1 --old-segments 20 --timeline --noise 0 --gateways 0";
     let output = Command::new(env!("CARGO_BIN_EXE_torc-sim")).args(flags.split(' ')).output().unwrap();

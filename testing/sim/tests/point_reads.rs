@@ -110,3 +110,24 @@ fn a_read_at_the_far_site_takes_one_round_trip_whichever_two_replicas_stall() {
         ring.judge().unwrap();
     }
 }
+
+#[test]
+fn members_that_lag_are_all_asked_while_their_windows_hold_nothing_back() {
+    let (mut ring, gateway) = ring_with_gateway(BETWEEN_SITES);
+    let asked = Rc::new(Cell::new(0));
+    let counter = asked.clone();
+    ring.intercept(move |packet| {
+        counter.set(counter.get() + usize::from(packet.from == gateway && packet.carries(RequestKind::Read)));
+        Fate::Deliver
+    });
+    for round in 0..3 * READS {
+        (0..3).for_each(|id| ring.keep_busy(MachineId(id), SECOND / 20));
+        if round == 2 * READS {
+            asked.set(0);
+        }
+        read(&mut ring, gateway, Span::key("k"));
+    }
+    let is_narrowed = |id| ring.windows(MachineId(id)).unwrap().iter().any(|it| it.window < 100.0);
+    assert!((0..3).all(is_narrowed));
+    assert!(asked.get() >= 5 * READS, "{} requests for {READS} reads", asked.get());
+}

@@ -26,6 +26,13 @@ pub(crate) struct Sample {
     pub is_known_to_stand: bool,
 }
 
+impl Sample {
+    /// Without a part that has another cause.
+    pub(super) fn less(self, part: Duration) -> Self {
+        Self { delay: self.delay.saturating_sub(part), least: self.least.saturating_sub(part), ..self }
+    }
+}
+
 impl From<Duration> for Sample {
     fn from(delay: Duration) -> Self {
         Self { delay, least: delay, from_work: Duration::ZERO, is_known_to_stand: false }

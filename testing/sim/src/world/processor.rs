@@ -18,6 +18,13 @@ pub struct Processor {
 }
 
 impl Processor {
+    /// A gateway shares the work among three threads.
+    pub(super) fn of_gateway(self) -> Self {
+        let [packet, message, client_request, kilobyte] =
+            [self.packet, self.message, self.client_request, self.kilobyte].map(|cost| cost / 3);
+        Self { packet, message, client_request, kilobyte }
+    }
+
     pub(super) fn time_for_input(&self, input: &Input) -> Duration {
         match input {
             Input::Packet { packet, .. } => {

@@ -125,7 +125,8 @@ fn members_that_lag_are_all_asked_while_their_windows_hold_nothing_back() {
         if round == 2 * READS {
             asked.set(0);
         }
-        read(&mut ring, gateway, Span::key("k"));
+        ring.submit(gateway, round, Request::of([get("k")]), SECOND);
+        ring.run_for(SECOND / 40);
     }
     let is_narrowed = |id| ring.windows(MachineId(id)).unwrap().iter().any(|it| it.window < 100.0);
     assert!((0..3).all(is_narrowed));

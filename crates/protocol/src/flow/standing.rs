@@ -29,7 +29,9 @@ pub(crate) struct Sample {
 impl Sample {
     /// Without a part that has another cause.
     pub(super) fn less(self, part: Duration) -> Self {
-        Self { delay: self.delay.saturating_sub(part), least: self.least.saturating_sub(part), ..self }
+        let [delay, least, from_work] =
+            [self.delay, self.least, self.from_work].map(|it| it.saturating_sub(part));
+        Self { delay, least, from_work, ..self }
     }
 }
 

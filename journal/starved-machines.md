@@ -1,0 +1,44 @@
+# Machines that get their cores late
+
+## The problem
+
+[On 400 machines](whole-site-again.md) only 83.5% of the reads were on time, where an ideal read had 99.2%. Two thirds of the misses were refusals, or waits for members that called themselves overloaded, although the median thread idled for 44% of its time. A later run on 72 nodes showed that gateways also [rested 15 ms a turn](no-rests-between-sites.md), which is mended apart from this.
+
+Three rules turned a late core into misses.
+
+- Once a queue had stood for a moment, every delay counted for twenty times as long. The window then aimed at a lag of 7 ms, which such a machine exceeds with no requests at all.
+- The same went for a link that jitters. And the thread's lag was counted again as a delay of its link and of its disk.
+- A reader gave up its two further members as soon as its own window, or those of three members, were narrowed at all.
+
+## In the simulator
+
+`torc-sim days --starved` takes each thread's core away for 15 to 80% of the time, 45% at the median, in slices of about 4 ms. The shares follow that run. The slices were not measured, and neither were the costs, which are fitted to its 2 ms an operation. Each figure is one run, and seeds are separated by commas.
+
+| scene | flags of `torc-sim days` |
+|---|---|
+| starved | `calm --starved --nodes 24 --gateways 2 --seconds 12 --warm-up 4 --churn 0`. In seed 0 one gateway really has too little processor. |
+| jitter | The same with `--real-cpu --noise 6` in the place of `--starved` |
+| tail | `calm --starved --nodes 45 --gateways 12 --seconds 10 --warm-up 4 --churn 0 --mix read=1500,recent=480,edit=1200` |
+| links, cores, floods | Those of [standing queues](standing-queues.md), at four and three times the capacity |
+
+| | starved, % on time | refused there | jitter, % on time | refused there |
+|---|--:|--:|--:|--:|
+| before | 95.7, 97.9 | 0.4, 0 | 44.7 | 9.1 |
+| no windows at all | 94.3, 98.9 | 0, 0 | | |
+| a lag counts only without idle time | 96.4, 98.2 | 0, 0 | | |
+| also, precautions until the window binds | 93.6, 98.9 | 1.0, 0 | | |
+| also, none at a coordinator without idle time | 96.0, 98.9 | 0, 0 | 50.8 | 6.2 |
+| also, the usual jitter is learned | 95.9, 98.9 | 0, 0 | 55.9 | 0 |
+| **also, the lag is counted once** | 96.4, 98.8 | 0, 0 | 55.6 | 0 |
+
+So the simulator shows the kind of miss, but far fewer than the real machines had. With gateways that were three times as dear, it refused 12 to 27%, but those gateways were really full, and did worse without windows.
+
+Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
+
+## What lost
+
+The switches are in 151c8632.
+
+- **Taking all of the usual jitter off each delay** cost the links a quarter of what they served, since a narrow link's own traffic is most of its jitter. Only what exceeds the aim is taken off now.
+- **Three times the aim where few peers are overloaded.** Real replicas of the tail had committed more with longer queues, and so did one simulated run: 8,600 against about 7,200. But only 58% were on time, and the other seed collapsed to no edits at all.
+- **Asking the least overloaded members first, by degrees,** served 1,150 to 1,420 a second on the links, and less than without it on each of three seeds.

@@ -18,6 +18,15 @@ pub trait Backend: Clone + Send + Sync + 'static {
     /// Answers or refuses within `timeout`. The future is dropped if the client's connection ends.
     fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send;
 
+    /// The same for a transaction after which nothing relies on what this node has heard meanwhile. Another may run it.
+    fn execute_anywhere(
+        &self,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> impl Future<Output = Executed> + Send {
+        self.execute(transaction, timeout)
+    }
+
     /// The same for the node's own work on leases.
     fn upkeep(&self, upkeep: Upkeep, _: Duration) -> impl Future<Output = Result<Answer, Refusal>> + Send {
         let answer = matches!(upkeep, Upkeep::AskGivenUp(_) | Upkeep::AskLost(_))

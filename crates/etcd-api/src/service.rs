@@ -71,7 +71,7 @@ impl<B: Backend> Service<'_, B> {
             _ => {
                 let mut executed = match queue {
                     Some(queue) => Box::pin(execute_in_turn(self.0, queue, transaction, deadline)).await,
-                    None => self.0.execute(transaction, timeout).await,
+                    None => self.0.execute_anywhere(transaction, timeout).await,
                 };
                 if matches!(executed.result, Err(Refusal::TooLarge)) {
                     executed = Box::pin(self.shorten_page(&call, executed, deadline)).await?;

@@ -51,6 +51,8 @@ pub enum Error {
     NoSeeds,
     #[error("{0} holds a node's data; give the gateway a folder of its own")]
     GatewayInFolderOfNode(PathBuf),
+    #[error("there are too few ports above the peer port for so many coordinators")]
+    TooFewPorts,
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
     #[error("cannot use the data folder {0}")]

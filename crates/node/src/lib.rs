@@ -9,6 +9,7 @@ mod checksummed;
 mod client_history;
 mod client_port;
 mod compression;
+mod coordinators;
 mod drill_file;
 mod driver;
 mod error;

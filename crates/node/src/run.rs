@@ -82,7 +82,11 @@ pub fn run(settings: Settings) -> Result<Ending, Error> {
     };
     loop {
         let runtime = new_runtime()?;
-        let threads = if settings.is_gateway() { PortThreads::of_gateway()? } else { PortThreads::default() };
+        let threads = if settings.is_gateway() {
+            PortThreads::of_gateway(settings.coordinators.get())?
+        } else {
+            PortThreads::default()
+        };
         let (outcome, syncer) = runtime.block_on(serve(
             &settings,
             &surroundings,

@@ -1,6 +1,7 @@
 //! What a node is started with, and which combinations are refused before anything is touched.
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -77,6 +78,8 @@ pub struct Settings {
     /// The file of this node's certificate. With it, both ports speak only TLS.
     pub invitation: Option<PathBuf>,
     pub plain_clients: PlainClients,
+    /// The most that a gateway uses, with its own. Each has a peer port.
+    pub coordinators: NonZero<u8>,
     /// Whether a launcher has started it, and will stop it.
     pub has_launcher: bool,
     /// Shifts the wall clock, for fault drills.

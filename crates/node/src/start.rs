@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
 use torc_protocol::config::Config;
 use torc_protocol::location_in_views;
-use torc_storage::{DiskStore, Folder, Scrubber, Sizes, Syncer};
+use torc_storage::{CacheLimit, DiskStore, Folder, Scrubber, Sizes, Syncer};
 
 use crate::driver::{Driver, Handle, Storage};
 use crate::gate::{ConnectionGate, PlainEntrance, Port, Trust};
@@ -22,7 +22,8 @@ use crate::threads::PortThreads;
 use crate::transport::Transport;
 use crate::way_back::{WayBack, find_way_back};
 use crate::{
-    Error, Role, Settings, Surroundings, client_port, drill_file, health_log, memory, restart, way_back,
+    Error, Role, Settings, Surroundings, client_port, coordinators, drill_file, health_log, memory, restart,
+    way_back,
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(5);
@@ -51,6 +52,7 @@ pub async fn start(
     let peers = threads.for_peers(|| listen(addresses.listen))?;
     let clients = threads.for_clients(|| listen(addresses.client))?;
     let advertised = addresses.advertised(peers.address(), clients.address(), surroundings).await?;
+    let places = coordinators::reserve(threads.of_coordinators(), [peers.address(), advertised.peer])?;
     let is_new = !settings.has_run_before() && !surroundings.is_restart();
     let mut seeds = Seeds::resolve(addresses, advertised.peer, is_new).await?;
     let open = |file| Trust::open(file, addresses.own_ips(advertised), settings.data(), surroundings);
@@ -69,10 +71,10 @@ pub async fn start(
         tuning: settings.tuning.clone(),
     };
     let mut former_ring = None;
-    let (budget, mut cache) = (memory::budget(settings.memory), None);
+    let mut cache = None;
     let (syncer, is_joining, storage) = match &settings.role {
         Role::Member { data } => {
-            let store = open_store(data, Sizes::for_memory(budget))?;
+            let store = open_store(data, Sizes::for_memory(memory::budget(settings.memory)))?;
             let left_behind = store.former_peers().map_err(|error| Error::Data(data.into(), error))?;
             if store.is_blank()
                 && let Some(WayBack { ring, peers }) = find_way_back(left_behind, settings, surroundings)?
@@ -95,11 +97,20 @@ pub async fn start(
     let transport = threads.for_peers(|| Transport::start(peers, advertised.peer, is_joining));
     let mut meters = Meters::new(settings.data().map(Into::into).unwrap_or_default(), trust.clone());
     meters.plain_certificate = plain_certificate.clone();
-    let (driver, node) =
-        Driver::start(config, former_ring, settings, surroundings, storage, transport, meters.into())?;
+    let (driver, node) = Driver::start(
+        config.clone(),
+        former_ring,
+        settings,
+        surroundings,
+        storage,
+        transport,
+        meters.into(),
+    )?;
 
     tracing::info!(peers = %advertised.peer, clients = %advertised.client, "listening");
-    let clients = ConnectionGate::new(clients, Port::Clients, trust.clone()).with(plain);
+    let clients = ConnectionGate::new(clients, Port::Clients, trust.clone())
+        .with(plain)
+        .spread_over(threads.of_connections());
     let (open_port, closing) = oneshot::channel();
     let serving = client_port::serve(clients, node.clone(), settings.keeps_clients_when_sick, closing);
     threads.for_clients(|| drop(tokio::spawn(serving)));
@@ -109,11 +120,11 @@ pub async fn start(
         tokio::spawn(drill_file::follow(file, node.clone(), settings.tuning.copy_bandwidth));
     }
     tokio::spawn(health_log::run(node.clone(), settings.expected_replicas));
-    tokio::spawn(memory::keep_within(budget, node.clone(), cache, settings.release_memory));
     tokio::spawn(keep_tidy(node.clone(), syncer.clone(), settings.release_memory));
-    tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
-    tokio::spawn(follow_link_use(node.clone()));
-    tokio::spawn(keep_vitals_fresh(node.clone()));
+    keep_driver_informed(&node, settings, cache);
+    if !places.is_empty() {
+        tokio::spawn(coordinators::run(node.clone(), places, config, settings.clone()));
+    }
     if let Some(trust) = trust {
         tokio::spawn(trust.keep_up());
     }
@@ -121,6 +132,15 @@ pub async fn start(
         tokio::spawn(certificate.keep_up());
     }
     Ok(Started { driver, node, syncer, open_port })
+}
+
+/// Starts the tasks that tell the driver of its machine.
+pub fn keep_driver_informed(node: &Handle, settings: &Settings, cache: Option<CacheLimit>) {
+    let budget = memory::budget(settings.memory);
+    tokio::spawn(memory::keep_within(budget, node.clone(), cache, settings.release_memory));
+    tokio::spawn(follow_wall_clock(node.clone(), settings.clone()));
+    tokio::spawn(follow_link_use(node.clone()));
+    tokio::spawn(keep_vitals_fresh(node.clone()));
 }
 
 /// The protocol answers a peer's enquiry by itself, with the vitals that it was last given.

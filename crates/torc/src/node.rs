@@ -1,6 +1,7 @@
 //! `torc node`, `torc gateway` and `torc found`: turns flags into a node's settings, and runs it or prepares its folder.
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -97,6 +98,11 @@ pub struct GatewayArgs {
     /// A folder in which to remember the ring's members, so that a restart needs none of those in --join
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    // Lets one gateway use more than two cores. It is off because each needs a port that the nodes can dial. Turn it on for
+    // more than 15,000 operations a second. See journal/coordinators-of-a-gateway.md.
+    /// The most threads that run transactions. They listen for peers on N ports, from that of --listen on
+    #[arg(long, value_name = "N", default_value = "1")]
+    coordinators: NonZero<u8>,
     #[command(flatten)]
     common: CommonArgs,
     #[command(flatten)]
@@ -216,10 +222,11 @@ fn become_owner_of(folder: &Path) -> nix::Result<()> {
     setuid(folder.uid().into())
 }
 
-pub fn run_gateway(GatewayArgs { data, common, plain }: GatewayArgs) -> Result<()> {
+pub fn run_gateway(GatewayArgs { data, coordinators, common, plain }: GatewayArgs) -> Result<()> {
     as_a_service(&common, || {
         torc_node::run(Settings {
             plain_clients: plain.settings(),
+            coordinators,
             ..common.settings(Role::Gateway { data })?
         })?;
         tracing::info!("stopped");
@@ -363,6 +370,7 @@ impl CommonArgs {
             log_slow_requests: self.log_slow_requests,
             invitation: self.invitation.clone(),
             plain_clients: Default::default(),
+            coordinators: NonZero::<u8>::MIN,
             clock_offset_ms: self.clock_offset_ms,
             after_power_cut: false,
             has_launcher: self.die_with_parent.is_some(),

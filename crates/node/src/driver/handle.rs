@@ -25,6 +25,7 @@ use torc_protocol::{Packet, SyncTicket};
 
 use super::followers::Loan;
 use super::loads::FinishedLoad;
+use crate::coordinators::Coordinators;
 use crate::health::{check_health, lacks_space};
 use crate::members::MemberChecks;
 use crate::meters::Meters;
@@ -94,6 +95,8 @@ pub struct Handle {
     member_checks: Arc<MemberChecks>,
     backlog: Backlog,
     quiet_ranges: Option<Arc<QuietRanges>>,
+    /// Only a gateway has any.
+    pub coordinators: Arc<Coordinators>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport<Packet>>,
 }
@@ -118,6 +121,7 @@ impl Handle {
             quiet_ranges: None,
             rights: Arc::new(Rights::everything()),
             own_url: None,
+            coordinators: Arc::default(),
             meters,
             transport,
         }
@@ -204,6 +208,10 @@ impl Handle {
 
     /// Refuses requests from now on, and returns once those in hand are seen through.
     pub async fn wind_down(&self) {
+        tokio::join!(self.wind_down_alone(), self.coordinators.wind_down());
+    }
+
+    pub async fn wind_down_alone(&self) {
         let (sender, mut is_idle) = watch::channel(false);
         self.command(Command::WindDown(sender)).await;
         _ = is_idle.wait_for(|&is_idle| is_idle).await;
@@ -272,6 +280,21 @@ impl Handle {
         report.await.ok()
     }
 
+    /// The transaction counts as this node's, whichever `coordinator` runs it.
+    async fn execute_at(&self, coordinator: &Self, transaction: Transaction, timeout: Duration) -> Executed {
+        let stopwatch = self.is_metered.then(|| self.meters.time_request(&transaction));
+        if let Some(client) = Client::current() {
+            self.meters.usage.count(&client, &transaction);
+        }
+        let kind = stopwatch.as_ref().map_or("expiry", |stopwatch| stopwatch.kind());
+        let executed =
+            coordinator.request(kind, |reply| Command::Submit { transaction, timeout, reply }).await;
+        if let Some(stopwatch) = stopwatch {
+            stopwatch.stop(&executed.result);
+        }
+        executed
+    }
+
     async fn request(&self, kind: &'static str, command: impl FnOnce(Reply) -> Command) -> Executed {
         let (sender, answer) = oneshot::channel();
         if self.command(command(Reply { kind, client: Client::current(), sender })).await.is_none() {
@@ -297,17 +320,13 @@ impl Handle {
 }
 
 impl Backend for Handle {
-    async fn execute(&self, transaction: Transaction, timeout: Duration) -> Executed {
-        let stopwatch = self.is_metered.then(|| self.meters.time_request(&transaction));
-        if let Some(client) = Client::current() {
-            self.meters.usage.count(&client, &transaction);
-        }
-        let kind = stopwatch.as_ref().map_or("expiry", |stopwatch| stopwatch.kind());
-        let executed = self.request(kind, |reply| Command::Submit { transaction, timeout, reply }).await;
-        if let Some(stopwatch) = stopwatch {
-            stopwatch.stop(&executed.result);
-        }
-        executed
+    fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send {
+        self.execute_at(self, transaction, timeout)
+    }
+
+    async fn execute_anywhere(&self, transaction: Transaction, timeout: Duration) -> Executed {
+        let further = self.coordinators.choose(&transaction);
+        self.execute_at(further.as_deref().unwrap_or(self), transaction, timeout).await
     }
 
     async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {

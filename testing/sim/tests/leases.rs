@@ -137,6 +137,26 @@ fn a_lease_with_few_keys_is_revoked_by_one_commit() {
 }
 
 #[test]
+fn a_put_that_finds_a_lease_under_its_lock_does_not_read_the_key_again() {
+    let mut ring = ring_with(1, None);
+    done(&mut ring, Request::Grant { lease: 1, seconds: 600 });
+    done(&mut ring, attach("k", 1));
+    ring.run_for(SECOND);
+    let via = ring.running()[0];
+    let has_read = std::rc::Rc::new(Cell::new(false));
+    let noted = has_read.clone();
+    ring.intercept(move |packet| {
+        let reads = packet.carries(RequestKind::Fetch) || packet.carries(RequestKind::Read);
+        noted.set(noted.get() || reads && packet.from == via);
+        Fate::Deliver
+    });
+    write(&mut ring, via, |attempt| torc_checker::Request::of([put("k", attempt.to_string())]));
+    assert!(!has_read.get());
+    done(&mut ring, Request::Revoke { lease: 1 });
+    assert_eq!(entries(&mut ring).len(), 1);
+}
+
+#[test]
 fn a_lease_takes_thousands_of_keys_with_it_at_one_revision() {
     let mut ring = ring_with(1, None);
     done(&mut ring, Request::Grant { lease: 1, seconds: 3600 });

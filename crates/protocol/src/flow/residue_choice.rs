@@ -13,7 +13,7 @@ const LANES: u16 = 16;
 pub(crate) struct ResidueChoice {
     next: Option<u16>,
     /// A low estimate of how long a commit takes.
-    commit_micros: usize,
+    pub commit_micros: usize,
 }
 
 impl ResidueChoice {

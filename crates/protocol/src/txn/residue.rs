@@ -4,19 +4,23 @@
 //! writes the row that stands for its residue, which locks that for the whole ring.
 
 use crate::types::reserved::RESIDUES;
-use crate::types::{Key, LeaseId};
+use crate::types::{Key, LeaseId, Timestamp};
 use crate::wire::{Residue, Write};
 
 /// So many leased keys can be in the making at once. All the nodes of a ring must use the same number.
 const ROWS: u16 = 1024;
+const LEAST_ROWS_TO_CHOOSE_FROM: u64 = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ResidueRow(u16);
 
 impl ResidueRow {
-    /// A random choice lets a retry get past a row that a commit in doubt has locked.
-    pub fn draw(rng: &mut fastrand::Rng) -> Self {
-        Self(rng.u16(..ROWS))
+    /// A random choice lets a retry get past a row that a commit in doubt has locked. It is that of a moment in the middle of
+    /// the commit, so that the raised timestamp is likely to have come by its end.
+    pub fn draw(rng: &mut fastrand::Rng, now: Timestamp, commit_micros: usize) -> Self {
+        let third = (commit_micros as u64 / 3).max(LEAST_ROWS_TO_CHOOSE_FROM * 2);
+        // Rows stand for the odd microseconds.
+        Self(((now.0 + third + rng.u64(..third)) / 2 % u64::from(ROWS)) as u16)
     }
 
     /// Adds the tombstone in this row to `writes`, which are in key order.
@@ -28,5 +32,26 @@ impl ResidueRow {
 
     pub fn residue(self) -> Residue {
         Residue::unstamped(self.0, 2 * ROWS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_quick_commit_does_not_wait_for_its_timestamp_and_a_slow_one_may_take_any_row() {
+        let rng = &mut fastrand::Rng::with_seed(0);
+        for now in (1_800_000_000_000_000..).step_by(7).take(1000).map(Timestamp) {
+            let proposal = now + Duration::from_micros(200);
+            assert!(
+                ResidueRow::draw(rng, now, 900).residue().raise(proposal) < now + Duration::from_micros(900)
+            );
+        }
+        let rows = BTreeSet::from_iter((0..20_000).map(|_| ResidueRow::draw(rng, Timestamp(0), 20_000).0));
+        assert_eq!(rows.len(), usize::from(ROWS));
     }
 }

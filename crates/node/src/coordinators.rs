@@ -19,7 +19,7 @@ use torc_protocol::api::Transaction;
 use torc_protocol::config::Config;
 use torc_protocol::identity::RingId;
 
-use crate::driver::{Driver, Handle, Storage, thread_cpu_time};
+use crate::driver::{Driver, Handle, Storage};
 use crate::gate::{ConnectionGate, Port};
 use crate::gateway_store::GatewayStore;
 use crate::listener::Listener;
@@ -29,9 +29,9 @@ use crate::transport::Transport;
 use crate::{Addresses, Error, Settings, Surroundings, pace, reachability, way_back};
 
 const LOOKS_EVERY: Duration = Duration::from_millis(100);
-/// More are used once one takes this much of a core.
+/// More are used once one is busy for this percentage of the time.
 const TOO_BUSY: u32 = 75;
-/// One fewer is used once the others would have taken no more than this for [`CALM_FOR`].
+/// One fewer is used once the others would have been no busier than this for [`CALM_FOR`].
 const CALM: u32 = 45;
 const CALM_FOR: Duration = Duration::from_secs(5);
 
@@ -44,7 +44,7 @@ pub struct Coordinators {
 
 struct Coordinator {
     node: Arc<Handle>,
-    cpu_percent: Arc<AtomicU32>,
+    busy_percent: Arc<AtomicU32>,
 }
 
 impl Coordinators {
@@ -113,7 +113,7 @@ pub async fn run(gateway: Handle, places: Vec<Place>, mut config: Config, settin
         sleep(LOOKS_EVERY).await;
         let running = coordinators.running.read();
         let fit = Vec::from_iter(running.iter().filter(|it| may_stand_in(&it.node, &gateway)));
-        let percents = [&own_percent].into_iter().chain(fit.iter().map(|it| &it.cpu_percent));
+        let percents = [&own_percent].into_iter().chain(fit.iter().map(|it| &it.busy_percent));
         demand.note(Instant::now(), &Vec::from_iter(percents.map(|it| it.load(Relaxed))));
         *coordinators.in_use.write() = fit[..demand.wanted - 1].iter().map(|it| it.node.clone()).collect();
     }
@@ -154,21 +154,21 @@ async fn coordinate(gateway: Handle, listener: Listener, config: Config, ring: R
     keep_driver_informed(&node, &settings, None);
     tokio::spawn(reachability::watch(node.clone(), addresses));
     let (node, running) = (Arc::new(node), &gateway.coordinators.running);
-    running.write().push(Coordinator { node: node.clone(), cpu_percent: measure_this_thread() });
+    running.write().push(Coordinator { node: node.clone(), busy_percent: measure_this_thread() });
     let stop = driver.run().await.map(|(stop, _)| stop);
     tracing::info!(?stop, "the coordinator at {address} has stopped");
     running.write().retain(|it| !Arc::ptr_eq(&it.node, &node));
 }
 
-/// Gives how much of a core the thread has lately taken.
+/// Gives the percentage of the time for which the thread has lately been busy.
 fn measure_this_thread() -> Arc<AtomicU32> {
     let percent = Arc::<AtomicU32>::default();
     let published = percent.clone();
     tokio::spawn(async move {
         loop {
-            let (began, before) = (Instant::now(), thread_cpu_time());
+            let (began, before) = (Instant::now(), pace::time_runnable());
             sleep(LOOKS_EVERY).await;
-            let share = thread_cpu_time().saturating_sub(before).div_duration_f32(began.elapsed());
+            let share = pace::time_runnable().saturating_sub(before).div_duration_f32(began.elapsed());
             published.store((100.0 * share) as u32, Relaxed);
         }
     });
@@ -182,7 +182,7 @@ struct Demand {
 }
 
 impl Demand {
-    /// `percents` has the CPU of each that may be used, in the order in which they are.
+    /// `percents` says how busy each is that may be used, in the order in which they are.
     fn note(&mut self, now: Instant, percents: &[u32]) {
         self.wanted = self.wanted.min(percents.len());
         let used = &percents[..self.wanted];

@@ -1,15 +1,22 @@
 //! How stock clients find the ring: through a gateway, by `MemberList`, or under one shared name.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use torc_cluster::Process;
+use torc_etcd_api::pb;
+use torc_etcd_api::pb::range_request::SortTarget;
+use torc_etcd_api::pb::request_op::Request;
 
+use crate::support::client::{Client, Transport, entries_of, put, txn};
 use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
 use crate::support::{etcdctl, free_ports, said_by, torc};
 
@@ -64,6 +71,93 @@ async fn a_gateway_outlives_every_node_and_remembers_their_successors() {
     assert!(gateway.end(Signal::SIGTERM).unwrap().success());
     let _gateway = start_gateway(&fleet, &flags);
     assert_eq!(eventually(get).await, "key\nvalue\n");
+}
+
+/// Keeps a coordinator busy with sorting, while the ring has little to do. Each call also adds a key, and must find the last.
+async fn sort_and_count(gateway: SocketAddr, name: String, ends: &AtomicBool) {
+    let client = Client::new(gateway);
+    let range = |key: &str, end: &str| pb::RangeRequest {
+        key: key.to_owned().into(),
+        range_end: end.to_owned().into(),
+        ..Default::default()
+    };
+    let sort =
+        pb::RangeRequest { limit: 1, sort_target: SortTarget::Mod.into(), ..range("sorted/", "sorted0") };
+    for round in 0.. {
+        let value = round.to_string();
+        client.call(Transport::Grpc, &put(name.clone(), value.clone())).await.unwrap();
+        let reads = [range(&name, "")].into_iter().chain(vec![sort.clone(); 100]).map(Request::RequestRange);
+        let answer = client.call(Transport::Grpc, &txn(reads)).await.unwrap();
+        assert_eq!(entries_of(&answer["responses"][0]["response_range"])[0].value, value);
+        if ends.load(Relaxed) {
+            return;
+        }
+    }
+}
+
+async fn await_coordinators(gateway: SocketAddr, count: usize) {
+    eventually(async || {
+        let metrics = reqwest::get(format!("http://{gateway}/metrics")).await.unwrap().text().await.unwrap();
+        let in_use = metrics.lines().find_map(|line| line.strip_prefix("torc_coordinators_in_use ")).unwrap();
+        if in_use == count.to_string() { Ok(()) } else { Err(format!("{in_use} are in use")) }
+    })
+    .await
+}
+
+/// The clock ticks for which the threads of further coordinators have run.
+fn ticks_of_coordinators(gateway: &Process) -> u64 {
+    let threads = fs::read_dir(format!("/proc/{}/task", gateway.pid())).unwrap();
+    let stats = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    let user_ticks =
+        |stat: String| stat.split_once("(coordinator) ")?.1.split(' ').nth(11)?.parse::<u64>().ok();
+    stats.filter_map(user_ticks).sum()
+}
+
+#[tokio::test]
+async fn a_gateway_uses_a_further_coordinator_only_while_it_is_busy_and_also_after_a_recovery() {
+    let mut fleet = Fleet::found(5).await;
+    let (ip, port) = (fresh_loopback_ip(), free_ports(3));
+    let client = SocketAddr::from((ip, port));
+    let flags =
+        format!("--client={client} --listen={ip}:{} --join={} --coordinators=2", port + 1, fleet[4].peer);
+    let mut gateway = start_gateway(&fleet, &Vec::from_iter(flags.split(' ').map(String::from)));
+    for is_recovered in [false, true] {
+        if is_recovered {
+            fleet.give_up(0..3, "").await;
+        }
+        for hundred in 0..10 {
+            let puts = txn((0..100).map(|number| put(format!("sorted/{hundred}{number:02}"), "")));
+            let store = async || Client::new(client).call(Transport::Grpc, &puts).await;
+            eventually(async || store().await.map_err(|error| format!("{error:?}"))).await;
+        }
+        let (ends, before) = (AtomicBool::new(false), ticks_of_coordinators(&gateway));
+        let clients =
+            join_all((0..16).map(|number| sort_and_count(client, format!("client/{number}"), &ends)));
+        tokio::join!(clients, async {
+            await_coordinators(client, 2).await;
+            eventually(async || {
+                (ticks_of_coordinators(&gateway) > before + 100).then_some(()).ok_or("it is idle".into())
+            })
+            .await;
+            ends.store(true, Relaxed);
+        });
+        await_coordinators(client, 1).await;
+    }
+    assert!(gateway.end(Signal::SIGTERM).unwrap().success());
+}
+
+#[tokio::test]
+async fn each_kind_of_call_is_timed_at_a_gateway_and_at_the_nodes() {
+    let fleet = Fleet::found(5).await;
+    let (client, ports) = addresses();
+    let _gateway = start_gateway(&fleet, &[&ports[..], &[format!("--join={}", fleet[0].peer)]].concat());
+    eventually(async || said_by(etcdctl(client).args(["put", "key", "value"]))).await;
+    fs::write(fleet.folder().join("nodes"), format!("{} {}", fleet[0].client, fleet[1].client)).unwrap();
+    fs::write(fleet.folder().join("one"), client.to_string()).unwrap();
+    let line = "bench-calls nodes=nodes gateway=one --forms grpc,json --clients 2 --runs 1 --duration 20ms";
+    let table = said_by(torc().current_dir(fleet.folder()).args(line.split(' '))).unwrap();
+    assert_eq!(table.lines().filter(|row| row.matches("; ").count() == 2).count(), 18, "{table}");
+    assert_eq!(said_by(etcdctl(client).args(["get", "", "--from-key"])).unwrap(), "key\nvalue\n");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ const READ_EVERY: Duration = Duration::from_millis(4);
 const SHARE_MEMORY: Duration = Duration::from_millis(1500);
 
 /// All tasks run on the node's thread, so this thread's clock is that of the node.
-pub fn cpu_time() -> Duration {
+fn cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
 }
 

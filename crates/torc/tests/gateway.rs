@@ -73,8 +73,8 @@ async fn a_gateway_outlives_every_node_and_remembers_their_successors() {
     assert_eq!(eventually(get).await, "key\nvalue\n");
 }
 
-/// Keeps a coordinator busy with sorting, while the ring has little to do. Each call also adds a key, and must find the last.
-async fn sort_and_count(gateway: SocketAddr, name: String, ends: &AtomicBool) {
+/// Keeps a coordinator busy with sorting, while the ring has little to do. Each call must also find its client's last put.
+async fn keep_sorting(gateway: SocketAddr, name: String, ends: &AtomicBool) {
     let client = Client::new(gateway);
     let range = |key: &str, end: &str| pb::RangeRequest {
         key: key.to_owned().into(),
@@ -86,7 +86,7 @@ async fn sort_and_count(gateway: SocketAddr, name: String, ends: &AtomicBool) {
     for round in 0.. {
         let value = round.to_string();
         client.call(Transport::Grpc, &put(name.clone(), value.clone())).await.unwrap();
-        let reads = [range(&name, "")].into_iter().chain(vec![sort.clone(); 100]).map(Request::RequestRange);
+        let reads = [range(&name, "")].into_iter().chain(vec![sort.clone(); 500]).map(Request::RequestRange);
         let answer = client.call(Transport::Grpc, &txn(reads)).await.unwrap();
         assert_eq!(entries_of(&answer["responses"][0]["response_range"])[0].value, value);
         if ends.load(Relaxed) {
@@ -131,8 +131,7 @@ async fn a_gateway_uses_a_further_coordinator_only_while_it_is_busy_and_also_aft
             eventually(async || store().await.map_err(|error| format!("{error:?}"))).await;
         }
         let (ends, before) = (AtomicBool::new(false), ticks_of_coordinators(&gateway));
-        let clients =
-            join_all((0..16).map(|number| sort_and_count(client, format!("client/{number}"), &ends)));
+        let clients = join_all((0..12).map(|number| keep_sorting(client, format!("client/{number}"), &ends)));
         tokio::join!(clients, async {
             await_coordinators(client, 2).await;
             eventually(async || {

@@ -142,7 +142,9 @@ fn a_put_that_finds_a_lease_under_its_lock_does_not_read_the_key_again() {
     done(&mut ring, Request::Grant { lease: 1, seconds: 600 });
     done(&mut ring, attach("k", 1));
     ring.run_for(SECOND);
-    let via = ring.running()[0];
+    // A member also reads, to expire leases.
+    let members = Topology::of(&ring).group_of("k").machines();
+    let via = ring.running().into_iter().find(|it| !members.contains(it)).expect("two are spares");
     let has_read = std::rc::Rc::new(Cell::new(false));
     let noted = has_read.clone();
     ring.intercept(move |packet| {

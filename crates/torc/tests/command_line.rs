@@ -10,7 +10,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::support::Ring;
+use crate::support::{Ring, said_by, torc};
 
 const FOUND: &str = "found --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
 const NODE: &str = "node --data data --listen 127.0.0.1:0 --client 127.0.0.1:0";
@@ -23,6 +23,16 @@ fn assert_refused(folder: &Path, line: &str, complaint: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(matches!(output.status.code(), Some(1 | 2)) && said.contains(complaint), "torc {line}: {said}");
     assert_eq!(entries(), before, "torc {line} left something behind");
+}
+
+#[test]
+fn a_space_in_a_list_of_endpoints_or_before_utc_is_understood() {
+    let said = |arguments: &[&str]| said_by(torc().args(arguments)).unwrap_err();
+    assert!(said(&["status", "--endpoint", "127.0.0.1:1, 127.0.0.1:2"]).contains("answers at 127.0.0.1:2"));
+    assert!(said(&["status", "--endpoint", "127.0.0.1:1, https://127.0.0.1:2"]).contains("asks for TLS"));
+    let restore =
+        said(&["restore", "missing", "--until", "2027-01-09 23:15:49 UTC", "--endpoint", "127.0.0.1:1"]);
+    assert!(!restore.contains("--until <TIME>"), "{restore}");
 }
 
 #[test]

@@ -26,6 +26,15 @@ pub(crate) struct Sample {
     pub is_known_to_stand: bool,
 }
 
+impl Sample {
+    /// Without a part that has another cause.
+    pub(super) fn less(self, part: Duration) -> Self {
+        let [delay, least, from_work] =
+            [self.delay, self.least, self.from_work].map(|it| it.saturating_sub(part));
+        Self { delay, least, from_work, ..self }
+    }
+}
+
 impl From<Duration> for Sample {
     fn from(delay: Duration) -> Self {
         Self { delay, least: delay, from_work: Duration::ZERO, is_known_to_stand: false }

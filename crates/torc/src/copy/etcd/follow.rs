@@ -14,13 +14,12 @@ use torc_etcd_api::pb::event::EventType;
 
 use super::feed::{Feed, present_revision};
 use super::queues::Queues;
-use super::{Entries, Import};
+use super::{Entries, Import, ROUND_BYTES};
 use crate::copy::loader::Mode;
 use crate::copy::selection::quote;
 use crate::copy::signals::{second_signal, stop_signal};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
-const ROUND_BYTES: usize = 32 << 20;
 const BETWEEN_PRUNINGS: Duration = Duration::from_secs(60);
 /// It ends only once etcd has had no put for so long. Deletions go on as leases expire.
 const QUIET: Duration = Duration::from_secs(1);

@@ -13,7 +13,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use torc_bench::Progress;
 use torc_bulk::Sizes;
@@ -33,6 +33,8 @@ use leases::Leases;
 use queues::Queues;
 pub use source::Source;
 
+/// So much is read from etcd before it is written.
+const ROUND_BYTES: usize = 32 << 20;
 const ADVICE: &str = "--overwrite makes it like etcd, and --missing-only adds just the keys that it lacks";
 const STOPPED: &str = "the ring is not like etcd, so move no client to it; \
     once the following is mended, run it again with --overwrite";
@@ -186,15 +188,19 @@ impl Import<'_> {
 
     async fn copy_leased(&self, survey: Survey, revision: i64) -> Result<()> {
         let (progress, mut seen) = (Progress::new("leases", survey.leased), 0);
-        let mut queues = Queues::default();
-        for range in survey.pages_with_leases {
-            let mut pages = pin!(pages_at(self.etcd, range, revision));
-            while let Some(Page { pairs, .. }) = pages.try_next().await? {
-                let leased = pairs.into_iter().filter(|entry| entry.lease != 0);
-                let mut entries = BTreeMap::from_iter(leased.map(|entry| (entry.key.clone(), Some(entry))));
-                seen += entries.len() as u64;
+        let (mut queues, mut entries, mut bytes) = (Queues::default(), Entries::new(), 0);
+        let pages = stream::iter(survey.pages_with_leases).flat_map(|range| pages_at(self.etcd, range, revision));
+        let mut pages = pin!(pages.fuse());
+        while !pages.is_done() {
+            for entry in pages.try_next().await?.into_iter().flat_map(|page| page.pairs) {
+                // Any entry keeps the whole of its page in memory.
+                bytes += entry.key.len() + entry.value.len();
+                entries.extend((entry.lease != 0).then(|| (entry.key.clone(), Some(entry))));
+            }
+            if bytes >= ROUND_BYTES || pages.is_done() {
+                (seen, bytes) = (seen + entries.len() as u64, 0);
                 queues.keep_back(&mut entries, 0);
-                self.write(entries).await?;
+                self.write(std::mem::take(&mut entries)).await?;
                 progress.show(seen, String::new());
             }
         }

@@ -20,4 +20,14 @@ Nothing in `protocol` changed. Of the options below, only those with a figure or
 `a_lock_keeps_its_holder_and_the_order_of_its_waiters` showed it. New keys of that form are now written in turn, with one transaction for each place in the longest queue.
 Doing all of that at the switch was tried first. It is simpler, but registries of services name their keys in the same way, and thousands of those would be minutes of downtime.
 
+**Figures.** One run each, with three members of etcd 3.4.23 and five nodes on three cores of a busy machine. etcd had 60,000 keys of 500 bytes, of which 9,000 had one of 3,000 leases, and took about 1,400 puts a second.
+Each member was then paused for 12 s in turn, and one was killed. Both runs ended with every key, value and lease equal.
+
+| leased keys are written | their copy | the usual lag | the lag while a member was paused | from the signal to the exit |
+|---|--:|--:|--:|--:|
+| page by page | 33 s | 0.5 s | 12 s | 2.1 s |
+| 32 MiB of pages at a time, as now | 5 s | 0.1 s | 13 s | 1.7 s |
+
+Only the first column can be due to that change. The others show how much the machine varied.
+
 **Left as it is.** The first copy reads one revision twice, and fails if etcd compacts that meanwhile. Kubernetes does so after five to ten minutes, unless told otherwise.

@@ -57,13 +57,14 @@ pub fn refuse_plain_text(line: &ArgMatches) -> anyhow::Result<()> {
     if line.try_contains_id("cert").is_ok_and(|is_given| !is_given) {
         let lists =
             ["endpoint", "endpoints", "via"].into_iter().filter_map(|id| line.try_get_raw(id).ok()?);
-        lists.flatten().try_for_each(|endpoint| torc_tls::refuse_https(&endpoint.to_string_lossy()))?;
+        lists.flatten().try_for_each(|endpoint| torc_tls::refuse_https(endpoint.to_string_lossy().trim()))?;
     }
     Ok(())
 }
 
 /// Takes what `etcdctl` takes. With certificates a command uses TLS, whatever the scheme.
 pub fn endpoint(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
     let text = text.trim();
     let (scheme, address) = text.split_once("://").unwrap_or(("http", text));
     if !scheme.eq_ignore_ascii_case("http") && !torc_tls::is_https(text) {

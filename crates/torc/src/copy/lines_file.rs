@@ -23,6 +23,7 @@ use super::{Page, Pair, Tally};
 
 /// JSON takes up to six bytes for each of a value's.
 const LONGEST_LINE: u64 = 7 * MAX_VALUE_BYTES as u64;
+const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const INDEX_ENTRIES: u64 = 8192;
 
 #[derive(Clone)]
@@ -54,6 +55,10 @@ impl LinesFile {
         let mut head = Vec::new();
         Read::take(&file, snapshot::HEAD_BYTES as u64).read_to_end(&mut head)?;
         ensure!(!snapshot::is_snapshot(&head), "{name} is refused, since {}", snapshot::ADVICE);
+        ensure!(
+            !head.starts_with(&GZIP_MAGIC),
+            "{name} is compressed, so pipe it through zcat into `torc import -`"
+        );
         if let Some(start) = start.filter(|_| head.first().is_none_or(u8::is_ascii)) {
             file.seek(SeekFrom::Start(start))?;
         } else {

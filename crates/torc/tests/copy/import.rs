@@ -3,7 +3,7 @@ use std::fs;
 use torc_cluster::{Process, child_command};
 
 use crate::copy::{bank, contents, run, run_with_input};
-use crate::support::{Etcd, Ring, etcdctl, free_ports, said_by};
+use crate::support::{Etcd, Ring, etcdctl, free_ports, said_by, torc};
 
 #[tokio::test]
 async fn imports_one_revision_of_a_busy_etcd_with_its_own_certificates() {
@@ -79,4 +79,20 @@ async fn a_snapshot_of_etcd_is_refused_with_commands_that_import_it() {
     let _restored = Process::spawn(&mut command(&serve), &folder.path().join("log")).unwrap();
     run(endpoint, &import[1..]).await.unwrap();
     assert_eq!(contents(endpoint, 0).await, [("greeting".into(), "hello".into())].into());
+}
+
+#[tokio::test]
+async fn input_that_is_nearly_right_is_taken_or_explained() {
+    let ring = Ring::start(5);
+    let endpoint = ring.endpoints[0];
+    let gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default()).finish().unwrap();
+    assert!(run_with_input(endpoint, &["import", "-"], &gzip).await.unwrap_err().contains("zcat"));
+    let said =
+        run(endpoint, &["restore", "missing/", "--until", "2027-01-09 23:15:49 UTC"]).await.unwrap_err();
+    assert!(said.contains("missing/"), "{said}");
+
+    let status =
+        |scheme| said_by(torc().args(["status", &format!("--endpoint={endpoint}, {scheme}://{endpoint}")]));
+    status("http").unwrap();
+    assert!(status("https").unwrap_err().contains("--cert"));
 }

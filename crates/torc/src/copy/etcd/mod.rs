@@ -189,7 +189,8 @@ impl Import<'_> {
     async fn copy_leased(&self, survey: Survey, revision: i64) -> Result<()> {
         let (progress, mut seen) = (Progress::new("leases", survey.leased), 0);
         let (mut queues, mut entries, mut bytes) = (Queues::default(), Entries::new(), 0);
-        let pages = stream::iter(survey.pages_with_leases).flat_map(|range| pages_at(self.etcd, range, revision));
+        let pages =
+            stream::iter(survey.pages_with_leases).flat_map(|range| pages_at(self.etcd, range, revision));
         let mut pages = pin!(pages.fuse());
         while !pages.is_done() {
             for entry in pages.try_next().await?.into_iter().flat_map(|page| page.pairs) {

@@ -40,7 +40,7 @@ impl Source {
             let address = flags::endpoint(member).map_err(|why| anyhow!("{member}: {why}"))?;
             let endpoint = match self.tls()? {
                 Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
-                None if is_https(member) => bail!("{member} needs --from-cacert"),
+                None if is_https(member.trim()) => bail!("{member} needs --from-cacert"),
                 None => Endpoint::from_shared(format!("http://{address}"))?,
             };
             Ok((address, endpoint.connect_lazy()))

@@ -20,6 +20,9 @@ Nothing in `protocol` changed. Of the options below, only those with a figure or
 `a_lock_keeps_its_holder_and_the_order_of_its_waiters` showed it. New keys of that form are now written in turn, with one transaction for each place in the longest queue.
 Doing all of that at the switch was tried first. It is simpler, but registries of services name their keys in the same way, and thousands of those would be minutes of downtime.
 
+**A second mistake.** The command revoked only the leases that it had granted itself, to spare those of an earlier import of another prefix. A model testing moves at 3f578a9e killed it, ran it again, and found a lease alive in the ring that etcd had revoked.
+Now a lease is revoked unless it has keys outside the chosen range, and `--overwrite` first takes charge of the leases that it finds.
+
 **Figures.** One run each, with three members of etcd 3.4.23 and five nodes on three cores of a busy machine. etcd had 60,000 keys of 500 bytes, of which 9,000 had one of 3,000 leases, and took about 1,400 puts a second.
 Each member was then paused for 12 s in turn, and one was killed. Both runs ended with every key, value and lease equal.
 

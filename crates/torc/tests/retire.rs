@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -150,4 +151,32 @@ async fn a_retired_node_goes_on_serving_if_the_only_one_that_could_take_over_die
     fleet.kill([spare]).await;
     assert_says_it_has_stayed(&fleet, retire).await;
     assert!(fleet.await_members().await.contains(&leaver));
+}
+
+#[tokio::test]
+async fn a_cancellation_fails_if_the_leaver_is_silent() {
+    let (fleet, leaver, _, _retire) = in_a_slow_leave().await;
+    // Peers hear of a leave with the next probes.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fleet[leaver].signal(Signal::SIGSTOP);
+    let said = said_by(&mut command(&fleet, Some("operator"), "retire --cancel")).unwrap_err();
+    assert!(said.contains(r#""node4": it does not answer"#), "{said}");
+}
+
+#[tokio::test]
+async fn a_site_is_not_called_retired_while_a_node_that_was_silent_serves_there() {
+    let mut fleet = Fleet::without_nodes(&[]);
+    for site in ["a", "a", "a", "b", "b", "b", "c", "c"] {
+        let number = fleet.prepare();
+        fleet.start_with(number, &[format!("--site={site}")]);
+    }
+    fleet.await_whole().await;
+    fleet[7].signal(Signal::SIGSTOP);
+    let log = fleet.folder().join("retire.log");
+    let retire = Process::spawn(&mut command(&fleet, None, "retire --site c --yes"), &log).unwrap();
+    fleet[6].await_log("has retired this node").await;
+    fleet[7].signal(Signal::SIGCONT);
+    assert_says_it_has_stayed(&fleet, retire).await;
+    said_by(&mut command(&fleet, None, "retire --site c --yes")).unwrap();
+    assert_has_left(&mut fleet, 7).await;
 }

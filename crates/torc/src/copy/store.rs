@@ -210,12 +210,17 @@ impl Store {
 
     /// None if there is no such lease.
     pub async fn granted_ttl(&self, id: i64) -> Result<Option<Duration>, Status> {
+        let ttl = self.lease(id, false).await?.granted_ttl;
+        Ok((ttl > 0).then(|| Duration::from_secs(ttl.cast_unsigned())))
+    }
+
+    pub async fn lease(&self, id: i64, keys: bool) -> Result<pb::LeaseTimeToLiveResponse, Status> {
         self.persist(async |node, patience| {
-            let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys: false }, patience);
-            let ask = async |question| node.lease().lease_time_to_live(question).await;
+            let question = with_deadline(&pb::LeaseTimeToLiveRequest { id, keys }, patience);
+            let ask =
+                async |it| node.lease().max_decoding_message_size(usize::MAX).lease_time_to_live(it).await;
             let answer = self.login.call(node.channel(), question, ask).await?;
-            self.check_ring(node, answer.header).await?;
-            Ok((answer.granted_ttl > 0).then(|| Duration::from_secs(answer.granted_ttl.cast_unsigned())))
+            self.check_ring(node, answer.header).await.map(|()| answer)
         })
         .await
     }

@@ -1,5 +1,7 @@
 //! Which nodes the operator means.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use torc_protocol::report::Report;
 use torc_topology::Topology;
@@ -11,7 +13,7 @@ pub struct Choice {
     /// Nodes as `torc status` shows them, each by its id, its host or an address. A host stands for all its nodes
     #[arg(value_name = "NODE")]
     nodes: Vec<String>,
-    /// All the nodes of this site that answer
+    /// All the nodes of this site
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
 }
@@ -19,6 +21,32 @@ pub struct Choice {
 impl Choice {
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty() && self.site.is_none()
+    }
+
+    /// Those at the site that answer or are counted on. One may have been silent when the others were told.
+    pub fn at_site(&self, topology: &Topology) -> Ids {
+        let members =
+            topology.segments.iter().flat_map(|it| it.members.iter().map(|it| &it.peer).chain(&it.holders));
+        let site_of = |id| {
+            let report = topology.nodes.iter().find(|node| node.peer.id == id);
+            report.map(|node| &node.location).or_else(|| topology.location_of(id)).map(|it| &*it.site)
+        };
+        let known =
+            Ids::from_iter(members.chain(topology.nodes.iter().map(|node| &node.peer)).map(|peer| peer.id));
+        known.into_iter().filter(|&id| self.site.is_some() && site_of(id) == self.site.as_deref()).collect()
+    }
+
+    pub fn silent_at_site(&self, topology: &Topology) -> Vec<String> {
+        let silent = topology.silent.iter().filter(|it| Some(&*it.location.site) == self.site.as_deref());
+        silent.map(|it| format!("{:?}", it.location.host)).collect()
+    }
+
+    /// A node that is named has to answer anyway. An empty choice stands for all.
+    pub fn silent_leavers(&self, topology: &Topology) -> BTreeSet<String> {
+        let contacts = topology.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.leaving);
+        let meant = contacts.filter(|it| self.is_empty() || Some(&*it.location.site) == self.site.as_deref());
+        let silent = meant.filter(|it| topology.nodes.iter().all(|node| node.peer.id != it.peer.id));
+        silent.map(|it| format!("{:?} on {:?}", it.peer.id, it.location.host)).collect()
     }
 
     pub fn among(&self, topology: &Topology) -> Result<Ids> {

@@ -55,13 +55,20 @@ pub async fn run(args: Args) -> Result<()> {
     let chosen = args.choice.among(&topology)?;
     let ring = Ring::through_others(caller, &topology, &chosen);
     if args.cancel {
-        return cancel(&ring.or_through(args.entrance.endpoint), topology, chosen).await;
+        return cancel(&ring.or_through(args.entrance.endpoint), topology, chosen, &args.choice).await;
     }
     plan::check(&topology, &chosen).context("refused, and nothing was changed")?;
     ensure!(
         !ring.entrances.is_empty(),
         "no node that stays can be reached from here; give --endpoint of one"
     );
+    let silent = args.choice.silent_at_site(&topology);
+    if !silent.is_empty() {
+        println!(
+            "These do not answer, so they cannot be told, and stay if they come back: {}.",
+            silent.join(", ")
+        );
+    }
     let mut now = topology;
     if !nodes(&now, &chosen).all(|node| node.leaving) {
         print!("{}", plan::describe(&now, &chosen));
@@ -79,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
         refusals.join("\n  ")
     );
     println!("They are leaving, also if this command is stopped. `torc retire --cancel` has them stay.");
-    follow(&ring, &chosen).await
+    follow(&ring, chosen, &args.choice).await
 }
 
 fn nodes<'a>(topology: &'a Topology, ids: &Ids) -> impl Iterator<Item = &'a Report> {
@@ -93,18 +100,19 @@ fn stakes_in(segment: &Segment, ids: &Ids) -> usize {
     Ids::from_iter(needed.map(|peer| peer.id)).intersection(ids).count()
 }
 
-async fn follow(ring: &Ring, chosen: &Ids) -> Result<()> {
+async fn follow(ring: &Ring, mut chosen: Ids, choice: &Choice) -> Result<()> {
     let (mut last_line, mut has_seemed_done) = (String::new(), false);
     loop {
         let now = ring.look().await?;
-        let (leaving, stayed): (Vec<_>, Vec<_>) = nodes(&now, chosen).partition(|node| node.leaving);
+        chosen.extend(choice.at_site(&now));
+        let (leaving, stayed): (Vec<_>, Vec<_>) = nodes(&now, &chosen).partition(|node| node.leaving);
         let stayed_ids = Ids::from_iter(stayed.iter().map(|node| node.peer.id));
-        let (replicas, bytes) = plan::load_of(&now, &(chosen - &stayed_ids));
+        let (replicas, bytes) = plan::load_of(&now, &(&chosen - &stayed_ids));
         let seems_done = leaving.is_empty() && replicas == 0 && now.uncovered.is_empty();
         if seems_done && has_seemed_done {
             ensure!(
                 stayed.is_empty(),
-                "these are still in the ring, because they were restarted, were told to stay, or found nobody to take \
+                "these are still in the ring, because they were silent, were restarted, were told to stay, or found nobody to take \
                  over: {}. See `torc status`, and run the command again",
                 Vec::from_iter(stayed.into_iter().map(name_of)).join(", ")
             );
@@ -127,13 +135,15 @@ async fn follow(ring: &Ring, chosen: &Ids) -> Result<()> {
 }
 
 /// A node ends its leave by starting again, so they are told in rounds that leave each segment a majority.
-async fn cancel(ring: &Ring, mut now: Topology, chosen: Ids) -> Result<()> {
+async fn cancel(ring: &Ring, mut now: Topology, chosen: Ids, choice: &Choice) -> Result<()> {
     let is_meant = |node: &&Report| node.leaving && (chosen.is_empty() || chosen.contains(&node.peer.id));
     let mut waiting = Ids::from_iter(now.nodes.iter().filter(is_meant).map(|node| node.peer.id));
-    if waiting.is_empty() {
+    let mut failures = Vec::from_iter(choice.silent_leavers(&now).into_iter().map(|name| {
+        format!("{name}: it does not answer, so it has left already, or goes on leaving when it is back")
+    }));
+    if waiting.is_empty() && failures.is_empty() {
         println!("There is no leave to cancel.");
     }
-    let mut failures = Vec::new();
     while !waiting.is_empty() {
         let round = plan::may_restart_together(&now, &waiting);
         waiting = &waiting - &round;

@@ -89,7 +89,7 @@ async fn input_that_is_nearly_right_is_taken_or_explained() {
     assert!(run_with_input(endpoint, &["import", "-"], &gzip).await.unwrap_err().contains("zcat"));
     let said =
         run(endpoint, &["restore", "missing/", "--until", "2027-01-09 23:15:49 UTC"]).await.unwrap_err();
-    assert!(said.contains("missing/"), "{said}");
+    assert!(said.contains("only one moment"), "{said}");
 
     let status =
         |scheme| said_by(torc().args(["status", &format!("--endpoint={endpoint}, {scheme}://{endpoint}")]));

@@ -288,3 +288,45 @@ async fn a_lock_keeps_its_holder_and_the_order_of_its_waiters() {
     let by_age = BTreeMap::from_iter(answer.kvs().iter().map(|kv| (kv.create_revision(), kv.lease())));
     assert_eq!(Vec::from_iter(by_age.into_values()), [0xe, 0xd, 0xc, 0xb, 0xa]);
 }
+
+#[tokio::test]
+async fn a_second_run_ends_the_first_ones_leases_with_etcds_but_spares_one_with_other_keys() {
+    for (flags, expected) in [("", [0, 0, 900, 700, 0]), ("--prefix a/", [0, 0, 900, 700, 600])] {
+        let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+        let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+        for lease in 1..=5 {
+            grant(&mut client, lease, 600).await;
+            put(&mut client, &format!("a/{lease}/"), "", lease).await;
+        }
+        let follow = format!("--follow --overwrite --yes {flags}");
+        let mut first = Follower::start(&mut import(&etcd, &fleet, &follow), fleet.folder()).await;
+        first.end(Signal::SIGKILL).await.unwrap_err();
+        put(&mut ring, "b/other", "", 5).await;
+        let mut end = async |lease, again_with| {
+            client.lease_revoke(lease).await.unwrap();
+            if let Some(ttl) = again_with {
+                grant(&mut client, lease, ttl).await;
+                put(&mut client, &format!("a/{lease}/"), "", lease).await;
+            }
+        };
+        for (lease, again_with) in [(1, None), (3, Some(900)), (5, None)] {
+            end(lease, again_with).await;
+        }
+        let mut second = Follower::start(&mut import(&etcd, &fleet, &follow), fleet.folder()).await;
+        end(2, None).await;
+        // This is noticed only after the signal, and has all keys compared again.
+        end(4, Some(700)).await;
+        second.end(Signal::SIGINT).await.unwrap();
+
+        for (lease, ttl) in (1..).zip(expected) {
+            assert_eq!(
+                ring.lease_time_to_live(lease, None).await.unwrap().granted_ttl(),
+                ttl,
+                "{flags} {lease}"
+            );
+        }
+        let mut moved = entries(fleet.endpoint()).await;
+        assert_eq!(moved.remove("b/other").is_some(), !flags.is_empty());
+        assert_eq!(moved, entries(etcd.endpoint).await);
+    }
+}

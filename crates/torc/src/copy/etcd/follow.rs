@@ -28,6 +28,7 @@ const WAIT_FOR_QUIET: Duration = Duration::from_secs(10);
 /// Takes the revision of which the ring has a copy, and gives the last.
 pub async fn run(import: &Import<'_>, revision: i64) -> Result<i64> {
     import.loader.set_mode(Mode::Delete);
+    import.loader.ignore_signals();
     let (stop, give_up) = (stop_signal()?.shared(), second_signal()?);
     println!(
         "Following etcd's changes. To finish, stop etcd's clients, and then press Ctrl-C or send SIGTERM."
@@ -44,7 +45,7 @@ pub async fn run(import: &Import<'_>, revision: i64) -> Result<i64> {
                 Ok(Some(last)) => return Ok(last),
                 Err(error) => return Err(error),
             };
-            println!("{why}, so all keys are compared again. Wait for that before you finish.");
+            println!("{why}, so all keys are compared again.");
             let again = async {
                 let revision = import.copy().await?;
                 println!("Following etcd's changes again.");

@@ -12,9 +12,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
-use torc_protocol::keys::Key;
+use torc_protocol::keys::KeyRange;
 
 use super::feed::present_revision;
+use crate::copy::selection::EVERY_KEY;
 use crate::copy::store::Store;
 
 const AT_ONCE: usize = 32;
@@ -28,15 +29,12 @@ const TICK: Duration = Duration::from_millis(200);
 struct Lease {
     ttl: Duration,
     renew_at: Instant,
-    /// One that the ring had already may have other keys too, so it is never revoked.
-    is_own: bool,
 }
 
 pub struct Leases<'a> {
     etcd: &'a Store,
     ring: &'a Store,
-    /// One that may be read in etcd.
-    some_key: Key,
+    wanted: KeyRange,
     copied: RefCell<BTreeMap<i64, Lease>>,
     /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
     pub has_lost: watch::Sender<bool>,
@@ -47,8 +45,8 @@ fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
 }
 
 impl<'a> Leases<'a> {
-    pub fn new(etcd: &'a Store, ring: &'a Store, some_key: Key) -> Self {
-        Self { etcd, ring, some_key, copied: RefCell::default(), has_lost: watch::Sender::default() }
+    pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange) -> Self {
+        Self { etcd, ring, wanted, copied: RefCell::default(), has_lost: watch::Sender::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -67,19 +65,22 @@ impl<'a> Leases<'a> {
 
     async fn copy_one(&self, id: i64) -> Result<()> {
         let Some(ttl) = self.ttl_in_etcd(id).await? else { return Ok(()) };
-        let is_own = loop {
+        loop {
             match self.ring.grant(id, ttl).await {
-                Ok(_) => break true,
+                Ok(_) => break,
                 Err(failure) if failure.message().contains("lease already exists") => {}
                 Err(failure) => bail!(cannot("copy", id)(failure)),
             }
             let Some(its) = self.ring.granted_ttl(id).await.map_err(cannot("look at", id))? else { continue };
-            ensure!(its == ttl, "the ring has a lease {id:x} already, with another time to live than etcd's");
+            ensure!(
+                its == ttl,
+                "the ring has a lease {id:x} already, with another time to live than etcd's; revoke it there"
+            );
             if self.ring.renew(&[id]).await.map_err(cannot("renew", id))?.is_empty() {
-                break false;
+                break;
             }
-        };
-        self.copied.borrow_mut().insert(id, Lease { ttl, renew_at: next_renewal(ttl), is_own });
+        }
+        self.copied.borrow_mut().insert(id, Lease { ttl, renew_at: next_renewal(ttl) });
         Ok(())
     }
 
@@ -89,8 +90,34 @@ impl<'a> Leases<'a> {
             return Ok(Some(ttl));
         }
         // A new leader answers this before it has applied its log, whereas a read waits for that.
-        present_revision(self.etcd, &self.some_key).await?;
+        present_revision(self.etcd, &self.wanted.start).await?;
         ask().await
+    }
+
+    /// Takes charge of leases that an earlier run may have left in the ring.
+    pub async fn inherit(&self, ids: BTreeSet<i64>) -> Result<()> {
+        let inherit = async |id| {
+            let Some(ttl) = self.ring.granted_ttl(id).await.map_err(cannot("look at", id))? else {
+                return Ok(());
+            };
+            if self.ttl_in_etcd(id).await? == Some(ttl) {
+                self.copy_one(id).await
+            } else {
+                self.revoke(id).await
+            }
+        };
+        stream::iter(ids).map(Ok).try_for_each_concurrent(AT_ONCE, inherit).await
+    }
+
+    /// One that also has other keys than the wanted ones is in use in the ring, and stays.
+    async fn revoke(&self, id: i64) -> Result<()> {
+        if self.wanted != EVERY_KEY {
+            let keys = self.ring.lease(id, true).await.map_err(cannot("look at", id))?.keys;
+            if !keys.iter().all(|key| self.wanted.contains(key)) {
+                return Ok(());
+            }
+        }
+        self.ring.revoke(id).await.map_err(cannot("revoke", id))
     }
 
     /// Revokes the copies of those that have ended in etcd. It must not run beside writes that attach keys.
@@ -100,10 +127,8 @@ impl<'a> Leases<'a> {
             if original == Some(ttl) {
                 return Ok(());
             }
-            let copy = self.copied.borrow_mut().remove(&id);
-            if copy.is_some_and(|copy| copy.is_own) {
-                self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
-            }
+            self.copied.borrow_mut().remove(&id);
+            self.revoke(id).await?;
             // A client has used the id again, and the new lease's keys may have been attached to the old one's copy.
             if original.is_some() {
                 self.has_lost.send_replace(true);

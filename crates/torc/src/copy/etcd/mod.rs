@@ -8,7 +8,7 @@ mod queues;
 pub mod snapshot;
 mod source;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -22,7 +22,7 @@ use torc_protocol::keys::KeyRange;
 
 use super::changes::{Change, Kind};
 use super::loader::{Loader, Mode};
-use super::pager::{Glance, glance, pages_at};
+use super::pager::{Glance, glance, pages_at, present_pages};
 use super::part::Part;
 use super::selection::{EVERY_KEY, describe};
 use super::store::Store;
@@ -36,6 +36,7 @@ pub use source::Source;
 /// So much is read from etcd before it is written.
 const ROUND_BYTES: usize = 32 << 20;
 const ADVICE: &str = "--overwrite makes it like etcd, and --missing-only adds just the keys that it lacks";
+const ADVICE_TO_FOLLOWER: &str = "--overwrite makes it like etcd";
 const STOPPED: &str = "the ring is not like etcd, so move no client to it; \
     once the following is mended, run it again with --overwrite";
 
@@ -89,7 +90,7 @@ pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving
     if flags.overwrite {
         loader.set_mode(Mode::Delete);
     }
-    let in_ring = loader.check(&wanted, ADVICE).await?;
+    let in_ring = loader.check(&wanted, if flags.follow { ADVICE_TO_FOLLOWER } else { ADVICE }).await?;
     let revision = feed::present_revision(etcd, &wanted.start).await?;
     ensure!(etcd.ring_id() != in_ring.ring, "--from names the ring itself");
     if flags.follow {
@@ -100,24 +101,23 @@ pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving
         confirm("overwrite", flags.yes)?;
     }
 
-    let leases = Leases::new(etcd, loader.ring(), wanted.start.clone());
+    let leases = Leases::new(etcd, loader.ring(), wanted.clone());
     let import = Import { etcd, loader, wanted, flags, leases };
     let work = async {
-        let revision = import.copy().await?;
-        let finish = async {
-            let revision = if flags.follow {
-                follow::run(&import, revision).await?
-            } else {
-                import.finish().await?;
-                revision
-            };
-            ensure!(!*import.leases.has_lost.borrow(), "a lease has ended in the ring before its time");
-            loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
-        };
-        finish.await.context(STOPPED)
+        if flags.overwrite && import.copies_leases() {
+            import.leases.inherit(import.leases_in_ring().await?).await?;
+        }
+        let mut revision = import.copy().await?;
+        if flags.follow {
+            revision = follow::run(&import, revision).await?;
+        } else {
+            import.finish().await?;
+        }
+        ensure!(!*import.leases.has_lost.borrow(), "a lease has ended in the ring before its time");
+        loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
     };
     let revision = tokio::select! {
-        outcome = work => outcome?,
+        outcome = work => outcome.context(STOPPED)?,
         never = import.leases.keep_alive() => never,
     };
     if import.leases.count() > 0 {
@@ -137,6 +137,23 @@ impl Import<'_> {
         !(self.flags.skip_leased || self.flags.keep_leased)
     }
 
+    /// All of the ring's, or those of the wanted keys.
+    async fn leases_in_ring(&self) -> Result<BTreeSet<i64>> {
+        let ring = self.loader.ring();
+        if self.wanted == EVERY_KEY {
+            let all = ring
+                .leases()
+                .await
+                .map_err(|it| anyhow!("cannot list the ring's leases: {}", it.message()))?;
+            return Ok(all.into_iter().collect());
+        }
+        let (mut ids, mut pages) = (BTreeSet::new(), pin!(present_pages(ring, self.wanted.clone(), 0, true)));
+        while let Some(Page { pairs, .. }) = pages.try_next().await? {
+            ids.extend(pairs.iter().map(|entry| entry.lease).filter(|&id| id != 0));
+        }
+        Ok(ids)
+    }
+
     /// Gives the revision that it has copied.
     async fn copy(&self) -> Result<i64> {
         let Self { etcd, loader, wanted, flags, .. } = self;
@@ -152,7 +169,7 @@ impl Import<'_> {
         });
         let segments = loader.segments(wanted, &survey.sizes, Part::WHOLE);
         let report = loader.spread_and_load(segments, pages, || Progress::new("import", keys)).await;
-        report.and_then(|report| report.conclude()).context(STOPPED)?;
+        report.and_then(|report| report.conclude())?;
         let leased = HumanCount(survey.leased);
         match survey.leased {
             0 => {}
@@ -160,7 +177,7 @@ impl Import<'_> {
             _ if flags.keep_leased => {
                 println!("Keys with a lease will never expire in the ring; there were {leased}.")
             }
-            _ => self.copy_leased(survey, revision).await.context(STOPPED)?,
+            _ => self.copy_leased(survey, revision).await?,
         }
         Ok(revision)
     }

@@ -31,6 +31,8 @@ pub(crate) struct SequencerCall {
     began: Instant,
     overdue_at: Instant,
     is_for_stamp: bool,
+    /// By when a sequencer that has been relieved has to answer this call's ping.
+    pong_due: Option<Instant>,
 }
 
 impl SequencerCall {
@@ -49,7 +51,7 @@ impl SequencerCall {
         let usual = if is_for_stamp { cx.io.appointments.stamp_wait } else { Duration::ZERO };
         let usual = usual.min(cx.io.tuning.commit_timeout * MAX_USUAL_TIMEOUTS);
         let overdue_at = began + cx.peers.detector.timeout(began, sequencer.peer.id).max(usual) + MARGIN;
-        Self { sequencer, id, witnesses, began, overdue_at, is_for_stamp }
+        Self { sequencer, id, witnesses, began, overdue_at, is_for_stamp, pong_due: None }
     }
 
     /// Pending while this node's calls to `sequencer` are overdue, and it is silent. They keep reporting that until they end.
@@ -113,7 +115,8 @@ impl SequencerCall {
             self.note_wait(cx);
         }
         // One that has only been relieved finishes its commits sooner than recoveries would.
-        if is_deposed || is_replaced && is_silent || has_timed_out {
+        self.pong_due.take_if(|_| !is_silent);
+        if is_deposed || has_timed_out || is_replaced && is_silent && self.has_missed_a_ping(cx) {
             self.report_wait(cx, ReplyState::Missing);
             return Poll::Ready(None);
         }
@@ -122,6 +125,15 @@ impl SequencerCall {
         }
         cx.io.wake_at(cx.io.now + LOOK_INTERVAL);
         Poll::Pending
+    }
+
+    fn has_missed_a_ping(&mut self, cx: &mut Context) -> bool {
+        let (now, Sender { peer, incarnation }) = (cx.io.now, self.sequencer);
+        let ping = || {
+            cx.io.send(peer, Message::StampQuery(StampQuery::ping(incarnation)));
+            now + cx.peers.detector.timeout(now, peer.id)
+        };
+        now >= *self.pong_due.get_or_insert_with(ping)
     }
 
     fn note_wait(&self, cx: &mut Context) {

@@ -468,11 +468,11 @@ impl Store for DiskStore {
             self.caches[Table::Current as usize].get_mut().evict(&span, checkpointed);
         }
         // Intents are gone by the time of their checkpoint.
-        let lasting = batch.iter().filter(|change| table_of(change) != Table::Intents);
+        let lasting = batch.iter().filter(|change| change.table() != Table::Intents);
         let weight = lasting.map(memory_until_checkpoint).sum();
         let frees = batch.iter().any(|change| {
             matches!(change, Change::Delete { .. } | Change::DeleteRange { .. })
-                && frees_room(table_of(change), Action::Delete)
+                && frees_room(change.table(), Action::Delete)
         });
         if batch.iter().any(|change| matches!(change, Change::DeleteRange { table: Table::Current, .. })) {
             self.idleness.note_range_deletion();
@@ -556,17 +556,6 @@ fn memory_until_checkpoint(change: &Change) -> usize {
     }
 }
 
-fn table_of(change: &Change) -> Table {
-    match *change {
-        Change::Put { table, .. }
-        | Change::Repeat { table, .. }
-        | Change::Delete { table, .. }
-        | Change::DeleteRange { table, .. } => table,
-        Change::Retire { .. } => Table::History,
-        Change::Ingest { .. } => Table::Current,
-    }
-}
-
 fn apply(
     change: Change,
     disk: &Disk,
@@ -575,7 +564,7 @@ fn apply(
     at: Lsn,
     checkpointed: Lsn,
 ) {
-    let table = table_of(&change);
+    let table = change.table();
     let prefix_length = match &change {
         Change::Repeat { value, source, .. } => {
             log_value_ref(value, source, caches, wal).inspect(|_| wal.values.push(value.clone()))

@@ -12,6 +12,7 @@ mod commit;
 mod direct;
 mod finisher;
 mod locking;
+mod pacing;
 mod proposing;
 mod read_locks;
 mod recovery;

@@ -349,6 +349,17 @@ impl Source {
 }
 
 impl Change {
+    pub fn table(&self) -> Table {
+        match *self {
+            Change::Put { table, .. }
+            | Change::Repeat { table, .. }
+            | Change::Delete { table, .. }
+            | Change::DeleteRange { table, .. } => table,
+            Change::Retire { .. } => Table::History,
+            Change::Ingest { .. } => Table::Current,
+        }
+    }
+
     pub fn weight(&self) -> usize {
         match self {
             Change::Put { key, value, .. } | Change::Repeat { key, value, .. } => key.len() + value.len(),

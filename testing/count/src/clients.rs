@@ -11,7 +11,7 @@ use torc_workload::{self as workload, Listing, Mix, Page, Record, Shape, Site, S
 
 use crate::ring::Ring;
 
-const ARTICLES: u32 = 20_000;
+const ARTICLES: u32 = 10_000;
 const OPEN_LISTINGS: usize = 8;
 
 /// What to do with an answer.

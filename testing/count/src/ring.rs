@@ -55,6 +55,8 @@ struct Member {
 pub struct Ring {
     members: Vec<Member>,
     timing: Timing,
+    /// Whether a packet counts for its receiver too.
+    counts_arrivals: bool,
     now: Instant,
     /// Dropped after the stores.
     folder: TempDir,
@@ -65,8 +67,8 @@ fn address(number: usize) -> SocketAddr {
 }
 
 impl Ring {
-    pub fn new(timing: Timing) -> Result<Self> {
-        Ok(Self { members: Vec::new(), timing, now: Instant(0), folder: tempfile::tempdir()? })
+    pub fn new(timing: Timing, counts_arrivals: bool) -> Result<Self> {
+        Ok(Self { members: Vec::new(), timing, counts_arrivals, now: Instant(0), folder: tempfile::tempdir()? })
     }
 
     /// The first one founds the ring. Returns its number.
@@ -102,7 +104,7 @@ impl Ring {
 
     /// Gives a turn to each node that has anything to do, and returns their answers.
     pub fn turn(&mut self) -> Vec<(RequestId, Result<Answer, Refusal>)> {
-        let Self { members, timing, now, .. } = self;
+        let Self { members, timing, counts_arrivals, now, .. } = self;
         *now = *now + timing.turn;
         let (now, mut answers) = (*now, Vec::new());
         for number in 0..members.len() {
@@ -123,7 +125,7 @@ impl Ring {
                     Output::Send { to, packet, .. } => {
                         let (to, mut bytes) = (usize::from(to.port() - FIRST_PORT), Vec::new());
                         packet.encode(WIRE.newest, &mut bytes);
-                        for end in [number, to] {
+                        for end in [number].into_iter().chain(counts_arrivals.then_some(to)) {
                             members[end].tally.get().add_packet(&packet, bytes.len());
                         }
                         members[to].expect(now + timing.delay(number, to), Input::Packet(bytes));

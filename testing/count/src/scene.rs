@@ -31,13 +31,13 @@ pub const SCENES: [Scene; 6] = [
     Scene { name: "recent", mix: Some("recent=1"), ..DENSE },
     Scene { name: "edit", mix: Some("edit=1"), rate: 500, ..DENSE },
     DENSE,
-    // The whole site's edits and newest pages, from so many gateways that few messages would meet in a packet by chance.
+    // A third of the site's edits and newest pages, from a third of its gateways. Few messages meet in a packet by chance.
     Scene {
         name: "tail",
         mix: Some("edit=5,recent=2"),
-        rate: 7000,
-        nodes: 30,
-        gateways: 72,
+        rate: 2333,
+        nodes: 18,
+        gateways: 24,
         timing: Timing {
             turn: Duration::from_millis(1),
             sync: Duration::from_millis(12),
@@ -61,16 +61,15 @@ pub struct Scene {
 
 #[derive(Clone, Copy)]
 enum Place {
-    /// A packet counts at both its ends.
     Everywhere,
-    /// With its other seats, and as the mean of the five.
+    /// The mean of the five, with their other seats, and with what they receive as well as what they send.
     ReplicaOfTail,
 }
 
 impl Scene {
     /// The work for one operation, over a second.
     pub fn play(self) -> Result<Tally> {
-        let mut ring = Ring::new(self.timing)?;
+        let mut ring = Ring::new(self.timing, matches!(self.counts_at, Place::ReplicaOfTail))?;
         let nodes = (0..self.nodes).map(|_| ring.add(false)).collect::<Result<_>>()?;
         let mut clients = Clients::new(ring, nodes);
         self.offer(&mut clients, None, 0, 10 * SECOND)?;
@@ -81,7 +80,7 @@ impl Scene {
         if self.gateways > 0 {
             clients.entrances = (0..self.gateways).map(|_| clients.ring.add(true)).collect::<Result<_>>()?;
             self.offer(&mut clients, None, 0, 3 * SECOND)?;
-            self.offer(&mut clients, self.mix, self.rate / 10, 5 * SECOND)?;
+            self.offer(&mut clients, self.mix, self.rate / 10, 3 * SECOND)?;
         }
         self.offer(&mut clients, self.mix, self.rate, 2 * SECOND)?;
 

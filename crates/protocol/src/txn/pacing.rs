@@ -21,11 +21,9 @@ static TRIAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| std::e
 /// Ready once a step may be taken that sends to the segments at `keys`. A coordinator that has been quiet waits for nothing.
 pub(super) fn poll_pace<'a>(cx: &mut Context, mut keys: impl Iterator<Item = &'a Key>) -> Poll<()> {
     let busy = Heat((cx.io.tuning.crowded_packets as f32 * HEAT_PER_CROWDED_PACKET) as u32);
-    if !keys.any(|key| cx.peers.views.heat_at(key) >= Some(busy)) {
+    if !keys.any(|key| cx.peers.views.heat_at(key) >= Some(busy)) || !cx.has_distant_site() {
         return Poll::Ready(());
     }
-    let farthest = cx.peers.detector.distances_of_sites().max().unwrap_or_default();
-    let gap = (farthest * 3 / 4).min(*TRIAL);
-    let due = cx.io.outbox.paced_turn(cx.io.now, gap);
+    let due = cx.io.outbox.paced_turn(cx.io.now, *TRIAL);
     cx.io.sleep_until(due)
 }

@@ -68,7 +68,13 @@ fn address(number: usize) -> SocketAddr {
 
 impl Ring {
     pub fn new(timing: Timing, counts_arrivals: bool) -> Result<Self> {
-        Ok(Self { members: Vec::new(), timing, counts_arrivals, now: Instant(0), folder: tempfile::tempdir()? })
+        Ok(Self {
+            members: Vec::new(),
+            timing,
+            counts_arrivals,
+            now: Instant(0),
+            folder: tempfile::tempdir()?,
+        })
     }
 
     /// The first one founds the ring. Returns its number.

@@ -37,6 +37,7 @@ mod many_drops;
 mod near_replicas;
 mod outages;
 mod overload;
+mod paced_commits;
 mod pins;
 mod point_reads;
 mod presplit;

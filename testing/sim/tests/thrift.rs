@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::events::Event;
-use torc_protocol::{Kind, RequestKind};
+use torc_protocol::{Kind, MessageKind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -136,4 +136,30 @@ fn a_write_outlives_its_coordinator_and_any_two_of_its_three_lockers() {
         }
         ring.judge().unwrap();
     }
+}
+
+/// The coordinator closes the records without repeating the decision, which this manager has never accepted.
+#[test]
+fn a_manager_that_has_only_promised_closes_its_record_later_than_the_others() {
+    let (mut ring, members, spare) = ring_with_a_spare();
+    let open_records = |ring: &Scenario| {
+        Vec::from_iter(members.iter().map(|&member| ring.report(member).unwrap().open_txn_records))
+    };
+    let (left_out, has_promised) = (members[0], Rc::new(RefCell::new(false)));
+    // The members recover the commit, since its coordinator hears of no acceptance before that.
+    ring.intercept(move |it| {
+        let is_refused = it.to == spare && it.carries(ReplyKind::AcceptedVotes) && !*has_promised.borrow();
+        *has_promised.borrow_mut() |= it.to == left_out && it.carries(RequestKind::PromiseVotes);
+        let is_lost = it.to == left_out && it.carries(RequestKind::AcceptVotes)
+            || it.from != spare && it.carries(MessageKind::TxnFinished);
+        if is_refused || is_lost { Fate::Drop } else { Fate::Deliver }
+    });
+    put_k(&mut ring, spare, "once");
+    ring.run_for(SECOND);
+    assert_eq!(open_records(&ring), [1, 0, 0, 0, 0]);
+    heal(&mut ring);
+    ring.run_for(10 * SECOND);
+    assert_eq!(open_records(&ring), [0; 5]);
+    assert_eq!(read(&mut ring, members[0], Span::key("k")).len(), 1);
+    ring.judge().unwrap();
 }

@@ -17,10 +17,10 @@ use crate::io::Runs;
 use crate::node::{EraRow, Identity, Witnessed};
 use crate::replica::{DroppedRange, LoggedCeiling, Replica, TombstoneRun, VersionBatch, timeline_key};
 use crate::types::formats::DISK;
-use crate::types::{LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
+use crate::types::{KeyRange, LeaseId, Outcome, Refusal, Table, Timestamp, Versioned, WIRE};
 use crate::wire::{
     Assignment, CommitNote, Holds, Intent, Packer, Packet, Pedigree, PendingMilestone, Retained, RowWriter,
-    TxnRecordRow, Version,
+    TxnRecordRow, Version, encode_message,
 };
 use crate::witness::Lineage;
 
@@ -105,11 +105,17 @@ fn packets_are_as_their_version_says() {
     let mut rows = RowWriter::default();
     rows.push(b"key", &VERSION.record(b"value"));
     let rows = postcard::to_stdvec(&rows.finish()).unwrap();
+    let mut repeats = Vec::new();
+    encode_message(&(KeyRange::single(b"twelve bytes"), "twelve bytes"), true, &mut repeats);
     let shapes = shapes_of_answers().with::<Packet>().into_lines();
     check(
         "wire",
         WIRE.newest.into(),
-        shapes.chain([format!("a page: {page:02x?}"), format!("a file of rows: {rows:02x?}")]),
+        shapes.chain([
+            format!("a page: {page:02x?}"),
+            format!("a file of rows: {rows:02x?}"),
+            format!("repeats in a message: {repeats:02x?}"),
+        ]),
     );
 }
 

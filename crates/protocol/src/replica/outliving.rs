@@ -185,7 +185,9 @@ impl Server {
 
     /// Those that have locked writes in `range`, each with its timestamp.
     pub fn disputed_writers(&self, range: &KeyRange) -> impl Iterator<Item = (TxnId, Timestamp)> {
-        let writers = self.participant.intents.writers_in(range);
+        // A busy range has thousands of writers, and a dispute is rare.
+        let has_any = self.replicas.iter().any(|replica| replica.outranked_by.is_some());
+        let writers = has_any.then(|| self.participant.intents.writers_in(range)).into_iter().flatten();
         writers.filter_map(|lock| Some((lock.id, self.disputed_commit(lock.id)?)))
     }
 }

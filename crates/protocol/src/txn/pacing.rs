@@ -16,7 +16,9 @@ const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// A segment's heat counts its writers of about two seconds, so it is busy once their packets are a third of a crowd.
 const HEAT_PER_CROWDED_PACKET: f32 = 2.0 / 9.0;
 
-static TRIAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| std::env::var("GAP").map_or(LONGEST_GAP, |it| Duration::from_millis(it.parse().unwrap())));
+static TRIAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    std::env::var("GAP").map_or(LONGEST_GAP, |it| Duration::from_millis(it.parse().unwrap()))
+});
 
 /// Ready once a step may be taken that sends to the segments at `keys`. A coordinator that has been quiet waits for nothing.
 pub(super) fn poll_pace<'a>(cx: &mut Context, mut keys: impl Iterator<Item = &'a Key>) -> Poll<()> {

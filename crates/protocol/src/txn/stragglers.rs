@@ -42,7 +42,7 @@ impl Stragglers {
     pub fn drop_notes(&mut self, cx: &mut Context, id: TxnId) -> Poll<()> {
         self.poll(cx);
         if self.calls.is_empty() {
-            self.members.iter().for_each(|&peer| cx.io.send_unhurried(peer, Message::DropCommitNote(id)));
+            self.members.iter().for_each(|&peer| cx.io.send_idle(peer, Message::DropCommitNote(id)));
         }
         if self.calls.is_empty() || self.has_lost_track { Poll::Ready(()) } else { Poll::Pending }
     }

@@ -10,7 +10,7 @@ use super::packing::Codec;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A release that changes a packet goes on speaking the version before, so that a ring can be upgraded
 /// one node at a time.
-pub const WIRE: Versions = Versions { oldest: 19, newest: 19 };
+pub const WIRE: Versions = Versions { oldest: 20, newest: 20 };
 /// A transport drops any packet whose encoding is longer than this.
 pub const MAX_PACKET_BYTES: usize = 64 << 20;
 /// Of everything in a data folder.

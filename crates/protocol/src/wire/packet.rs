@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::gossip::{Health, Pulse};
 use super::holds::Holds;
 use super::message::{Message, MessageKind};
+use super::repeats;
 use super::reply::ReplyKind;
 #[cfg(feature = "planted-bugs")]
 use super::request::Request;
@@ -16,6 +17,9 @@ use super::request::RequestKind;
 use super::sequencer::Appointment;
 use crate::types::packing::Codec;
 use crate::types::{Era, Instant, NodeId, RingConfig, Sender, Timestamp, Versioned, Versions, WIRE};
+
+/// Room for more is made only as they are read.
+const USUAL_MESSAGES: usize = 256;
 
 /// The messages for one peer from one turn of a node. It may be lost, doubled or overtaken.
 ///
@@ -51,6 +55,22 @@ pub struct Packet {
 
 impl Versioned for Packet {
     const VERSIONS: Versions = WIRE;
+
+    /// The packet without its messages, their number, and then each by itself.
+    fn encode(&self, _version: u8, out: &mut Vec<u8>) {
+        let header = Self { holds: self.holds.clone(), messages: Vec::new(), ..*self };
+        postcard::to_io(&(header, self.messages.len()), &mut *out).expect("packets are plain data");
+        self.messages.iter().for_each(|message| message.encode(out));
+    }
+
+    fn decode(_version: u8, bytes: &[u8]) -> Option<Self> {
+        let ((mut packet, count), mut rest) = postcard::take_from_bytes::<(Self, usize)>(bytes).ok()?;
+        packet.messages.reserve_exact(count.min(USUAL_MESSAGES));
+        for _ in 0..count {
+            packet.messages.push(repeats::decode(&mut rest)?);
+        }
+        rest.is_empty().then_some(packet)
+    }
 
     /// Shared pages and feeds carry unpacked values, and one node sends them to many.
     fn codec(&self) -> Option<Codec> {
@@ -112,7 +132,11 @@ impl Packet {
                 Message::Relay { packet, .. } | Message::Relayed(packet, _) => {
                     sizes.extend(Self::decode(packet[0], &packet[1..]).iter().flat_map(Self::sizes))
                 }
-                _ => sizes.push((kind, crate::types::encoded_size(message))),
+                _ => {
+                    let mut bytes = Vec::new();
+                    message.encode(&mut bytes);
+                    sizes.push((kind, bytes.len()))
+                }
             }
         }
         sizes

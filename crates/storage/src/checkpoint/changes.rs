@@ -69,7 +69,9 @@ impl<'a> TableChanges<'a> {
                 }
             }
         }
-        tables[Table::Intents as usize].drop_passing_rows();
+        for table in [Table::Intents, Table::Meta] {
+            tables[table as usize].drop_passing_rows();
+        }
         for table in &mut tables {
             table.rows.sort_by_key(|row| row.key);
         }
@@ -84,7 +86,7 @@ impl<'a> TableChanges<'a> {
         tables
     }
 
-    /// Nearly all intents are created and then deleted, and need not be sorted. The rows must be in the WAL's order.
+    /// Nearly all intents and commit notes are created and then deleted, and need not be sorted. The rows must be in the WAL's order.
     fn drop_passing_rows(&mut self) {
         let (mut created, mut is_kept) = (HashMap::new(), vec![true; self.rows.len()]);
         for (index, row) in self.rows.iter().enumerate() {

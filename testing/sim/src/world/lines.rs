@@ -10,9 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postcard::experimental::serialized_size;
 use torc_protocol::config::Tuning;
-use torc_protocol::formats::Versioned;
+use torc_protocol::formats::{Versioned, WIRE};
 use torc_protocol::packing::{PACKET_HEAD_BYTES, Packing, pack_packet};
 use torc_protocol::{Lane, ReplyKind};
 
@@ -131,10 +130,11 @@ impl Lines {
 impl Envelope {
     /// The size of its packet as the transport would send it. Where values are never packed, packets are not either.
     pub fn bytes_on_link(&self, packing: Packing) -> usize {
+        let mut encoded = Vec::new();
+        self.packet.encode(WIRE.newest, &mut encoded);
         if packing == Packing::Never {
-            return serialized_size(&self.packet).expect("a packet can be encoded");
+            return encoded.len();
         }
-        let encoded = postcard::to_stdvec(&self.packet).expect("a packet can be encoded");
         let packed = self.packet.codec().and_then(|codec| pack_packet(codec, &encoded));
         packed.unwrap_or(encoded).len() + 1 - self.packet.steady_bytes().min(PACKET_HEAD_BYTES - 1)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::events::Event;
-use torc_protocol::{Kind, MessageKind, ReplyKind, RequestKind};
+use torc_protocol::{Kind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -145,16 +145,19 @@ fn a_manager_that_has_only_promised_closes_its_record_later_than_the_others() {
     let open_records = |ring: &Scenario| {
         Vec::from_iter(members.iter().map(|&member| ring.report(member).unwrap().open_txn_records))
     };
-    let (left_out, has_promised) = (members[0], Rc::new(RefCell::new(false)));
-    // The members recover the commit, since its coordinator hears of no acceptance before that.
+    let left_out = members[0];
+    // A recovery begins while the acceptances are on their way, and gets no further than that one promise.
     ring.intercept(move |it| {
-        let is_refused = it.to == spare && it.carries(ReplyKind::AcceptedVotes) && !*has_promised.borrow();
-        *has_promised.borrow_mut() |= it.to == left_out && it.carries(RequestKind::PromiseVotes);
-        let is_lost = it.to == left_out && it.carries(RequestKind::AcceptVotes)
-            || it.from != spare && it.carries(MessageKind::TxnFinished);
-        if is_refused || is_lost { Fate::Drop } else { Fate::Deliver }
+        let lost = if it.to == left_out { RequestKind::AcceptVotes } else { RequestKind::PromiseVotes };
+        match () {
+            () if it.carries(lost) || it.carries(ReplyKind::Outbid) => Fate::Drop,
+            () if it.carries(ReplyKind::AcceptedVotes) => Fate::Hold,
+            () => Fate::Deliver,
+        }
     });
-    put_k(&mut ring, spare, "once");
+    ring.submit(spare, 0, Request::of([put("k", "once")]), 10 * SECOND);
+    assert!(ring.step_until(8 * SECOND, |ring| open_records(ring) == [1; 5]));
+    ring.release(|_| true);
     ring.run_for(SECOND);
     assert_eq!(open_records(&ring), [1, 0, 0, 0, 0]);
     heal(&mut ring);

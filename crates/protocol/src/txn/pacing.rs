@@ -12,13 +12,9 @@ use crate::types::Key;
 use crate::wire::Heat;
 
 /// A commit waits twice, for half of this on average. See journal/paced-commits.md.
-const LONGEST_GAP: Duration = Duration::from_millis(20);
+const GAP: Duration = Duration::from_millis(20);
 /// A segment's heat counts its writers of about two seconds, so it is busy once their packets are a third of a crowd.
 const HEAT_PER_CROWDED_PACKET: f32 = 2.0 / 9.0;
-
-static TRIAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("GAP").map_or(LONGEST_GAP, |it| Duration::from_millis(it.parse().unwrap()))
-});
 
 /// Ready once a step may be taken that sends to the segments at `keys`. A coordinator that has been quiet waits for nothing.
 pub(super) fn poll_pace<'a>(cx: &mut Context, mut keys: impl Iterator<Item = &'a Key>) -> Poll<()> {
@@ -26,6 +22,6 @@ pub(super) fn poll_pace<'a>(cx: &mut Context, mut keys: impl Iterator<Item = &'a
     if !keys.any(|key| cx.peers.views.heat_at(key) >= Some(busy)) || !cx.has_distant_site() {
         return Poll::Ready(());
     }
-    let due = cx.io.outbox.paced_turn(cx.io.now, *TRIAL);
+    let due = cx.io.outbox.paced_turn(cx.io.now, GAP);
     cx.io.sleep_until(due)
 }

@@ -23,6 +23,7 @@ use crate::tally::Work;
 pub const REPLICAS: u8 = 5;
 pub const SECOND: Duration = Duration::from_secs(1);
 const SITES: [&str; 3] = ["north", "east", "west"];
+const SEGMENT_BYTES: u64 = 4 << 20;
 const FIRST_PORT: u16 = 1000;
 const WALL_CLOCK: Timestamp = Timestamp(1_800_000_000_000_000);
 
@@ -90,7 +91,8 @@ impl Ring {
             is_gateway,
             found_with_replicas: (number == 0).then_some(REPLICAS),
             seeds: Vec::from_iter((number > 0).then(|| address(0))),
-            tuning: Tuning::default(),
+            // No seat moves for the sake of its load, or a copy might swamp the counts.
+            tuning: Tuning { light_work: 1 << 40, max_segment_bytes: SEGMENT_BYTES, ..Tuning::default() },
         };
         let store = Box::new(Counted(store, tally.clone()));
         let wall = WALL_CLOCK + (self.now - Instant(0));

@@ -1,4 +1,4 @@
-//! What is counted. Each scene has a ring of its own, since segments go on merging and moving.
+//! What is counted. Each scene has a ring of its own, so that none depends on another.
 
 use std::time::Duration;
 
@@ -75,8 +75,8 @@ impl Scene {
         self.offer(&mut clients, None, 0, 10 * SECOND)?;
         clients.load();
         ensure!(clients.refused == 0, "the load was refused");
-        // The ring divides its data by this traffic.
-        self.offer(&mut clients, None, DENSE.rate, 15 * SECOND)?;
+        // The ring divides and spreads its data.
+        self.offer(&mut clients, None, 0, 60 * SECOND)?;
         if self.gateways > 0 {
             clients.entrances = (0..self.gateways).map(|_| clients.ring.add(true)).collect::<Result<_>>()?;
             self.offer(&mut clients, None, 0, 3 * SECOND)?;

@@ -13,8 +13,8 @@ use postcard::{Deserializer, Error, Result, de_flavors, ser_flavors};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// Strings of other lengths are left as they are. Postcard hands over its numbers in the same way, but those are shorter.
-const LENGTHS: RangeInclusive<usize> = 12..=512;
+/// Strings of other lengths are left as they are. Postcard hands over its numbers in the same way, but even a `u128` is shorter.
+const LENGTHS: RangeInclusive<usize> = 20..=512;
 /// So are all that follow this many.
 const MAX_STRINGS: usize = 32;
 const NEW: u8 = 0;
@@ -155,8 +155,8 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..2000 {
             let mut string = |_| {
-                let stem = vec![rng.u8(..2); [0, 10, 11, 12, 30, 511, 512][rng.usize(..7)]];
-                (Key::from_iter(stem.into_iter().chain((0..rng.usize(..3)).map(|_| rng.u8(..2)))), u64::MAX)
+                let stem = vec![rng.u8(..2); [0, 18, 19, 20, 30, 511, 512][rng.usize(..7)]];
+                (Key::from_iter(stem.into_iter().chain((0..rng.usize(..3)).map(|_| rng.u8(..2)))), u128::MAX)
             };
             let message = Vec::from_iter((0..100).map(&mut string));
             let mut out = vec![7];
@@ -180,9 +180,9 @@ mod tests {
 
     #[test]
     fn a_repeat_of_no_string_or_of_another_length_is_refused() {
-        let first = encoded(&Key::from(vec![1; 20]), true);
+        let first = encoded(&Key::from(vec![1; 30]), true);
         for (repeat, is_read) in
-            [([20, 1], true), ([21, 1], true), ([22, 1], false), ([19, 1], false), ([20, 2], false)]
+            [([30, 1], true), ([31, 1], true), ([32, 1], false), ([29, 1], false), ([30, 2], false)]
         {
             assert_eq!(decode::<(Key, Key)>(&mut &[&first[..], &repeat].concat()[..]).is_some(), is_read);
         }

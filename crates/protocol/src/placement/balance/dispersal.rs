@@ -6,21 +6,23 @@
 use std::collections::BTreeMap;
 
 use super::balancer::{Balancer, Move, is_ready, is_worth_moving};
-use super::crowding::Crowding;
-use super::scale::Scale;
+use super::crowding::{Crowding, SLACK};
+use super::scale::{Scale, is_large};
 use super::seat_map::Point;
 use crate::membership::fits;
 use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::reconciler::Reconciler;
 use crate::replica::{Replica, Replicas};
-use crate::types::Key;
+use crate::types::transitions::OfferCause;
+use crate::types::{Instant, Key, NodeId};
 use crate::wire::{Ceiling, Load, NodeDescriptor};
 
-/// In units of crowding: what a move must gain.
-const PRICE: f64 = 0.1;
+/// In units of crowding: what a move must gain. A load waits for those of its planned seats, so they must gain more.
+const PRICE: f64 = 0.08;
+const PLANNED_PRICE: f64 = 0.1;
 /// A node with only a few seats gains much by moving any of them, so a copy costs at least this part of what one weighs.
-const LEAST_PRICE: f64 = 0.3;
+const LEAST_PRICE: f64 = 0.25;
 /// The same two for a seat so small that its change of view matters.
 const SMALL_PRICE: f64 = 0.15;
 const LEAST_SMALL_PRICE: f64 = 0.5;
@@ -64,7 +66,7 @@ impl Balancer {
                 is_ready(cx, scale, replica, reconciler)
                     && is_worth_moving(&cx.io, &scale.for_node(me), replica, reconciler)
                     && !self.expectations.governs(&cx.io, replica)
-                    && (me.is_weak() || !scale.has_tail(replica))
+                    && !scale.keeps_tail(&cx.io, me, replica)
             };
             let bytes = replica.stats.bytes.saturating_add(self.expectations.bytes_to_come(replica));
             let surcharge = if is_empty { 0.0 } else { scale.for_node(me).surcharge(&cx.io.tuning, replica) };
@@ -95,17 +97,31 @@ impl Balancer {
         seats.sort_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)));
         let mut misses = 0..MISSES_PER_TICK;
         for (_, _, seat) in seats {
+            let urge = dispersal.urge(&seat).unwrap_or(1.0).max(dispersal.fullness() * (1.0 + SLACK));
             let may_move = if is_empty { self.moves.len() < SPREAD_AT_ONCE } else { self.may_move_more(cx) };
             if !may_move || misses.is_empty() {
                 break;
             }
-            let Some((recipient, ceiling)) = dispersal.give(&seat) else {
+            let Some((recipient, ceiling)) = dispersal.give(&seat, &self.declined) else {
                 misses.next();
                 continue;
             };
+            let fills_newcomer = crowding.usual_under_churn.is_none() && crowding.is_light(recipient);
+            if is_large(&cx.io.tuning, seat.replica.stats.bytes)
+                && cx.flow.has_clients(cx.io.now)
+                && !is_empty
+                && !fills_newcomer
+            {
+                // One slow spell can take a node's capacity to next to nothing.
+                let most = if me.is_weak() { scale.pace_of_the_weak.sqrt() } else { f64::INFINITY };
+                if !self.move_pace.allows(&cx.io, (urge - 1.0).min(most), seat.replica.load().size()) {
+                    break;
+                }
+            }
             self.moves.push(Move {
                 range: seat.replica.range.clone(),
                 recipient: recipient.peer,
+                cause: OfferCause::Crowding,
                 load: seat.replica.load(),
                 bytes_to_come: self.expectations.bytes_to_come(seat.replica),
                 ceiling,
@@ -193,7 +209,11 @@ impl<'a> Dispersal<'a> {
     }
 
     /// Who should have the seat, if anybody, and the most that it may then have. Other givers may have picked it too.
-    fn give(&mut self, seat: &Movable) -> Option<(&'a NodeDescriptor, Ceiling)> {
+    fn give(
+        &mut self,
+        seat: &Movable,
+        declined: &BTreeMap<(NodeId, Key), Instant>,
+    ) -> Option<(&'a NodeDescriptor, Ceiling)> {
         let (mine, fullness) = (self.urge(seat)?, self.fullness());
         let Self { crowding, scale, .. } = *self;
         let Movable { replica, arc, bytes, is_empty, surcharge } = *seat;
@@ -205,7 +225,7 @@ impl<'a> Dispersal<'a> {
         let highest = match (fullness > 1.0, is_empty) {
             (true, _) => f64::INFINITY,
             _ if gives_position => return None,
-            (false, true) => mine - PRICE,
+            (false, true) => mine - PLANNED_PRICE,
             (false, false) if surcharge > 0.0 => mine - SMALL_PRICE.max(LEAST_SMALL_PRICE * weight),
             (false, false) => mine - PRICE.max(LEAST_PRICE * weight),
         };
@@ -215,7 +235,7 @@ impl<'a> Dispersal<'a> {
             let (node, after) = (taker.node, taker.load + load);
             (after.bytes as f64) < allowed * crowding.most_bytes(node)
                 && after.work <= most_work(node)
-                && (is_empty || !node.terms.is_copying && node.terms.room.suits(load))
+                && (is_empty || !node.terms.is_copying && node.terms.welcomes(load))
                 && !(node.is_weak() && scale.has_tail(replica))
         });
         let mut ranked = Vec::from_iter(able.filter_map(|taker| {
@@ -226,7 +246,9 @@ impl<'a> Dispersal<'a> {
             (theirs + surcharge < highest).then_some((theirs, taker))
         }));
         ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (theirs, taker) = ranked.into_iter().find(|(_, taker)| fits(replica, arc, taker.node))?;
+        let (theirs, taker) = ranked.into_iter().find(|(_, Taker { node, .. })| {
+            fits(replica, arc, node) && !declined.contains_key(&(node.peer.id, replica.range.start.clone()))
+        })?;
         taker.load = taker.load + load;
         taker.promised.push(crowding.map.point(&replica.range.start, bytes));
         self.own.retain(|(start, _)| **start != replica.range.start);

@@ -25,10 +25,9 @@ const DENSE: Scene = Scene {
     counts_at: Place::Everywhere,
 };
 
-pub const SCENES: [Scene; 6] = [
+pub const SCENES: [Scene; 5] = [
     Scene { name: "read", mix: Some("read=1"), ..DENSE },
     Scene { name: "page", mix: Some("page=1"), ..DENSE },
-    Scene { name: "recent", mix: Some("recent=1"), ..DENSE },
     Scene { name: "edit", mix: Some("edit=1"), rate: 500, ..DENSE },
     DENSE,
     // A third of the site's edits and newest pages, from a third of its gateways. Few messages meet in a packet by chance.

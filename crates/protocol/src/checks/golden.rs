@@ -106,7 +106,11 @@ fn packets_are_as_their_version_says() {
     rows.push(b"key", &VERSION.record(b"value"));
     let rows = postcard::to_stdvec(&rows.finish()).unwrap();
     let mut repeats = Vec::new();
-    encode_message(&(KeyRange::single(b"a key of twenty bytes"), "a key of twenty bytes"), true, &mut repeats);
+    encode_message(
+        &(KeyRange::single(b"a key of twenty bytes"), "a key of twenty bytes"),
+        true,
+        &mut repeats,
+    );
     let shapes = shapes_of_answers().with::<Packet>().into_lines();
     check(
         "wire",

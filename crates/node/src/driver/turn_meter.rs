@@ -62,6 +62,21 @@ impl TurnMeter {
     }
 }
 
+/// When it was last read, and for how long the thread had been awake by then.
+pub struct IdleMeter(Instant, Duration);
+
+impl IdleMeter {
+    pub fn new() -> Self {
+        Self(Instant::now(), time_awake())
+    }
+
+    /// For how long the thread has had nothing to do since the last call.
+    pub fn take(&mut self) -> Duration {
+        let Self(read_at, awake) = std::mem::replace(self, Self::new());
+        (self.0 - read_at).saturating_sub(self.1.saturating_sub(awake))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

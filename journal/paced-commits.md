@@ -42,8 +42,6 @@ With 36 gateways and twice the rate, one run of the last kind took 0.27 to 0.31 
 
 **Notes are dropped at leisure.** That message goes to every member of every part, and may now wait 400 ms for a packet, and not 50.
 
-BYTES_HERE
-
 ## What lost
 
 **Relays for a busy bottleneck,** from 3,000 packets a second on, and gathering for 3 ms, are in `7a0ca344`. They halve the packets again, as the table shows. But each message then crosses a donor's link twice more, and a tenth of the newest pages were late. The trial relayed the sequencer and the reads too. Relaying only the commits was not built.

@@ -41,7 +41,7 @@ pub use connector::{Connector, Flags, is_https, refuse_https};
 pub use credentials::{Acceptor, Credentials, Dialler, Protocol};
 pub use invitation::Invitation;
 pub use prefixes::Prefixes;
-pub use refusal::explain_refusal;
+pub use refusal::{explain_refusal, is_of_unknown_authority};
 pub use renewals::Renewals;
 pub use revocations::Revocations;
 pub use stream::Stream;

@@ -27,6 +27,11 @@ pub fn explain_refusal(error: &anyhow::Error) -> Option<&'static str> {
     })
 }
 
+pub fn is_of_unknown_authority(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(Error::InvalidCertificate(CertificateError::UnknownIssuer)))
+}
+
 pub(crate) fn is_wrong_name(error: &io::Error) -> bool {
     let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
     matches!(cause, Some(Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. })))

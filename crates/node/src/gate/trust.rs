@@ -26,6 +26,7 @@ use crate::Surroundings;
 
 const STORED_LIST: &str = "revoked.crl";
 const STORED_RENEWALS: &str = "renewals.pem";
+const REMEDY: &str = "append the operator's renewals.pem to the invitation, or ask for a new one";
 pub(super) const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_secs(2);
 pub(super) const DAY: Duration = Duration::from_hours(24);
 pub(super) const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
@@ -98,7 +99,8 @@ impl TlsState {
         let revocations = known.map_or_else(|| own.clone(), |known| known.union(own));
         let tls = Self::new(invitation.into(), addresses, revocations, renewals.map(Arc::new))?;
         match tls.flaw_of(&tls.certificate) {
-            Some(flaw) => bail!("the invitation {flaw}; ask for a new one"),
+            Some(flaw) if tls.revocations.contains(&tls.certificate) => bail!("the invitation {flaw}"),
+            Some(flaw) => bail!("the invitation {flaw}; {REMEDY}"),
             None => Ok(tls),
         }
     }
@@ -186,7 +188,14 @@ impl Trust {
 
     pub async fn greet_peer(&self, socket: TcpStream) -> io::Result<(Stream, Certificate)> {
         let dialler = self.tls().to_peers.clone();
-        let greeted = dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await?;
+        let greeted =
+            dialler.connect(&socket.peer_addr()?.ip().to_string(), socket).await.map_err(|error| {
+                if !torc_tls::is_of_unknown_authority(&error) {
+                    return error;
+                }
+                let why = format!("its authority is unknown here; if the ring's has been replaced, {REMEDY}");
+                io::Error::new(io::ErrorKind::InvalidData, why)
+            })?;
         only_a_node(self.unless_revoked(greeted)?)
     }
 

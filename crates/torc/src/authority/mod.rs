@@ -156,7 +156,10 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
             let authority =
                 if endpoint.is_empty() { authority } else { ring::catch_up(authority, &endpoint).await? };
             let since = Instant::now();
-            show(&authority, &authority.renew(valid_for)?)?;
+            let (before, latest) = (authority.issued()?, authority.renew(valid_for)?);
+            show(&authority, &latest)?;
+            let kept = latest.iter().filter(|it| before.contains(it)).count();
+            eprintln!("Renewed {} invitations. {kept} others last that long already.", latest.len() - kept);
             if endpoint.is_empty() {
                 eprintln!(
                     "The ring does not know yet. Add --endpoint, or post {} to /renewals on any node, as an admin.",
@@ -190,7 +193,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
 
 fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()> {
     let issued = authority.issued()?;
-    let mut revoked = Vec::new();
+    let (mut revoked, mut shown) = (Vec::new(), Vec::new());
     for name in names {
         let its: Vec<_> = issued.iter().filter(|certificate| certificate.name == *name).cloned().collect();
         ensure!(!its.is_empty(), "there is no certificate for {name}, so nothing was revoked");
@@ -199,12 +202,13 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
             its.into_iter().partition(|it| it.role == Role::Node);
         for mut its in [invitations, of_clients] {
             let newest = latest_of_each(&its).last().map(|it| it.lineage()).filter(|_| keep_newest);
+            shown.extend_from_slice(&its);
             its.retain(|it| Some(it.lineage()) != newest);
             revoked.extend(its);
         }
     }
     authority.revoke(&revoked)?;
-    show(authority, &revoked)
+    show(authority, &shown)
 }
 
 /// Puts the latest renewal of each invitation in the place of its first certificate.

@@ -89,7 +89,7 @@ pub async fn finish_replacement(authority: Authority, nodes: &[String], is_force
         hand_in(&authority, &farewell, nodes).await?;
         let caller = Caller(authority.connector()?);
         authority = authority.follow(&farewell.pem)?;
-        await_edition(&caller, farewell.edition, nodes).await?;
+        await_edition(&authority, &caller, farewell.edition, nodes).await?;
     }
     eprintln!(
         "Only the new authority, {}, counts now. Copy the folder again.",
@@ -119,7 +119,10 @@ fn obstacles(authority: &Authority, topology: &Topology) -> Result<Vec<String>> 
             "Nodes and gateways whose invitation, or --plain-cert, is of the old authority",
             names_of(topology, |node| node.vitals.authority.as_ref() != Some(new)),
         ),
-        ("Nodes that do not answer, and may not have heard of the new authority", silent(topology)),
+        (
+            "Nodes that do not answer, and may not have heard of the new authority",
+            silent(authority, topology)?,
+        ),
     ];
     let kinds = kinds.into_iter().filter(|(_, names)| !names.is_empty());
     Ok(kinds.map(|(kind, names)| format!("{kind}: {names}")).collect())
@@ -131,7 +134,7 @@ fn latest(authority: &Authority) -> Result<Renewals> {
 
 async fn spread(authority: &Authority, renewals: &Renewals, nodes: &[String]) -> Result<Topology> {
     hand_in(authority, renewals, nodes).await?;
-    await_edition(&Caller(authority.connector()?), renewals.edition, nodes).await
+    await_edition(authority, &Caller(authority.connector()?), renewals.edition, nodes).await
 }
 
 async fn hand_in(authority: &Authority, renewals: &Renewals, nodes: &[String]) -> Result<()> {
@@ -145,7 +148,12 @@ async fn hand_in(authority: &Authority, renewals: &Renewals, nodes: &[String]) -
 }
 
 /// Returns once every node and gateway that answers has these renewals, or later ones.
-async fn await_edition(caller: &Caller, edition: u64, nodes: &[String]) -> Result<Topology> {
+async fn await_edition(
+    authority: &Authority,
+    caller: &Caller,
+    edition: u64,
+    nodes: &[String],
+) -> Result<Topology> {
     let started = Instant::now();
     loop {
         let topology = caller.topology(nodes).await?;
@@ -155,8 +163,9 @@ async fn await_edition(caller: &Caller, edition: u64, nodes: &[String]) -> Resul
                 "All {} nodes and gateways that answer have heard.",
                 topology.nodes_and_gateways().count()
             );
-            if !topology.silent.is_empty() {
-                eprintln!("These do not answer, and hear when they are back: {}", silent(&topology));
+            let silent = silent(authority, &topology)?;
+            if !silent.is_empty() {
+                eprintln!("These do not answer, and hear when they are back: {silent}");
             }
             return Ok(topology);
         }
@@ -173,10 +182,17 @@ fn names_of(topology: &Topology, is_meant: impl Fn(&Report) -> bool) -> String {
     Vec::from_iter(meant.map(|node| format!("{} ({})", node.location.host, node.client_address))).join(", ")
 }
 
-fn silent(topology: &Topology) -> String {
-    let names =
-        topology.silent.iter().map(|node| format!("{} ({})", node.location.host, node.client_address));
-    Vec::from_iter(names).join(", ")
+/// Without those whose host is named like an invitation that has been revoked, since they will not be back.
+fn silent(authority: &Authority, topology: &Topology) -> Result<String> {
+    let (issued, revocations) = (authority.issued()?, authority.revocations()?);
+    let is_revoked = |host: &str| {
+        let mut its =
+            issued.iter().filter(|it| it.role == Role::Node && it.name.to_string() == host).peekable();
+        its.peek().is_some() && its.all(|it| revocations.contains(it))
+    };
+    let awaited = topology.silent.iter().filter(|node| !is_revoked(&node.location.host));
+    let names = awaited.map(|node| format!("{} ({})", node.location.host, node.client_address));
+    Ok(Vec::from_iter(names).join(", "))
 }
 
 /// One is enough, but any of them may be cut off from the ring.

@@ -134,7 +134,10 @@ async fn one_command_renews_nodes_gateways_and_those_that_are_away() {
 
     // One that comes too late is not let in to ask, but needs no new secret either.
     fleet.start(late);
-    assert!(!fleet[late].ended().await.success() && fleet[late].log().contains("has expired"));
+    assert!(
+        !fleet[late].ended().await.success()
+            && fleet[late].log().contains("expired; append the operator's renewals.pem")
+    );
     [late, revoked].iter().for_each(|&number| append(&fleet[number].invitation, &renewals));
     fleet.start(late);
     fleet.await_whole().await;
@@ -157,6 +160,38 @@ async fn the_ring_is_told_although_nobody_reads_the_commands_output() {
     }
     fleet[4].await_log("renewed its certificate").await;
     assert_eq!(reception(&Caller::client(&fleet, "thief"), &fleet[1]).await, Reception::ShutOut);
+}
+
+#[tokio::test]
+async fn a_revoked_node_holds_up_no_replacement_and_one_that_missed_it_is_told_what_to_do() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    let (revoked, absent) = (fleet.prepare(), fleet.prepare());
+    let endpoint = format!("--endpoint {}", fleet[0].client);
+    let said = authority(&fleet, &format!("renew --valid-for 0s {endpoint}")).unwrap();
+    assert!(said.contains("Renewed 0 invitations. 7 others"), "{said}");
+    let said = fleet.authority("revoke node1 --keep-newest");
+    assert!(said.contains("good until") && !said.contains("revoked"), "{said}");
+
+    fleet.start(revoked);
+    fleet.await_whole().await;
+    let host = fleet.status()["nodes"].as_array().unwrap().iter().find_map(|node| {
+        (node.to_string().contains(&fleet[revoked].client.to_string()))
+            .then(|| node["host"].as_str().unwrap().to_owned())
+    });
+    let host = host.unwrap();
+    fleet.authority(&format!("invite {host} --site default --join {} --out named", fleet[0].peer));
+    fs::copy(fleet.folder().join(format!("named/{host}.invitation")), &fleet[revoked].invitation).unwrap();
+    fleet[revoked].await_log("renewed its certificate").await;
+    fleet.authority(&format!("replace {endpoint}"));
+    fleet.kill([revoked]).await;
+    assert!(authority(&fleet, &format!("replace --finish {endpoint}")).unwrap_err().contains(&host));
+    fleet.authority(&format!("revoke {host} {endpoint}"));
+    fleet.authority(&format!("replace --finish {endpoint}"));
+
+    fleet.start(absent);
+    fleet[absent].await_log("append the operator's renewals.pem").await;
+    append(&fleet[absent].invitation, &fleet.folder().join("torc-authority/renewals.pem"));
+    fleet.await_whole().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

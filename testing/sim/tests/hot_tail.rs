@@ -1,6 +1,8 @@
 //! No state of a hot listing sustains itself: it serves what it can while it is overloaded, and is soon well afterwards.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Read, Request, Span, Step};
@@ -29,6 +31,8 @@ struct Tail {
     gateways: Vec<MachineId>,
     requests: usize,
     pages_a_second: usize,
+    /// Whether each append also writes a key far from the listing.
+    edits_too: bool,
     seconds: Vec<Second>,
 }
 
@@ -47,16 +51,23 @@ impl Tail {
         ring.settle();
         let gateways = Vec::from_iter((0..24).map(|number| ring.add_gateway_at(number % 3)));
         ring.run_for(3 * SECOND);
-        let mut tail = Self { ring, gateways, requests: 0, pages_a_second: PAGES, seconds: Vec::new() };
+        let mut tail = Self {
+            ring,
+            gateways,
+            requests: 0,
+            pages_a_second: PAGES,
+            edits_too: false,
+            seconds: Vec::new(),
+        };
         tail.offer(LIGHT, 3);
         tail.ring.processor = Some(PROCESSOR);
         tail
     }
 
-    fn submit(&mut self, step: Step) -> CallId {
+    fn submit(&mut self, steps: Vec<Step>) -> CallId {
         self.requests += 1;
         let via = self.gateways[self.requests * 7 / 3 % self.gateways.len()];
-        self.ring.submit(via, self.requests, Request::of([step]), PROMISE)
+        self.ring.submit(via, self.requests, Request::of(steps), PROMISE)
     }
 
     fn offer(&mut self, appends_a_second: usize, seconds: usize) -> Range<usize> {
@@ -77,9 +88,10 @@ impl Tail {
                 let due = |rate: usize| rate * millisecond / 1000..rate * (millisecond + 1) / 1000;
                 for _ in due(appends_a_second) {
                     let key = format!("tail/{:09}", self.requests);
-                    appends.push(self.submit(put(&key, key.clone())));
+                    let edit = self.edits_too.then(|| put(&format!("a/{key}"), format!("{key:200}")));
+                    appends.push(self.submit(edit.into_iter().chain([put(&key, key.clone())]).collect()));
                 }
-                pages.extend(due(self.pages_a_second).map(|_| self.submit(Step::Read(newest.clone()))));
+                pages.extend(due(self.pages_a_second).map(|_| self.submit(vec![Step::Read(newest.clone())])));
                 trouble(&mut self.ring, 1000 * second + millisecond);
                 self.ring.run_for(SECOND / 1000);
             }
@@ -204,6 +216,35 @@ fn a_listing_that_has_cooled_gets_its_stamps_back_under_overload() {
     tail.recover();
     assert_eq!(tail.count(&unread, Event::CommitStamped), 0, "it should have cooled");
     tail.demand(read, 75);
+}
+
+/// Each edit locks an idle segment at once, and then waits for the listing.
+#[test]
+fn writers_do_not_ping_a_listing_that_is_only_slow() {
+    let mut tail = Tail::new(
+        0,
+        Tuning { min_segment_bytes: 64 << 10, max_segment_bytes: 64 << 10, ..Tuning::default() },
+    );
+    tail.edits_too = true;
+    tail.offer(LIGHT, 8);
+    let topology = Topology::of(&tail.ring);
+    assert_ne!(topology.group_of("a").range, topology.group_of("tail/z").range);
+    let (pings, gateways) = (Rc::new(Cell::new(0)), tail.gateways.clone());
+    let counter = pings.clone();
+    tail.ring.intercept(move |it| {
+        counter.update(|pings| {
+            pings + usize::from(gateways.contains(&it.from) && it.carries(RequestKind::Ping))
+        });
+        Fate::Deliver
+    });
+    let members = topology.group_of("tail/z").machines();
+    let slow = tail.offer_during(2 * LIGHT, 4, |ring, millisecond| {
+        if millisecond % 1000 == 0 {
+            members.iter().for_each(|&member| ring.keep_busy(member, SECOND / 15));
+        }
+    });
+    let commits = tail.count(&slow, Event::Committed);
+    assert!(commits > 100 && pings.get() < commits / 2, "{} pings for {commits} commits", pings.get());
 }
 
 /// Every node stands still for a fifth of the time, and for up to 700 ms at once.

@@ -120,7 +120,8 @@ impl SequencerCall {
             self.report_wait(cx, ReplyState::Missing);
             return Poll::Ready(None);
         }
-        if cx.io.now - cx.io.appointments.heard_at >= MARGIN {
+        // The longer its replies take, the longer the gaps between them may be.
+        if cx.io.now - cx.io.appointments.heard_at >= MARGIN.max((self.overdue_at - self.began) / 2) {
             self.report_silence(cx);
         }
         cx.io.wake_at(cx.io.now + LOOK_INTERVAL);

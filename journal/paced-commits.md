@@ -36,11 +36,11 @@ On real processes, 15 nodes and 18 gateways with TLS shared five cores, and were
 
 With 36 gateways and twice the rate, one run of the last kind took 0.27 to 0.31 of a core. So about 0.1 is a fixed cost of wake-ups, lists and syncs, and peak would take about 0.45 there. Five cores could not offer peak.
 
-**A message names its repeated keys.** A key is the message's segment, the anchor, both ends of the scope and a write. `wire/repeats.rs` sends it once, as a flavour of postcard, so no type and no stored record has changed. LZ4 would save more, but [would show what clients' data have in common](compression-before-encryption.md). Only whole strings within one transaction's message are matched.
+**A message names its repeated keys.** A key is the message's segment, the anchor, both ends of the scope and a write. `wire/repeats.rs` sends it once, as a flavour of postcard, so no type and no stored record has changed. LZ4 would save more, but [would show what clients' data have in common](compression-before-encryption.md). Only whole strings within one transaction's message are matched, from 20 bytes on. In `torc-count`'s tail with the site's keys, the gateways' packets that held votes were 28% shorter than in plain postcard. The simulator's keys are too short to show it.
 
-**A record is closed by its id.** A manager has the anchor and the decision already. One that has only promised learns the outcome from the others some seconds later.
+**A record is closed by its id.** A manager has the anchor and the decision already. One that has only promised learns the outcome from the others some seconds later. In the simulated day above, that message fell from about 105 bytes to 27.
 
-**Notes are dropped at leisure.** That message goes to every member of every part, and may now wait 400 ms for a packet, and not 50.
+**Notes are dropped at leisure.** That message goes to every member of every part, and may now wait 400 ms for a packet, and not 50. Its gain, in a large ring, was not measured.
 
 ## What lost
 
@@ -48,10 +48,13 @@ With 36 gateways and twice the rate, one run of the last kind took 0.27 to 0.31 
 
 **Rests at a bottleneck between sites,** in the same commit, showed no gain at this load, and would delay every newest page three times.
 
+**A gap of 40 ms while the replicas are overloaded** was a trial of three lines, on the same day with `--starved`, where the whole ring is saturated. One run of each had 44.1% on time without pacing, 42.3% with it, and 44.3% with the longer gap, at about 2,800, 2,450 and 2,200 packets a second. So pacing does nothing for a ring whose threads are already far behind, and gather their input by themselves.
+
 ## Not tried
 
-- Rows. An edit still writes nine at a tail replica: its intent, its note and its record twice each, its version and an index entry, and a share of the syncs' positions. Checkpoints now leave out notes that have come and gone, whose gain was not measured.
+- Rows. An edit still writes eight at a tail replica: its intent, its note and its record twice each, its version and an index entry. Checkpoints now leave out notes that have come and gone, whose gain was not measured.
 - The anchor's prepare could travel with the other segments' votes, and its replicas could answer the sequencer in lists. That would leave one packet for an edit and no replies to gateways, but adds a step in series, and needs a model.
+- The sequencer's highest rate on real processes. At 1,275 appends a second it used 0.14 to 0.17 of a core, and sent 2,200 packets, of which most must have been its lists.
 - Each forwarded read still walks all of the tail's locks several times.
 
 ## Wrong guesses

@@ -33,6 +33,7 @@ Random stalls reach the first steps without help. With every node paused for a f
 | **A stamp is overdue by the measure of the last ones.** Late managers used to make each coordinator report the sequencer to them every 50 ms, recover its commit after 400 ms, and then do without stamps. | Not measured alone. |
 | **Readers never fence for a change of sequencer.** A fence has to wait for the same writers, and meanwhile stops all others. | In the run with stalls, 5,355 deferred prepares became none. |
 | **The appointment carries the unrest.** From the second sequencer that is replaced for silence or slowness, the patience doubles, up to 1,040 ms, and the wait before a slow one is relieved grows to 14 s. Two calm minutes take one step back. | Of five pauses of 450 ms, all used to end in a takeover. The last two no longer do. |
+| **A writer pings no segment that is overloaded, or of which it hears a majority.** On 72 real machines, slow writers had sent 8,000 pings a second, to find out whether the tail was down. | `writers_do_not_ping_a_listing_that_is_only_slow` had 2,100 pings for 447 commits, and now has under one for two. |
 
 Together, on 15 nodes with 36 gateways, 3,000 appends and 200 pages offered a second, and pauses of up to 700 ms. On time is within 500 ms. The coordinators did not yet remember their residues.
 

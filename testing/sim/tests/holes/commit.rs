@@ -10,11 +10,15 @@ use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
 
 /// Returns a ring in which `a` and `z` share no replica, their groups, and a node outside both.
 fn ring_with_groups_apart(is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
+    seeded_ring_with_groups_apart(1, is_direct)
+}
+
+fn seeded_ring_with_groups_apart(seed: u64, is_direct: bool) -> (Scenario, [Vec<MachineId>; 2], MachineId) {
     let mut tuning = Tuning { min_segment_bytes: 256, ..small_and_forgetful() };
     if !is_direct {
         tuning.max_direct_writes = 0;
     }
-    torc_sim::scenes::groups_apart(1, tuning)
+    torc_sim::scenes::groups_apart(seed, tuning)
 }
 
 /// A recovery by a manager that missed the votes hears of them from one other. The far segment cannot
@@ -228,13 +232,19 @@ fn replicas_count_healthy_keys_beside_a_lock_that_has_outlasted_the_history() {
 #[test]
 fn puts_that_need_a_lost_row_of_a_lease_wait_without_locks() {
     use torc_checker::leases::Request::{Grant, Put};
-    let (mut ring, _, coordinator) = ring_with_groups_apart(false);
     let put_with = |lease, number| Put { key: format!("z{number}"), value: String::new(), lease };
-    ring.lease_call(coordinator, Grant { lease: 1, seconds: 3600 }, PROMISE);
-    for number in 0..4 {
-        ring.lease_call(coordinator, put_with(1, number), PROMISE);
-    }
-    let topology = ring.settle();
+    let (mut ring, coordinator, topology) = torc_sim::scenes::first_scene(|seed| {
+        let (mut ring, _, coordinator) = seeded_ring_with_groups_apart(seed, false);
+        ring.lease_call(coordinator, Grant { lease: 1, seconds: 3600 }, PROMISE);
+        for number in 0..4 {
+            ring.lease_call(coordinator, put_with(1, number), PROMISE);
+        }
+        let topology = ring.settle();
+        // A split may fall among the four rows.
+        let [first, last] =
+            ["\0\0attached/", "\0\0attached0"].map(|key| topology.group_of(key).range.clone());
+        (first == last).then_some((ring, coordinator, topology))
+    });
     let [healthy, mut lost] = ["z", "\0\0attached/"].map(|key| topology.group_of(key).machines());
     lost.retain(|node| *node != coordinator && !healthy.contains(node));
     lost[..2].iter().for_each(|&member| ring.kill(member));

@@ -45,7 +45,7 @@ pub use client_port::{HOLD_OF_FUTURE, ORDER_TIMEOUT};
 pub use error::Error;
 pub use founding::found;
 pub use restart::{keep_settings, kept_settings};
-pub use retirement::RetirementOrder;
+pub use retirement::{NODE_IS_GONE, RetirementOrder};
 pub use run::{Ending, allow_many_sockets, run};
 pub use settings::{PlainClients, Role, Settings, has_data};
 pub use signals::{NOT_HANDED_OVER, exit_at_once, ignore_hangups};

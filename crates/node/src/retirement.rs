@@ -14,6 +14,9 @@ pub struct RetirementOrder {
     pub leaves: bool,
 }
 
+/// The answer for a node whose address is closed, or is another's by now.
+pub const NODE_IS_GONE: &str = "it no longer runs at that address";
+
 /// The error says why the node does not obey.
 pub type Reply = Result<(), String>;
 type Delivery = (RetirementOrder, oneshot::Sender<Reply>);

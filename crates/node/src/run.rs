@@ -15,6 +15,7 @@ use torc_storage::Syncer;
 
 use crate::driver::Handle;
 use crate::gateway_store::GatewayStore;
+use crate::retirement::NODE_IS_GONE;
 use crate::seeds::warn_of;
 use crate::signals::Signals;
 use crate::start::{Started, start};
@@ -175,7 +176,7 @@ async fn serve(
             }
             Some((order, reply)) = orders.recv() => {
                 if settings.is_gateway() || order.node.0 != node.identity().node {
-                    _ = reply.send(Err("another node has that address now".into()));
+                    _ = reply.send(Err(NODE_IS_GONE.into()));
                 } else if !order.leaves && *leave == Some(Leave::Signalled) {
                     _ = reply.send(Err("it has had SIGTERM, which only a restart on its machine takes back".into()));
                 } else {

@@ -106,7 +106,15 @@ async fn only_an_admin_retires_a_node_of_which_only_the_peer_port_is_open_and_ne
     assert_eq!(report_of(&fleet, hidden)["client_reachable"], false);
     said_by(&mut command(&fleet, Some("operator"), "retire node5 --yes")).unwrap();
     assert_has_left(&mut fleet, hidden).await;
-    fleet.await_whole().await;
+    // Its peers still remember it as leaving, also once it is back under a new id.
+    for _ in 0..2 {
+        fleet.await_whole().await;
+        let said = said_by(&mut command(&fleet, Some("operator"), "retire --cancel")).unwrap();
+        assert!(said.contains("No node is leaving"), "{said}");
+        if !fleet[hidden].is_running() {
+            fleet.start(hidden);
+        }
+    }
 }
 
 /// Its one segment takes half a minute to copy. Gives a member, the spare, and the command that is retiring the former.

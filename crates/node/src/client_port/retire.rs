@@ -1,5 +1,6 @@
 //! `POST /retire/PEER_ADDRESS` takes an order of `torc retire`, for this node or, over the peer port, for another.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 
 use axum::extract::{Path, State};
@@ -8,8 +9,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use torc_etcd_api::Backend;
 
-use crate::RetirementOrder;
 use crate::driver::Handle;
+use crate::{NODE_IS_GONE, RetirementOrder};
 
 pub fn routes(node: Handle) -> Router {
     Router::new().route("/retire/{peer}", post(pass_on)).with_state(node)
@@ -25,6 +26,11 @@ async fn pass_on(
     } else {
         node.transport.pass_on(peer, order).await
     };
-    let reply = reply.map_err(|error| (StatusCode::BAD_GATEWAY, format!("it gives no answer: {error}")))?;
-    reply.map_err(|why| (StatusCode::CONFLICT, why))
+    match reply {
+        Ok(reply) => reply.map_err(|why| (StatusCode::CONFLICT, why)),
+        Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+            Err((StatusCode::CONFLICT, NODE_IS_GONE.into()))
+        }
+        Err(error) => Err((StatusCode::BAD_GATEWAY, format!("it gives no answer: {error}"))),
+    }
 }

@@ -1,8 +1,9 @@
 //! Which nodes the operator means.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use torc_protocol::identity::Peer;
 use torc_protocol::report::Report;
 use torc_topology::Topology;
 
@@ -42,11 +43,11 @@ impl Choice {
     }
 
     /// A node that is named has to answer anyway. An empty choice stands for all.
-    pub fn silent_leavers(&self, topology: &Topology) -> BTreeSet<String> {
+    pub fn silent_leavers(&self, topology: &Topology) -> BTreeMap<Peer, String> {
         let contacts = topology.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.leaving);
         let meant = contacts.filter(|it| self.is_empty() || Some(&*it.location.site) == self.site.as_deref());
         let silent = meant.filter(|it| topology.nodes.iter().all(|node| node.peer.id != it.peer.id));
-        silent.map(|it| format!("{:?} on {:?}", it.peer.id, it.location.host)).collect()
+        silent.map(|it| (it.peer, format!("{:?} on {:?}", it.peer.id, it.location.host))).collect()
     }
 
     pub fn among(&self, topology: &Topology) -> Result<Ids> {

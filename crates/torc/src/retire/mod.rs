@@ -13,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use indicatif::HumanBytes;
 use tokio::time::{Instant, sleep, timeout};
-use torc_node::RetirementOrder;
-use torc_protocol::identity::NodeId;
+use torc_node::{NODE_IS_GONE, RetirementOrder};
+use torc_protocol::identity::{NodeId, Peer};
 use torc_protocol::report::Report;
 use torc_tls::Forbidden;
 use torc_topology::{Segment, Topology};
@@ -138,11 +138,18 @@ async fn follow(ring: &Ring, mut chosen: Ids, choice: &Choice) -> Result<()> {
 async fn cancel(ring: &Ring, mut now: Topology, chosen: Ids, choice: &Choice) -> Result<()> {
     let is_meant = |node: &&Report| node.leaving && (chosen.is_empty() || chosen.contains(&node.peer.id));
     let mut waiting = Ids::from_iter(now.nodes.iter().filter(is_meant).map(|node| node.peer.id));
-    let mut failures = Vec::from_iter(choice.silent_leavers(&now).into_iter().map(|name| {
-        format!("{name}: it does not answer, so it has left already, or goes on leaving when it is back")
-    }));
+    // One that has left, or has crashed, is no longer leaving. One that is paused or cut off is.
+    let silent = choice.silent_leavers(&now);
+    let outcomes = join_all(silent.keys().map(|&peer| ring.tell(&now, peer, false))).await;
+    let is_settled =
+        |outcome: &Result<()>| outcome.as_ref().err().is_none_or(|it| it.to_string().contains(NODE_IS_GONE));
+    let unsettled = silent.values().zip(outcomes).filter(|(_, outcome)| !is_settled(outcome));
+    let mut failures = Vec::from_iter(
+        unsettled
+            .map(|(name, _)| format!("{name}: it does not answer, and may go on leaving when it is back")),
+    );
     if waiting.is_empty() && failures.is_empty() {
-        println!("There is no leave to cancel.");
+        println!("No node is leaving now.");
     }
     while !waiting.is_empty() {
         let round = plan::may_restart_together(&now, &waiting);
@@ -210,19 +217,22 @@ impl Ring {
         }
     }
 
+    async fn tell(&self, topology: &Topology, node: Peer, leaves: bool) -> Result<()> {
+        let port =
+            topology.client_port_of(node.id).or(topology.endpoint.clone()).expect("it has an entrance");
+        let path = format!("/retire/{}", node.address);
+        let order = serde_json::to_vec(&RetirementOrder { node: node.id, leaves })?;
+        timeout(ORDER_TIMEOUT, self.caller.0.post(port, &path, "application/json", order)).await?.map(drop)
+    }
+
     /// Gives a line for each node that has not taken the order.
     async fn order(&self, topology: &Topology, ids: &Ids, leaves: bool) -> Result<Vec<String>> {
-        let tell = async |node: &Report| {
-            let port = topology.client_port_of(node.peer.id).or(topology.endpoint.clone());
-            let (port, path) = (port.expect("it has an entrance"), format!("/retire/{}", node.peer.address));
-            let order = serde_json::to_vec(&RetirementOrder { node: node.peer.id, leaves })?;
-            timeout(ORDER_TIMEOUT, self.caller.0.post(port, &path, "application/json", order)).await?
-        };
-        let outcomes = join_all(nodes(topology, ids).map(tell)).await;
+        let outcomes =
+            join_all(nodes(topology, ids).map(|node| self.tell(topology, node.peer, leaves))).await;
         let mut refusals = Vec::new();
         for (node, outcome) in nodes(topology, ids).zip(outcomes) {
             match outcome {
-                Ok(_) => {}
+                Ok(()) => {}
                 Err(error) if error.is::<Forbidden>() => return Err(error),
                 Err(error) => refusals.push(format!("{}: {error:#}", name_of(node))),
             }

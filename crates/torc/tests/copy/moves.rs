@@ -330,3 +330,25 @@ async fn a_second_run_ends_the_first_ones_leases_with_etcds_but_spares_one_with_
         assert_eq!(moved, entries(etcd.endpoint).await);
     }
 }
+
+/// An open bug. Nothing in the ring shows that a lease without keys came from this import.
+#[tokio::test]
+#[should_panic(expected = "the ring still has the lease")]
+async fn a_killed_import_of_a_prefix_leaves_no_lease_that_etcd_has_revoked() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let mut client = connect(etcd.endpoint).await;
+    grant(&mut client, 1, 3600).await;
+    put(&mut client, "a/lock", "", 1).await;
+    let follow = || import(&etcd, &fleet, "--follow --prefix a/ --overwrite --yes");
+    let mut first = Follower::start(&mut follow(), fleet.folder()).await;
+    client.delete("a/lock", None).await.unwrap();
+    eventually(async || {
+        entries(fleet.endpoint()).await.is_empty().then_some(()).ok_or("the key stays".into())
+    })
+    .await;
+    first.end(Signal::SIGKILL).await.unwrap_err();
+    client.lease_revoke(1).await.unwrap();
+    Follower::start(&mut follow(), fleet.folder()).await.end(Signal::SIGINT).await.unwrap();
+    let lease = connect(fleet.endpoint()).await.lease_time_to_live(1, None).await.unwrap();
+    assert_eq!(lease.ttl(), -1, "the ring still has the lease");
+}

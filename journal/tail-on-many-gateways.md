@@ -29,3 +29,18 @@ This is `b6b94c87` with 2 million articles, 2 GB and 60 seats a node, donors' ca
 [Between sites a thread does not rest](no-rests-between-sites.md), unless it has over 64 peers, gets under an eighth of a core, and waits for it. That was meant for hundreds of nodes on one machine. A gateway's protocol thread ran for 4% of the time and waited for 5%, behind its own port threads and the tunnel, so it rested for up to 15 ms in each turn. No smaller ring has so many peers, and the test bench's gateways have none either.
 
 The ratio of waiting to running cannot tell the two cases apart, since a thread that runs briefly has a high ratio anywhere. The wait for each turn on the core can, so a rest between sites now also needs that to be over 1.5 ms. Its effect on hundreds of nodes on one machine was not measured.
+
+## The second run
+
+This is a trial merge of the fixes for [the collapse](whole-site-again.md#what-stands-in-the-way), [starved machines](starved-machines.md), [paced commits](paced-commits.md) and the tail's hosts, on other machines of the same sizes. Their processors were older, and the gateways' stalled for a tenth of the time, so the two runs cannot be compared closely. A minute of the ordinary mix, at these nodes' share of peak, came first.
+
+| | on time | read | page | newest page | edit | commits a second | floor |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the ordinary mix, 15,300 a second | 92.8% | 92.8% | 96.0% | 89.3% | 89.1% | 900 | 99.6% |
+| the tail's scene | 45.7% | 89.4% | 94.6% | 16.7% | 17.3% | 2,800 to 3,200 | 99.6% |
+
+The reads' 15 ms were gone, but three starved gateways and some nodes still rested. So a machine of under eight cores now never does between sites.
+
+**The machines were full, and torc was a third of their load.** Their network is a tunnel that takes about 100 µs for each IP packet, at a higher priority than torc. The median node used 0.35 of a core and its machine 1.12 of two. A tail replica's machine used 1.5 and lost 0.3 to its host, so its thread ran for 38% and waited for 52%. A donor's machine has no such tunnel.
+
+4. What is left when the tunnel has a core of its own? The third run gives a node's machine three cores, of which torc still gets one core's time, and a gateway's two.

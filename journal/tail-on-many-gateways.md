@@ -44,3 +44,16 @@ The reads' 15 ms were gone, but three starved gateways and some nodes still rest
 **The machines were full, and torc was a third of their load.** Their network is a tunnel that takes about 100 µs for each IP packet, at a higher priority than torc. The median node used 0.35 of a core and its machine 1.12 of two. A tail replica's machine used 1.5 and lost 0.3 to its host, so its thread ran for 38% and waited for 52%. A donor's machine has no such tunnel.
 
 4. What is left when the tunnel has a core of its own? The third run gives a node's machine three cores, of which torc still gets one core's time, and a gateway's two.
+
+## The third run
+
+It had the second run's binary, and 10 revisions an article in place of 20. The machines were others again, with newer processors.
+
+| | on time | read | page | newest page | edit | commits a second | floor |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the ordinary mix, 15,300 a second for 90 s | **99.91%** | 99.90% | 99.99% | 99.78% | 99.98% | 900 | 99.99% |
+| the tail's scene, for 90 s | 99.11% | 99.96% | 99.91% | 95.5% | **99.78%** | **5,000** | 100% |
+
+**The tail bore all of peak's edits from 72 gateways, and none was refused.** Its replicas' threads used about two thirds of a core. The median read took 25 ms, where the ideal one took 22. What was left was the newest page, whose slowest hundredth took over 300 ms.
+
+So most of the first two runs' misses came from machines that could not give torc the core that a donor gives it. The old binary was not run on these machines, so this does not say how much the changes gained. Nor can the third core be told apart from the newer processors.

@@ -156,6 +156,10 @@ async fn each_kind_of_call_is_timed_at_a_gateway_and_at_the_nodes() {
     let line = "bench-calls nodes=nodes gateway=one --forms grpc,json --clients 2 --runs 1 --duration 20ms";
     let table = said_by(torc().current_dir(fleet.folder()).args(line.split(' '))).unwrap();
     assert_eq!(table.lines().filter(|row| row.matches("; ").count() == 2).count(), 18, "{table}");
+    // These answers come in many frames.
+    let line =
+        "bench-calls nodes=nodes --calls range --value-bytes 40000 --clients 1 --runs 1 --duration 20ms";
+    said_by(torc().current_dir(fleet.folder()).args(line.split(' '))).unwrap();
     assert_eq!(said_by(etcdctl(client).args(["get", "", "--from-key"])).unwrap(), "key\nvalue\n");
 }
 

@@ -14,6 +14,7 @@ use torc_tls::{Connector, Pieces, Visit};
 
 use crate::client::{Address, Connection, WatchStream};
 
+const MAX_ANSWER_BYTES: usize = 256 << 20;
 const JSON: &str = "application/json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -72,10 +73,10 @@ impl Caller {
         match self {
             Self::Grpc(connection, origin) => {
                 let mut body = connection.stream(format!("{origin}{}", C::GRPC_PATH).parse()?, &call).await?;
-                let answer = message::receive(&mut body, usize::MAX).await;
+                let answer = message::receive(&mut body, MAX_ANSWER_BYTES).await?;
                 // A stream that is dropped before its end would be reset.
                 body.trailers().await?;
-                Ok(answer?)
+                Ok(answer)
             }
             Self::Json(visit) => Ok(serde_json::from_slice(
                 &visit.post(C::JSON_PATH, JSON, serde_json::to_vec(&call)?).await?,

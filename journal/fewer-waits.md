@@ -6,7 +6,7 @@ Beside etcd on five nodes of one machine, one client of `5a8072a8` waited 4.6 ti
 
 ## What changed
 
-- **Rests.** In a ring of under 64 peers, a turn is at most 0.5 ms for each open request beyond eight. A model's trial had found that 50 µs for each cost a busy ring 18% more CPU. The trial counted only a node's own requests, so members behind a gateway would never have rested. They now also count six messages in a turn as one request.
+- **Rests.** In a ring of under 64 peers, a turn is at most 0.5 ms for each open request beyond eight. A trial had found that 50 µs for each cost a busy ring 18% more CPU. The trial counted only a node's own requests, so members behind a gateway would never have rested. They now also count six messages in a turn as one request.
   Two other rules were thought through and not built. To go by what a rest gathers fails, because 32 waiting clients fill a rest of 5 ms about as well as peak does. To compare the rates with and without rests fails, because one resting node hides the difference from all the others.
 - **Watches.** After a batch of one commit a feed sleeps at once, and after more it pauses 1 ms for each. The trial had only that rule, with which 1,000 watchers of a range with 500 commits a second would get 15 times as many responses as before. So a node now hands out 12,000 batches a second promptly, and beyond that its feeds pause as they did.
 - **Pushed pages.** A woken replica sends its page of changes along with the wake-up. The pages enter the ordinary sweep, so previous values, drops and full pages need no second path. The wake-up stays a message of its own, since the page can be refused, as after a change of view. This should save a round trip between sites, which was not timed.
@@ -39,7 +39,7 @@ A put takes 1.3 times etcd's wait. It has two syncs and two round trips in a row
 
 In the same turns, `SETTLE=10 DURATION=10 scripts/cost 25 85000` had 96.4, 97.1 and 96.7% on time for 274, 269 and 277 µs before. Afterwards it had 97.3, 99.0 and 94.6% for 282, 272 and 294 µs. So the share on time is within the noise, and the median cost is 3% higher, which three runs do not settle.
 
-Below peak, a small ring now rests less and takes more CPU. Sixteen nodes behind a gateway took 718 µs an operation at 10,000 a second, with a median read of 1.8 ms. The earlier commit was not run at that rate. At 20,000 a second the gateway's rests kept enough requests open to sustain themselves, and the median read took 29 ms.
+Below peak, a small ring now rests less and takes more CPU. Sixteen nodes behind a gateway took 718 µs an operation at 10,000 a second, with a median read of 1.8 ms. The earlier commit was not run at that rate. At 20,000 a second the median read took 29 ms, probably because rests keep enough requests open to sustain themselves.
 
 ## Other forms
 

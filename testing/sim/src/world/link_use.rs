@@ -20,6 +20,8 @@ pub struct LinkUse {
 #[derive(Default)]
 pub struct OneWay {
     pub packets: usize,
+    /// By their first messages.
+    pub packets_by_kind: BTreeMap<Kind, usize>,
     /// With all headers.
     pub bytes: usize,
     /// The number of messages of each kind, and their own bytes before their packets were compressed.
@@ -41,6 +43,7 @@ impl World {
         let messages = packet.sizes();
         let add = |way: &mut OneWay| {
             way.packets += 1;
+            messages.iter().take(1).for_each(|&(kind, _)| *way.packets_by_kind.entry(kind).or_default() += 1);
             way.bytes += bytes + HEADER_BYTES * bytes.div_ceil(PAYLOAD_BYTES);
             for &(kind, size) in &messages {
                 let (count, bytes) = way.kinds.entry(kind).or_default();

@@ -35,6 +35,24 @@ So the simulator shows the kind of miss, but far fewer than the real machines ha
 
 Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
 
+## Where the packets and the processor go
+
+`torc-sim days calm --nodes 90 --gateways 6 --links 100 --segment-kib 400 --seconds 6 --warm-up 3 --churn 0` has 45 seats a node. Its mean node had 3,470 packets a second, both ways together, without TCP's acknowledgements.
+
+| first message | packets a second |
+|---|--:|
+| reads of one key | 1,820 |
+| pages | 230 |
+| commits | about 950 |
+| witnesses' milestones and lists of seats, which mostly follow moves; this ring made ten a second | 220 |
+| heartbeats, which would be about 200 with a fleet's partners | 87 |
+| probes | 86 |
+| anti-entropy | 42 |
+
+So what a calm group sends by itself is under a tenth, and was left alone. Most packets are those of reads, and the only way to fewer that was found is to ask fewer than five.
+
+Twelve real nodes with 60 seats each were profiled at 900 operations a second, on four crowded cores. A node made one call to receive and one to send for each packet, and about one wait. Sending took 15% of its processor, waiting 9%, serving requests 16%, the disk's thread 9% and ticks 3%. Another 6% went into looking at every seat for a new job, which each step of the garbage collector did. Only a tick, a change of view, an invitation or the end of a pause does that now. On 24 simulated nodes, the looks fell from 3,340 a second at each to 430.
+
 ## What lost
 
 The switches are in 151c8632.

@@ -105,6 +105,7 @@ fn concerns(topology: &Topology) -> Vec<Concern> {
         .chain(spared_leases(topology))
         .chain(stalled_repairs(topology))
         .chain(topology.failures().concern())
+        .chain(topology.late_reads())
         .chain(flaws)
         .collect()
 }

@@ -14,6 +14,7 @@ pub mod fixtures;
 mod holds;
 mod invitations;
 mod keyless;
+mod lateness;
 mod moves;
 mod partition;
 mod recoveries;

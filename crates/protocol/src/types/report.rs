@@ -1,5 +1,6 @@
 //! What one node knows of itself and its surroundings, for operators and tests.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -195,6 +196,8 @@ pub struct Vitals {
     pub client_traffic: Vec<ClientTraffic>,
     pub trouble: Trouble,
     #[serde(default)]
+    pub late_reads: LateReads,
+    #[serde(default)]
     pub usage: Usage,
     /// Of those that clients have asked for.
     #[serde(default)]
@@ -234,6 +237,19 @@ pub struct Trouble {
 
 impl Trouble {
     pub const SPAN: Duration = Duration::from_secs(60);
+}
+
+/// The reads of one key that a node has answered in some ten seconds, and those of them that were late.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LateReads {
+    pub reads: u64,
+    pub by_cause: BTreeMap<String, u64>,
+    /// Not every late read has waited for a peer.
+    pub by_peer: BTreeMap<NodeId, u64>,
+}
+
+impl LateReads {
+    pub const AFTER: Duration = Duration::from_millis(100);
 }
 
 /// Of the file system that holds the data folder, in bytes.

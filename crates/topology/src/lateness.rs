@@ -11,7 +11,7 @@ const TOLERABLE_SHARE: f64 = 0.01;
 const FEWEST: u64 = 100;
 
 fn late_at(node: &Report) -> u64 {
-    node.vitals.late_reads.by_cause.values().sum()
+    node.vitals.late_reads.by_cause.iter().map(|(_, count)| count).sum()
 }
 
 /// The one with the highest sum.
@@ -31,7 +31,7 @@ impl Topology {
             return None;
         }
         let (cause, _) =
-            commonest(counts().flat_map(|it| &it.by_cause).map(|(cause, &count)| (cause, count)))?;
+            commonest(counts().flat_map(|it| &it.by_cause).map(|(cause, count)| (cause, *count)))?;
         let text = format!(
             "{:.0}% of the latest reads of one key have taken over {:?}, most often by {cause}. {}",
             100.0 * share,
@@ -49,7 +49,7 @@ impl Topology {
             self.nodes_and_gateways().flat_map(|via| {
                 let by_peer = via.vitals.late_reads.by_peer.iter();
                 by_peer
-                    .filter_map(|(peer, &count)| Some((*by_id.get(peer)?, count)))
+                    .filter_map(|(peer, count)| Some((*by_id.get(peer)?, *count)))
                     .map(move |wait| (via, wait))
             })
         };
@@ -83,8 +83,8 @@ mod tests {
     fn said_of(waits: &[(u16, u64, u64)]) -> String {
         let nodes = [1, 2, 3, 4, 5, 6].map(|number| {
             let own = waits.iter().filter(|(via, ..)| *via == number);
-            let by_peer = BTreeMap::from_iter(own.map(|&(_, peer, count)| (NodeId(peer), count)));
-            let by_cause = [("read/peer_silent".into(), by_peer.values().sum())].into();
+            let by_peer = Vec::from_iter(own.map(|&(_, peer, count)| (NodeId(peer), count)));
+            let by_cause = [("read/peer_silent".into(), by_peer.iter().map(|(_, count)| count).sum())].into();
             let mut node = node(number, []);
             node.vitals.late_reads = LateReads { reads: 1000, by_cause, by_peer };
             node

@@ -201,3 +201,16 @@ fn the_only_machine_of_a_site_keeps_its_seats() {
     assert!(ring.report(victim).sick.is_some());
     ring.assert_well_spread();
 }
+
+#[test]
+fn a_gateway_may_be_slow_but_has_nothing_to_give_up() {
+    let mut ring = Ring::new(Layout::even(9, 5));
+    let gateway = ring.world.add_gateway_at(0);
+    for call in 0..3 * 20 * SICK_AFTER.as_secs() as usize {
+        ring.afflict(gateway, Trouble::Starved);
+        ring.world.submit(gateway, call, Request::of([get(&format!("m{:02}", call % 31))]), PROMISE);
+        ring.world.run_for(SECOND / 20);
+    }
+    let report = ring.report(gateway);
+    assert!(report.slow.is_some() && report.sick.is_none(), "{:?} and {:?}", report.slow, report.sick);
+}

@@ -26,9 +26,9 @@ impl LateReadCounter {
         if matches!(cause, Cause::Peer(_, Delay::RoundTrip)) {
             return;
         }
-        *self.present.by_cause.entry(cause.to_string()).or_default() += 1;
+        count(&mut self.present.by_cause, cause.to_string());
         if let (Cause::Peer(..), Some((_, wait))) = (cause, trace.longest_wait) {
-            *self.present.by_peer.entry(wait.peer.id).or_default() += 1;
+            count(&mut self.present.by_peer, wait.peer.id);
         }
     }
 
@@ -44,6 +44,13 @@ impl LateReadCounter {
             self.last = if now - self.present_ends < PERIOD { ended } else { LateReads::default() };
             self.present_ends = now + PERIOD;
         }
+    }
+}
+
+fn count<T: Ord>(counts: &mut Vec<(T, u64)>, thing: T) {
+    match counts.binary_search_by(|(other, _)| other.cmp(&thing)) {
+        Ok(index) => counts[index].1 += 1,
+        Err(index) => counts.insert(index, (thing, 1)),
     }
 }
 

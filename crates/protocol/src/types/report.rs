@@ -1,6 +1,5 @@
 //! What one node knows of itself and its surroundings, for operators and tests.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -243,9 +242,9 @@ impl Trouble {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LateReads {
     pub reads: u64,
-    pub by_cause: BTreeMap<String, u64>,
+    pub by_cause: Vec<(String, u64)>,
     /// Not every late read has waited for a peer.
-    pub by_peer: BTreeMap<NodeId, u64>,
+    pub by_peer: Vec<(NodeId, u64)>,
 }
 
 impl LateReads {

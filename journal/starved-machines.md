@@ -60,3 +60,8 @@ The switches are in 151c8632.
 - **Taking all of the usual jitter off each delay** cost the links a quarter of what they served, since a narrow link's own traffic is most of its jitter. Only what exceeds the aim is taken off now.
 - **Three times the aim where few peers are overloaded.** Real replicas of the tail had committed more with longer queues, and so did one simulated run: 8,600 against about 7,200. But only 58% were on time, and the other seed collapsed to no edits at all.
 - **Asking the least overloaded members first, by degrees,** served 1,150 to 1,420 a second on the links, and less than without it on each of three seeds.
+- **Awaiting a late value for as long as a hedge stays in time.** On real machines 12% of the reads asked two more members for their value. Waiting 35 ms and not 20 where those are near saved 23 to 31% of such requests, which is about 2% of all packets. But two starved days fell from 99.0 and 98.5% on time to 98.5 and 98.5, while two days with plain noise gained under 0.1. The simulator has no cold rows on these days, so real machines may judge otherwise. It is in 2f488d24.
+
+## Gateways that fell sick
+
+On real machines, nearly all of 72 starved gateways fell sick, since a gateway compares itself only with members. That changed nothing but their logs and the status, as a gateway keeps its clients and has no seats. A gateway can now be slow, but not sick.

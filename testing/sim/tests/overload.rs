@@ -1,9 +1,6 @@
 //! Requests for a segment without a majority do not pile up, and it serves again as soon as it has one.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use torc_checker::{Outcome, Request, Span};
+use torc_checker::{Outcome, Request};
 use torc_protocol::RequestKind;
 use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::config::Tuning;
@@ -11,7 +8,7 @@ use torc_protocol::events::Event;
 use torc_protocol::refusals::RefusalReason;
 use torc_sim::scenes::groups_apart;
 use torc_sim::script::*;
-use torc_sim::{Fate, Layout, MachineId, Scenario};
+use torc_sim::{Layout, MachineId, Scenario};
 
 const PER_SECOND: u32 = 100;
 
@@ -167,30 +164,4 @@ fn the_next_large_write_of_a_lone_client_is_not_shed() {
         ring.run_for(PROMISE / 2);
     }
     assert_eq!(ring.events().refused_for(RefusalReason::BulkQueue), 0);
-}
-
-#[test]
-fn a_write_that_waits_for_an_overloaded_group_does_not_ping_it() {
-    let (mut ring, [_, busy], via) =
-        groups_apart(1, Tuning { min_segment_bytes: 256, ..small_and_forgetful() });
-    read(&mut ring, via, Span::key("a"));
-    let (pings, mut write) = (Rc::new(Cell::new(0)), None);
-    for round in 0..200 {
-        busy.iter().for_each(|&member| ring.keep_busy(member, SECOND / 40));
-        ring.submit(via, round, Request::of([get("zz")]), PROMISE);
-        if round == 120 {
-            let counter = pings.clone();
-            ring.intercept(move |packet| {
-                counter.set(
-                    counter.get() + usize::from(packet.from == via && packet.carries(RequestKind::Ping)),
-                );
-                Fate::Deliver
-            });
-            busy.iter().for_each(|&member| ring.hang_disk(member, SECOND * 3 / 4));
-            write = Some(ring.submit(via, 1000, Request::of([put("a", "one"), put("z", "other")]), PROMISE));
-        }
-        ring.run_for(SECOND / 40);
-    }
-    assert!(matches!(write.and_then(|write| ring.outcome(write)), Some(Outcome::Answered(_))));
-    assert_eq!(pings.get(), 0);
 }

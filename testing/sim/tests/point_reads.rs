@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use torc_checker::{Request, Span};
 use torc_protocol::config::Tuning;
-use torc_protocol::events::Event;
 use torc_protocol::{Kind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
@@ -132,26 +131,4 @@ fn members_that_lag_are_all_asked_while_their_windows_hold_nothing_back() {
     let is_narrowed = |id| ring.windows(MachineId(id)).unwrap().iter().any(|it| it.window < 100.0);
     assert!((0..3).all(is_narrowed));
     assert!(asked.get() >= 5 * READS, "{} requests for {READS} reads", asked.get());
-}
-
-#[test]
-fn near_the_other_replicas_a_late_value_is_awaited_for_longer_and_is_still_on_time() {
-    for (held_millis, hedges) in [(30, 0), (200, 2)] {
-        let (mut ring, _) = ring_with_gateway(BETWEEN_SITES);
-        let gateway = ring.add_gateway_at(0);
-        (0..3).for_each(|_| _ = requests_and_values(&mut ring, gateway));
-        let (before, is_first) = (ring.events().get(Event::ValueHedged), Cell::new(true));
-        ring.intercept(move |packet| {
-            if packet.carries(ReplyKind::Newest) && is_first.take() { Fate::Hold } else { Fate::Deliver }
-        });
-        let call = ring.submit(gateway, 0, Request::of([get("k")]), SECOND);
-        ring.run_for(Duration::from_millis(2));
-        // The answers to this show that the sender is alive.
-        ring.submit(gateway, 1, Request::of([get("other")]), SECOND);
-        ring.run_for(Duration::from_millis(held_millis - 2));
-        ring.release(|_| true);
-        ring.run_for(SECOND);
-        assert_eq!(ring.events().get(Event::ValueHedged) - before, hedges);
-        assert!(ring.time_to_answer(call).is_some_and(|took| took.as_millis() <= 70));
-    }
 }

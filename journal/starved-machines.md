@@ -33,7 +33,7 @@ Three rules turned a late core into misses.
 
 So the simulator shows the kind of miss, but far fewer than the real machines had. With gateways that were three times as dear, it refused 12 to 27%, but those gateways were really full, and did worse without windows.
 
-Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
+Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. After later changes to other parts, the same seeds served 861, 1,130 and 1,797, and with nearly all of the old rules 945, 1,054 and 1,802. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
 
 ## Where the packets and the processor go
 
@@ -51,7 +51,7 @@ Rushes are held back as before. The cores served 5,789 a second on time against 
 
 So what a calm group sends by itself is under a tenth, and was left alone. Most packets are those of reads, and the only way to fewer that was found is to ask fewer than five.
 
-Twelve real nodes with 60 seats each were profiled at 900 operations a second, on four crowded cores. A node made one call to receive and one to send for each packet, and about one wait. Sending took 15% of its processor, waiting 9%, serving requests 16%, the disk's thread 9% and ticks 3%. Another 6% went into looking at every seat for a new job, which each step of the garbage collector did. Only a tick, a change of view, an invitation or the end of a pause does that now. On 24 simulated nodes, the looks fell from 3,340 a second at each to 430.
+Twelve real nodes with 60 seats each were profiled at 900 operations a second, on four crowded cores. A node made one call to receive and one to send for each packet, and about one wait. Sending took 15% of its processor, waiting 9%, serving requests 16%, the disk's thread 9% and ticks 3%. Another 6% went into looking at every seat for a new job, which each step of the garbage collector does. In 4062cce3, only a tick, a change of view, an invitation or the end of a pause does that, and on 24 simulated nodes the looks fell from 3,340 a second at each to 430. It was taken out again, since `trouble_that_all_share_makes_nobody_sick` then failed. With all twelve nodes starved, one had 19% of its packets late and the others 1 to 4%, so it called itself slow. That looks like a flaw in `flow/checkup.rs`, which has to be mended first.
 
 ## What lost
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use torc_checker::{Outcome, Request, Span, Step};
 use torc_protocol::config::Tuning;
-use torc_sim::script::{SECOND, get, put, range, small_and_forgetful, write};
+use torc_sim::script::{SECOND, get, put, range, write};
 use torc_sim::{Layout, MachineId, Scenario, Spread, Topology};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -189,22 +189,4 @@ fn an_idle_ring_does_not_merge_what_it_would_split_again() {
     assert_eq!(groups.len(), 2);
     ring.run_for(120 * SECOND);
     assert!(Topology::of(&ring).groups == groups, "the views still change");
-}
-
-#[test]
-fn the_steps_of_the_garbage_collector_look_for_no_jobs() {
-    let mut ring = Scenario::calm(
-        1,
-        Layout::even(5, 5),
-        Tuning { min_segment_bytes: 512, max_segment_bytes: 512, ..small_and_forgetful() },
-    );
-    write_every_key(&mut ring);
-    ring.run_for(30 * SECOND);
-    let segments = ring.settle().groups.len() as u64;
-    let looks = |ring: &Scenario| ring.node(MachineId(0)).unwrap().count_looks();
-    let (before, began) = (looks(&ring), ring.now());
-    (0..10).for_each(|_| write_every_key(&mut ring));
-    let rate = (looks(&ring) - before) / segments / (ring.now() - began).as_secs();
-    // The jobs that are under way account for about twenty.
-    assert!(rate <= 40, "each of {segments} segments was looked at {rate} times a second");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torc_protocol::MessageKind;
+use torc_protocol::events::Event;
 use torc_sim::script::{SECOND, lose};
 use torc_sim::{Fleet, Loading};
 
@@ -34,4 +35,15 @@ fn puts_in_a_random_order_come_to_lie_evenly_and_then_no_holdings_are_sent() {
         false
     });
     fleet.ring.run_for(20 * SECOND);
+}
+
+#[test]
+fn an_even_ring_with_clients_moves_next_to_nothing_although_machines_are_slow_now_and_then() {
+    let mut fleet = Fleet::new(1, 18);
+    fleet.load(Loading::Presplit);
+    fleet.open_to_clients();
+    fleet.rest(40 * MINUTE);
+    let (evenness, spells) = (fleet.evenness(), fleet.ring.events().get(Event::BecameSlow));
+    println!("{evenness}; {:.3} copied after {spells} slow spells", fleet.copied());
+    assert!(spells >= 5 && fleet.copied() < 0.03 && evenness.peak_bytes < 1.15);
 }

@@ -51,6 +51,7 @@ pub struct Fleet {
     rows: Vec<usize>,
     dice: Dice,
     has_clients: bool,
+    slow_spells: usize,
 }
 
 /// Peaks are of the node with the most, as a multiple of the mean.
@@ -94,7 +95,7 @@ impl Fleet {
         ring.ignore_invariants();
         ring.run_for(10 * SECOND);
         let rows = Vec::from_iter((0..SEGMENTS_PER_NODE * nodes).map(|_| dice.among(8..=12)));
-        Self { ring, rows, dice, has_clients: false }
+        Self { ring, rows, dice, has_clients: false, slow_spells: 0 }
     }
 
     pub fn load(&mut self, loading: Loading) {
@@ -199,7 +200,13 @@ impl Fleet {
             let key = format!("{}/{:02}", border(segment), self.dice.among(0..=self.rows[segment] - 1));
             self.ring.submit(node, 0, Request::of([Step::Read(Read::of(Span::key(&key)))]), SECOND);
             if self.dice.chance(f64::from(SPEED) / f64::from(READS_PER_NODE) / SLOW_ONCE_IN.as_secs_f64()) {
-                self.ring.overload(node, Duration::from_millis(60), SLOW_FOR / SPEED);
+                // In turn, since two spells in a row would make a node sick.
+                self.slow_spells += 1;
+                self.ring.overload(
+                    nodes[self.slow_spells % nodes.len()],
+                    Duration::from_millis(60),
+                    SLOW_FOR / SPEED,
+                );
             }
             self.ring.run_for(pause);
         }

@@ -228,3 +228,16 @@ fn a_tail_leaves_a_member_that_waits_for_its_core_unless_all_do() {
     ring.overload(starved, turn, 30 * SECOND);
     traffic_until(&mut ring, 15 * SECOND, |ring| !members(ring).contains(&starved));
 }
+
+#[test]
+fn the_hosts_of_a_tail_give_up_their_copies_and_begin_none_in_a_pause() {
+    let (mut ring, newcomers) = full_ring_with_newcomers();
+    traffic_until(&mut ring, 40 * SECOND, |ring| members(ring).iter().all(|it| newcomers.contains(it)));
+    traffic(&mut ring, 6 * SECOND);
+    for second in 0..30 {
+        for host in members(&ring) {
+            assert!(ring.report(host).unwrap().copies.is_empty(), "{host:?} copies after {second} s");
+        }
+        ring.run_for(SECOND);
+    }
+}

@@ -55,7 +55,10 @@ impl Maintenance {
         let own_urgency = urgency(io, &invitation);
         let ahead = self.handoffs().filter(|other| urgency(io, &other.invitation) <= own_urgency).count();
         let is_thin = invitation.base.is_some();
-        let is_wanted = (is_thin || !self.has_full_queue(io, server, own_urgency))
+        // Even a copy that is under way is given up, since the seat would only have to go again.
+        let is_in_the_way = invitation.reason == Reason::Balance && self.balancer.hosted.exists();
+        let is_wanted = !is_in_the_way
+            && (is_thin || !self.has_full_queue(io, server, own_urgency))
             && self.balancer.welcomes(io, &server.replicas, descriptor, replica, &invitation)
             && !descriptor.leaving
             && !is_hopeless
@@ -65,7 +68,7 @@ impl Maintenance {
             self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
         reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
-            Some(Job::Handoff(handoff)) if handoff.is_renewed_by(&invitation) => {
+            Some(Job::Handoff(handoff)) if !is_in_the_way && handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
                     // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
                     for peer in BTreeSet::from([from.peer, handoff.invitation.source.peer]) {

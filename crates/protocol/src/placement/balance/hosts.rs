@@ -8,8 +8,9 @@ use super::scale::Scale;
 use crate::io::Io;
 use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
-use crate::replica::Replica;
+use crate::replica::{Replica, Replicas};
 use crate::transfer::may_outrun_a_copy;
+use crate::types::{Instant, Key};
 use crate::wire::NodeDescriptor;
 
 /// A host is relieved only by a node whose handicap is lower by this factor.
@@ -23,6 +24,40 @@ const LEAST_TENURE: u32 = 10;
 const STARVED_TENURE: u32 = 60;
 /// What a starved sequencer's handicap is multiplied by, so that an equal node relieves it.
 const STARVED: f64 = 1.3;
+
+/// In probe intervals.
+const REMEMBERED_FOR: u32 = 240;
+
+/// The tail that has lately needed all of this node. A pause of its writers must not let balance fill the node again.
+#[derive(Debug, Default)]
+pub(crate) struct HostedTail {
+    /// A key at its end, its work, and when it was last so busy.
+    last: Option<(Key, u64, Instant)>,
+}
+
+impl HostedTail {
+    /// Runs at every tick.
+    pub(super) fn review(&mut self, io: &Io, replicas: &Replicas, scale: &Scale) {
+        self.last.take_if(|(key, _, at)| {
+            io.now - *at > io.tuning.probe_interval * REMEMBERED_FOR || replicas.seat_at(io, key).is_none()
+        });
+        let mut seats = replicas.seats(io).map(|(seat, _)| seat);
+        if let Some(tail) =
+            seats.find(|seat| scale.hosting_of(io, seat).is_some_and(|it| it.needs_whole_node))
+            && let Some((spot, work)) = tail.stats.traffic.spot()
+        {
+            self.last = Some((spot.last.clone(), work as u64, io.now));
+        }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.last.is_some()
+    }
+
+    pub(super) fn work(&self) -> u64 {
+        self.last.as_ref().map_or(0, |(_, work, _)| *work)
+    }
+}
 
 /// Compares nodes as hosts of one piece of work.
 #[derive(Clone, Copy)]

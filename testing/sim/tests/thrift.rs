@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::events::Event;
-use torc_protocol::{Kind, RequestKind};
+use torc_protocol::{Kind, ReplyKind, RequestKind};
 use torc_sim::script::*;
 use torc_sim::{Fate, Layout, MachineId, Scenario};
 
@@ -136,4 +136,33 @@ fn a_write_outlives_its_coordinator_and_any_two_of_its_three_lockers() {
         }
         ring.judge().unwrap();
     }
+}
+
+/// The coordinator closes the records without repeating the decision, which this manager has never accepted.
+#[test]
+fn a_manager_that_has_only_promised_closes_its_record_later_than_the_others() {
+    let (mut ring, members, spare) = ring_with_a_spare();
+    let open_records = |ring: &Scenario| {
+        Vec::from_iter(members.iter().map(|&member| ring.report(member).unwrap().open_txn_records))
+    };
+    let left_out = members[0];
+    // A recovery begins while the acceptances are on their way, and gets no further than that one promise.
+    ring.intercept(move |it| {
+        let lost = if it.to == left_out { RequestKind::AcceptVotes } else { RequestKind::PromiseVotes };
+        match () {
+            () if it.carries(lost) || it.carries(ReplyKind::Outbid) => Fate::Drop,
+            () if it.carries(ReplyKind::AcceptedVotes) => Fate::Hold,
+            () => Fate::Deliver,
+        }
+    });
+    ring.submit(spare, 0, Request::of([put("k", "once")]), 10 * SECOND);
+    assert!(ring.step_until(8 * SECOND, |ring| open_records(ring) == [1; 5]));
+    ring.release(|_| true);
+    ring.run_for(SECOND);
+    assert_eq!(open_records(&ring), [1, 0, 0, 0, 0]);
+    heal(&mut ring);
+    ring.run_for(10 * SECOND);
+    assert_eq!(open_records(&ring), [0; 5]);
+    assert_eq!(read(&mut ring, members[0], Span::key("k")).len(), 1);
+    ring.judge().unwrap();
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use torc_tls::{Address, Authority, Certificate, Name, Prefixes, Role};
 
 use crate::flags;
+use crate::status::print;
 
 const LONGEST_LIFETIME: Duration = Duration::from_hours(20 * 366 * 24);
 
@@ -135,7 +136,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
             for name in &terms.names {
                 let file = terms.out.join(format!("{name}.invitation"));
                 authority.invite(name, terms.valid_for, &join, site.as_deref(), &file)?;
-                println!("{}", file.display());
+                print(&file.display().to_string())?;
             }
             if join.is_empty() {
                 eprintln!(
@@ -148,14 +149,17 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
             let prefixes = is_limited.then_some(Prefixes { full: prefix, read_only: read_prefix });
             for name in &terms.names {
                 let files = authority.certify(name, role, prefixes.as_ref(), terms.valid_for, &terms.out)?;
-                println!("{}", files.arguments().join(" "));
+                print(&files.arguments().join(" "))?;
             }
         }
         Action::Renew { valid_for, endpoint } => {
             let authority =
                 if endpoint.is_empty() { authority } else { ring::catch_up(authority, &endpoint).await? };
             let since = Instant::now();
-            show(&authority, &authority.renew(valid_for)?)?;
+            let (before, latest) = (authority.issued()?, authority.renew(valid_for)?);
+            show(&authority, &latest)?;
+            let kept = latest.iter().filter(|it| before.contains(it)).count();
+            eprintln!("Renewed {} invitations. {kept} others last that long already.", latest.len() - kept);
             if endpoint.is_empty() {
                 eprintln!(
                     "The ring does not know yet. Add --endpoint, or post {} to /renewals on any node, as an admin.",
@@ -189,7 +193,7 @@ pub async fn run(Args { dir, action }: Args) -> Result<()> {
 
 fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()> {
     let issued = authority.issued()?;
-    let mut revoked = Vec::new();
+    let (mut revoked, mut shown) = (Vec::new(), Vec::new());
     for name in names {
         let its: Vec<_> = issued.iter().filter(|certificate| certificate.name == *name).cloned().collect();
         ensure!(!its.is_empty(), "there is no certificate for {name}, so nothing was revoked");
@@ -198,12 +202,13 @@ fn revoke(authority: &Authority, names: &[Name], keep_newest: bool) -> Result<()
             its.into_iter().partition(|it| it.role == Role::Node);
         for mut its in [invitations, of_clients] {
             let newest = latest_of_each(&its).last().map(|it| it.lineage()).filter(|_| keep_newest);
+            shown.extend_from_slice(&its);
             its.retain(|it| Some(it.lineage()) != newest);
             revoked.extend(its);
         }
     }
     authority.revoke(&revoked)?;
-    show(authority, &revoked)
+    show(authority, &shown)
 }
 
 /// Puts the latest renewal of each invitation in the place of its first certificate.
@@ -234,10 +239,8 @@ fn show(authority: &Authority, certificates: &[Certificate]) -> Result<()> {
         } else {
             format!("good until {day}")
         };
-        match prefixes {
-            Some(prefixes) => println!("{name:24} {role:11} {state}; {prefixes}"),
-            None => println!("{name:24} {role:11} {state}"),
-        }
+        let prefixes = prefixes.as_ref().map(|prefixes| format!("; {prefixes}")).unwrap_or_default();
+        print(&format!("{name:24} {role:11} {state}{prefixes}"))?;
     }
     Ok(())
 }

@@ -40,10 +40,6 @@ const REST: u32 = 4;
 const MISSES_PER_TICK: usize = 6;
 /// The members of a group should not all pick the same seats, since its changes of view take turns. So crowding is blurred by this much.
 const BLUR: f64 = 0.25;
-/// As a part of the most that a node should hold: how much a weary node bears, at most and for each unit of weariness.
-const FAR_TOO_FULL: f64 = 1.1;
-const FULLNESS_PER_WEARINESS: f64 = 0.1;
-const FEW_SEATS: usize = 32;
 /// How many empty seats may be on their way from one node before a bulk load.
 const SPREAD_AT_ONCE: usize = 64;
 
@@ -59,9 +55,6 @@ impl Balancer {
         recipients: &[&NodeDescriptor],
     ) {
         let (Candidates { scale, crowding, .. }, is_empty) = (candidates, me.terms.bytes_to_come > 0);
-        if !is_empty {
-            self.fine_moves = 0;
-        }
         if !is_empty && cx.io.now < self.dispersal_rests_until {
             return;
         }
@@ -93,12 +86,9 @@ impl Balancer {
             crowding,
             scale,
             me,
-            weariness: 1.0,
             own: own.collect(),
             takers: recipients.iter().filter_map(|node| self.taker(node)).collect(),
         };
-        dispersal.weariness =
-            (f64::from(self.fine_moves) / dispersal.own.len().max(FEW_SEATS) as f64).max(1.0);
         let mut seats = Vec::from_iter(seats.into_iter().filter_map(|(seat, is_calm)| {
             let urge = dispersal.urge(&seat)? * (1.0 + BLUR * cx.io.rng.f64());
             let gives_position = me.position.as_ref().is_some_and(|it| seat.replica.range.contains(&it.key));
@@ -128,7 +118,6 @@ impl Balancer {
                     break;
                 }
             }
-            self.fine_moves += u32::from(is_empty && dispersal.fullness() < FAR_TOO_FULL);
             self.moves.push(Move {
                 range: seat.replica.range.clone(),
                 recipient: recipient.peer,
@@ -197,9 +186,6 @@ struct Dispersal<'a> {
     crowding: &'a Crowding,
     scale: &'a Scale,
     me: &'a NodeDescriptor,
-    /// Nodes of a large ring know different parts of it, and late, so they could pass planned seats round for ever. This grows
-    /// from 1 once a node has offered as many as it holds, and makes it put up with more.
-    weariness: f64,
     /// This node's seats once the moves under way are over, in order.
     own: Vec<(&'a Key, Point)>,
     takers: Vec<Taker<'a>>,
@@ -236,11 +222,10 @@ impl<'a> Dispersal<'a> {
         // A new position upsets many pointers.
         let gives_position = self.me.position.as_ref().is_some_and(|it| replica.range.contains(&it.key));
         let weight = here.own_weight() / crowding.shares.of(self.me);
-        let bearable = (1.0 + (self.weariness - 1.0) * FULLNESS_PER_WEARINESS).min(FAR_TOO_FULL);
-        let highest = match (fullness > bearable, is_empty) {
+        let highest = match (fullness > 1.0, is_empty) {
             (true, _) => f64::INFINITY,
             _ if gives_position => return None,
-            (false, true) => mine - PLANNED_PRICE * self.weariness.powi(2),
+            (false, true) => mine - PLANNED_PRICE,
             (false, false) if surcharge > 0.0 => mine - SMALL_PRICE.max(LEAST_SMALL_PRICE * weight),
             (false, false) => mine - PRICE.max(LEAST_PRICE * weight),
         };

@@ -33,3 +33,10 @@ These are stories in `testing/sim/tests/tail_members.rs`, with 15 full nodes of 
 | All five wait like that | they stay | they stay |
 
 Work is measured over 9 s, so the first 5 s pass before anything is known. The simulator does not charge a node for its other seats, so it cannot show what the tail gains.
+
+## On 72 machines
+
+That ring had no light nodes, so the hosts gave their 2 GB away, which took about 100 s. **A pause between two runs then undid that.** Without its traffic a host was an empty node, and three of the five took on some 400 MB of copies each. Those trickled on at 2.5 MB/s through the next run, in which these three were the slow ones. That is read from their counters, since offers were not logged.
+All three lost capacity, but no better node was there.
+
+A host now remembers its tail for two minutes, and gives up copies for balance that are under way. That has run only in the simulator, and no real ring has had light nodes to move to.

@@ -33,7 +33,25 @@ Three rules turned a late core into misses.
 
 So the simulator shows the kind of miss, but far fewer than the real machines had. With gateways that were three times as dear, it refused 12 to 27%, but those gateways were really full, and did worse without windows.
 
-Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
+Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. After later changes to other parts, the same seeds served 861, 1,130 and 1,797, and with nearly all of the old rules 945, 1,054 and 1,802. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
+
+## Where the packets and the processor go
+
+`torc-sim days calm --nodes 90 --gateways 6 --links 100 --segment-kib 400 --seconds 6 --warm-up 3 --churn 0` has 45 seats a node. Its mean node had 3,470 packets a second, both ways together, without TCP's acknowledgements.
+
+| first message | packets a second |
+|---|--:|
+| reads of one key | 1,820 |
+| pages | 230 |
+| commits | about 950 |
+| witnesses' milestones and lists of seats, which mostly follow moves; this ring made ten a second | 220 |
+| heartbeats, which would be about 200 with a fleet's partners | 87 |
+| probes | 86 |
+| anti-entropy | 42 |
+
+So what a calm group sends by itself is under a tenth, and was left alone. Most packets are those of reads, and the only way to fewer that was found is to ask fewer than five.
+
+Twelve real nodes with 60 seats each were profiled at 900 operations a second, on four crowded cores. A node made one call to receive and one to send for each packet, and about one wait. Sending took 15% of its processor, waiting 9%, serving requests 16%, the disk's thread 9% and ticks 3%. Another 6% went into looking at every seat for a new job, which each step of the garbage collector does. In 4062cce3, only a tick, a change of view, an invitation or the end of a pause does that, and on 24 simulated nodes the looks fell from 3,340 a second at each to 430. It was taken out again, since `trouble_that_all_share_makes_nobody_sick` then failed. With all twelve nodes starved, one had 19% of its packets late and the others 1 to 4%, so it called itself slow. That looks like a flaw in `flow/checkup.rs`, which has to be mended first.
 
 ## What lost
 
@@ -42,3 +60,8 @@ The switches are in 151c8632.
 - **Taking all of the usual jitter off each delay** cost the links a quarter of what they served, since a narrow link's own traffic is most of its jitter. Only what exceeds the aim is taken off now.
 - **Three times the aim where few peers are overloaded.** Real replicas of the tail had committed more with longer queues, and so did one simulated run: 8,600 against about 7,200. But only 58% were on time, and the other seed collapsed to no edits at all.
 - **Asking the least overloaded members first, by degrees,** served 1,150 to 1,420 a second on the links, and less than without it on each of three seeds.
+- **Awaiting a late value for as long as a hedge stays in time.** On real machines 12% of the reads asked two more members for their value. Waiting 35 ms and not 20 where those are near saved 23 to 31% of such requests, which is about 2% of all packets. But two starved days fell from 99.0 and 98.5% on time to 98.5 and 98.5, while two days with plain noise gained under 0.1. The simulator has no cold rows on these days, so real machines may judge otherwise. It is in 2f488d24.
+
+## Gateways that fell sick
+
+On real machines, nearly all of 72 starved gateways fell sick, since a gateway compares itself only with members. That changed nothing but their logs and the status, as a gateway keeps its clients and has no seats. A gateway can now be slow, but not sick.

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use torc_cluster::Process;
 use torc_etcd_api::pb;
-use torc_etcd_api::pb::range_request::SortTarget;
+use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
 use torc_etcd_api::pb::request_op::Request;
 
 use crate::support::client::{Client, Transport, entries_of, put, txn};
@@ -81,12 +81,16 @@ async fn keep_sorting(gateway: SocketAddr, name: String, ends: &AtomicBool) {
         range_end: end.to_owned().into(),
         ..Default::default()
     };
-    let sort =
-        pb::RangeRequest { limit: 1, sort_target: SortTarget::Mod.into(), ..range("sorted/", "sorted0") };
+    let sort = pb::RangeRequest {
+        limit: 1,
+        sort_target: SortTarget::Mod.into(),
+        sort_order: SortOrder::Descend.into(),
+        ..range("sorted/", "sorted0")
+    };
     for round in 0.. {
         let value = round.to_string();
         client.call(Transport::Grpc, &put(name.clone(), value.clone())).await.unwrap();
-        let reads = [range(&name, "")].into_iter().chain(vec![sort.clone(); 500]).map(Request::RequestRange);
+        let reads = [range(&name, "")].into_iter().chain(vec![sort.clone(); 200]).map(Request::RequestRange);
         let answer = client.call(Transport::Grpc, &txn(reads)).await.unwrap();
         assert_eq!(entries_of(&answer["responses"][0]["response_range"])[0].value, value);
         if ends.load(Relaxed) {

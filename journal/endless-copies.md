@@ -49,3 +49,8 @@ One cause of waiting was found. A node may judge its own crowding otherwise than
 
 In 0ab63533, a node put up with more once it had offered as many seats as it held, which bounds the moves whatever causes them. On 400 simulated nodes it had made 13,905 after 20 s, against 18,753, and was nearly done. But most seats have to move once if neighbours are to part, so it probably stopped too soon, and the twelfths were not measured. It was removed.
 The thing to try is to count only the offers that are taken, and to begin at twice the seats.
+
+## A loaded ring that stays uneven
+
+`a_new_ring_evens_out_although_a_load_keeps_it_overloaded` now fails with its own seed, at a peak of 1.73 where 1.4 is allowed. Ten other salts have 1.12 to 1.15. Before these changes all eleven had 1.10 to 1.30, and a build in between had 1.40 in one of three.
+Two nodes held 17 and 18 MB where the mean was 11, and each made only one new offer in the last 15 s. The pace of moves is not the cause, since the run was the same when bulk loads were exempt from it. It has not been traced further.

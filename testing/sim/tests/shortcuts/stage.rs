@@ -41,7 +41,13 @@ impl Casting {
     }
 
     /// The keys from `k` and the keys from `z` have a group each, and the latter's clocks run ahead.
-    pub fn two_ends(self, tune: impl FnOnce(&mut Tuning)) -> (Stage, Ends) {
+    pub fn two_ends(self, tune: impl Fn(&mut Tuning)) -> (Stage, Ends) {
+        let mut castings = (0..8).map(|again| Self { seed: self.seed + (again << 16), ..self });
+        castings.find_map(|casting| casting.try_two_ends(&tune)).expect("no seed sets the scene")
+    }
+
+    /// Gives nothing if a seat at either end has moved since pulls were barred, so that its new member can never vote.
+    fn try_two_ends(self, tune: impl FnOnce(&mut Tuning)) -> Option<(Stage, Ends)> {
         let mut stage = self.ring(Layout { clock_lag: 2 * FAST_BY, ..Layout::even(12, 3) }, |tuning| {
             (tuning.sample_bytes, tuning.min_segment_bytes) = (16, 256);
             // Nobody finishes a commit that the story is holding up.
@@ -71,8 +77,10 @@ impl Casting {
         stage.set_clock_ahead(fast, FAST_BY);
         stage.put(fast, "z0");
         stage.run_for(3 * FAST_BY);
-        assert_eq!(Topology::of(&stage).sequencer(), Some(sequencer));
-        (stage, Ends { k, sequencer, fast, stamping, slow: [p, q, r] })
+        let topology = Topology::of(&stage);
+        assert_eq!(topology.sequencer(), Some(sequencer));
+        let all_vote = ["k", "z"].iter().all(|key| topology.voters(topology.group_of(key)).len() == 3);
+        all_vote.then_some((stage, Ends { k, sequencer, fast, stamping, slow: [p, q, r] }))
     }
 
     pub fn ring(self, layout: Layout, tune: impl FnOnce(&mut Tuning)) -> Stage {

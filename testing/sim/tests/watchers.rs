@@ -131,7 +131,7 @@ fn changes_gather_at_a_node_that_has_a_crowd_of_watchers() {
         let before = crowd.batches;
         assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
         let each = (crowd.batches - before) / WATCHERS;
-        assert!(each < 120, "each watcher has had {each} batches for 300 commits");
+        assert!(each < 60, "each watcher has had {each} batches for 300 commits");
     }
 }
 

@@ -35,6 +35,26 @@ So the simulator shows the kind of miss, but far fewer than the real machines ha
 
 Rushes are held back as before. The cores served 5,789 a second on time against 5,743, and the site had 98.9% against 98.7 beside a flood of reads, and 99.2 against 99.0 beside one of writes. The links served 1,338, 1,449 and 1,642 against 1,565, 1,450 and 1,654, in a scene whose seeds range from 1,040 to 1,650. After later changes to other parts, the same seeds served 861, 1,130 and 1,797, and with nearly all of the old rules 945, 1,054 and 1,802. The tail had 64 and 72% on time against 69 and 73, with a third fewer refusals and more late answers. The figures for the cores and the writes are from before the last step.
 
+## Edits in a rush on full links
+
+`edits_keep_their_share_on_full_links_with_many_segments` asks for 66 edits a second on time, and later served 50. The rules above were suspected, wrongly. These are its edits with each `TORC_SIM_SALT`:
+
+| | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| 835c36bd | 50 | 64 | 76 | 50 | 28 | 131 |
+| seats that moved in that run | 34 | 35 | 19 | 29 | 43 | 0 |
+| no precautions once a window is narrowed at all | 41 | 58 | 76 | 54 | 38 | 134 |
+| none once the reader's own link is narrowed | 20 | 58 | 69 | 54 | 38 | 135 |
+| no jitter is learned | 23 | 70 | 76 | 50 | 35 | 131 |
+| copies for balance are declined in a shared overload of links | 62 | 82 | | 50 | 51 | |
+| **they wait in it** | 90 | 86 | 110 | 105 | 91 | 131 |
+| they wait whenever the receiver's link is narrowed | 105 | 106 | | 105 | 94 | |
+| they wait whenever it has clients, so that nothing moves | 142 | 115 | | 114 | 125 | |
+
+Moves that had been offered just before the rush went on through it, since copies never slow below four chunks a second. b6b94c87 also moved 27 to 55 seats with five of these salts. The narrower rule was kept, so that balance can still relieve an overload of a few nodes. With it, all kinds together rose from 1,144 to 1,479 a second on time to between 1,544 and 1,729, with the five salts in which seats move.
+
+Of two further salts, 6 gives 107, but **7 gives only 36**. There the sequencer, whose link was the fullest, went on sending chunks. Only the receiver makes a copy wait, so that is the next thing to try.
+
 ## Where the packets and the processor go
 
 `torc-sim days calm --nodes 90 --gateways 6 --links 100 --segment-kib 400 --seconds 6 --warm-up 3 --churn 0` has 45 seats a node. Its mean node had 3,470 packets a second, both ways together, without TCP's acknowledgements.

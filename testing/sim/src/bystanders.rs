@@ -30,8 +30,7 @@ pub struct Bystanders {
 impl Bystanders {
     /// For a ring whose seats have settled. A lease comes due in each second that the faults last.
     pub fn new(world: &mut World, lasting: Duration, dice: Dice) -> Result<Self, String> {
-        let has_seat = |id: &MachineId| world.report(*id).is_some_and(|report| !report.seats.is_empty());
-        let (members, victims): (Vec<_>, _) = world.endpoints().into_iter().partition(has_seat);
+        let (members, victims): (Vec<_>, _) = world.endpoints().into_iter().partition(|&id| has_seat(world, id));
         let (member, mut silent, mut revisions) = (members[0], VecDeque::new(), Vec::new());
         for seconds in TTL.as_secs()..lasting.as_secs() {
             let lease = seconds.cast_signed();
@@ -58,7 +57,9 @@ impl Bystanders {
             return;
         }
         self.next_fault = world.now() + BETWEEN_FAULTS * self.dice.among(1..=4) as u32;
-        let victim = self.dice.pick(&self.victims).expect("there are gateways");
+        // Balancing seats spares as the load splits the ring, and two faults of members can be an outage.
+        let seatless = Vec::from_iter(self.victims.iter().copied().filter(|&id| !has_seat(world, id)));
+        let victim = self.dice.pick(&seatless).expect("there are gateways");
         match self.dice.among(0..=15) {
             0 => world.pause(victim),
             1 => world.crash(victim),
@@ -88,4 +89,8 @@ impl Bystanders {
             other => Err(format!("the history has ended: {other:?}")),
         }
     }
+}
+
+fn has_seat(world: &World, id: MachineId) -> bool {
+    world.report(id).is_some_and(|report| !report.seats.is_empty())
 }

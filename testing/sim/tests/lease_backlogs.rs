@@ -238,3 +238,48 @@ fn a_holder_whose_node_is_deaf_loses_its_lease_on_time() {
     assert!(!on_time.contains(&SILENT) && living(&mut ring, VIA).is_empty(), "it keeps more than it may");
     assert_eq!(on_time, [0; 0], "the lease is late");
 }
+
+/// Strikes the members of a ring of three shortly before a lease is due, and says whether the lease then ends on time.
+fn ends_on_time_after(seed: u64, strike: fn(&mut Scenario)) -> bool {
+    const TTL: Duration = Duration::from_secs(5);
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(3, 3) }, Tuning::default());
+    ring.settle();
+    lease_call(&mut ring, VIA, Request::Grant { lease: SILENT, seconds: TTL.as_secs() });
+    let due = ring.now() + TTL;
+    lease_call(&mut ring, VIA, Request::Put { key: "k".into(), value: String::new(), lease: SILENT });
+    ring.run_for(TTL - SECOND * fastrand::Rng::with_seed(seed).u32(2..20) / 10);
+    strike(&mut ring);
+    let left = due + SECOND - ring.now();
+    ring.run_for(left);
+    let is_on_time = living(&mut ring, VIA).is_empty();
+    ring.run_for(PROMISE);
+    assert_eq!(living(&mut ring, VIA), [0; 0], "seed {seed}: the lease never ends");
+    is_on_time
+}
+
+#[test]
+fn no_fault_of_one_member_prolongs_a_lease() {
+    const VICTIM: MachineId = MachineId(1);
+    let strikes: [fn(&mut Scenario); 6] = [
+        |ring| ring.pause(VICTIM),
+        |ring| ring.crash(VICTIM),
+        |ring| ring.overload(VICTIM, SECOND / 5, 2 * SECOND),
+        |ring| lose(ring, |it| it.from == VICTIM),
+        |ring| lose(ring, |it| it.to == VICTIM),
+        |ring| lose(ring, |it| it.from == VICTIM && it.carries(RequestKind::Decide)),
+    ];
+    assert_seldom_fails(0, 20, |seed| {
+        let late = strikes.iter().position(|&strike| !ends_on_time_after(seed, strike));
+        late.map_or(Ok(()), |fault| Err(format!("the lease is late after fault {fault}")))
+    });
+}
+
+/// Every majority then waits for the slow one, which is why the seeds above must spare whoever has gained a seat.
+#[test]
+fn a_lease_ends_late_while_one_member_of_three_is_down_and_another_is_slow() {
+    let strike = |ring: &mut Scenario| {
+        ring.crash(MachineId(1));
+        ring.overload(MachineId(2), SECOND / 5, 4 * SECOND);
+    };
+    assert!((1..=10).filter(|&seed| !ends_on_time_after(seed, strike)).count() > 0, "no lease was held up");
+}

@@ -30,7 +30,8 @@ pub struct Bystanders {
 impl Bystanders {
     /// For a ring whose seats have settled. A lease comes due in each second that the faults last.
     pub fn new(world: &mut World, lasting: Duration, dice: Dice) -> Result<Self, String> {
-        let (members, victims): (Vec<_>, _) = world.endpoints().into_iter().partition(|&id| has_seat(world, id));
+        let (members, victims): (Vec<_>, _) =
+            world.endpoints().into_iter().partition(|&id| has_seat(world, id));
         let (member, mut silent, mut revisions) = (members[0], VecDeque::new(), Vec::new());
         for seconds in TTL.as_secs()..lasting.as_secs() {
             let lease = seconds.cast_signed();

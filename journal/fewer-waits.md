@@ -56,3 +56,12 @@ These are single runs of half a second at `1c826189`, for etcd and then five nod
 | lock and unlock | 4.39; 3,230 and 6.40; 1,890 | 5.00; 2,920 and 6.47; 1,600 | |
 
 Through gRPC, large values were timed only for a get, at 1.20; 16,000 and 0.50; 36,500. The worst gaps that remain are the rate of locks, at half of etcd's, and large ranges through a gateway in JSON, at a third.
+
+## Two late leases in the runs of bystanders
+
+The revocation in one commit was suspected, and so was a change of view. Neither was the cause. The runs chose their victims once, and balancing seated those spares later, so they struck members. They now strike only nodes that have no seat, and stories in `lease_backlogs.rs` strike members.
+
+- In seed 299 of `ed489911`, one of the renewal's three replicas was down and another took 200 ms a turn. That is no healthy ring.
+- In seed 11 of `24bdc040`, a former spare was the sequencer and went deaf. It was replaced after about 0.8 s. The lease's closing was aborted twice meanwhile, and ended 0.12 s past the bound. A script with a deaf sequencer that keeps sending left no lease late in 300 seeds, so this case is neither reproduced nor mended. A spare can be the sequencer, so the runs may meet it again.
+
+The new stories also showed that one starved member of three can make a lease late. That is listed as a known issue.

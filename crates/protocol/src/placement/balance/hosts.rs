@@ -3,10 +3,8 @@
 //! Neither can be divided, and both move in a moment, whereas a node needs many minutes to give its other seats away. So the work
 //! goes to nodes that hold little, and repairs then pass those over. `journal/hosts-of-the-tail.md` has the reasons.
 
-use super::balancer::Balancer;
 use super::scale::Scale;
 use crate::io::Io;
-use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::transfer::may_outrun_a_copy;
@@ -17,14 +15,6 @@ use crate::wire::NodeDescriptor;
 const MARGIN: f64 = 1.25;
 /// A node whose timers are usually so late is half as good a choice as a punctual one.
 const HALVING_DELAY_MICROS: f64 = 10_000.0;
-/// In units of light work: a sequencer that gives so many stamps a second is busy.
-const BUSY_STAMPING: u64 = 5;
-/// In probe intervals. Each change of the sequencer delays some readers, and the next one may be starved too.
-const LEAST_TENURE: u32 = 10;
-const STARVED_TENURE: u32 = 60;
-/// What a starved sequencer's handicap is multiplied by, so that an equal node relieves it.
-const STARVED: f64 = 1.3;
-
 /// In probe intervals.
 const REMEMBERED_FOR: u32 = 240;
 
@@ -62,9 +52,9 @@ impl HostedTail {
 /// Compares nodes as hosts of one piece of work.
 #[derive(Clone, Copy)]
 pub(in crate::placement) struct Hosting {
-    scale: Scale,
+    pub(super) scale: Scale,
     /// Whether the work is so much that a host's other seats are in its way.
-    needs_whole_node: bool,
+    pub(super) needs_whole_node: bool,
 }
 
 impl Scale {
@@ -79,33 +69,6 @@ impl Scale {
     /// A tail is as much work anywhere else. So balance moves it only off a weak node, and leaves a much-read one to its steward.
     pub(super) fn keeps_tail(&self, io: &Io, me: &NodeDescriptor, seat: &Replica) -> bool {
         self.has_tail(seat) && (!me.is_weak() || self.hosting_of(io, seat).is_some())
-    }
-}
-
-impl Balancer {
-    /// The node to which this one should hand the sequencer's office. It is at the same site, which is the most central.
-    pub fn next_sequencer<'a>(
-        &self,
-        cx: &Context,
-        candidates: &Candidates<'a>,
-    ) -> Option<&'a NodeDescriptor> {
-        let (io, me) = (&cx.io, &*candidates.me);
-        let tenure = io.now - io.appointments.changed_at;
-        if io.appointments.sequencer() != Some(io.me)
-            || tenure < io.tuning.probe_interval * LEAST_TENURE
-            || self.stamping < (BUSY_STAMPING * io.tuning.light_work) as f64
-        {
-            return None;
-        }
-        let is_starved = cx.flow.checkup.is_starved() && tenure > io.tuning.probe_interval * STARVED_TENURE;
-        let hosting = Hosting { scale: candidates.scale, needs_whole_node: true };
-        let handicap = hosting.handicap_of_host(me, 0) * if is_starved { STARVED } else { 1.0 };
-        let neighbours = candidates.steady().map(|node| &**node).filter(|node| {
-            node.location.site == me.location.site
-                && !node.is_weak()
-                && (!is_starved || node.terms.delay_micros < me.terms.delay_micros / 2)
-        });
-        hosting.relief(cx, handicap, neighbours)
     }
 }
 

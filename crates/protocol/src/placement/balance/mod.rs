@@ -16,4 +16,5 @@ mod move_pace;
 mod profile;
 pub(super) mod scale;
 mod seat_map;
+mod sequencer_relief;
 mod shape;

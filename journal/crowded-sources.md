@@ -37,4 +37,22 @@ This change and [that for damaged head starts](unmended-head-start.md) together 
 
 A queue of under 5 s moves no copy, so the last row is still a known issue. A lower threshold would put copies on the links between sites in ordinary repairs, which needs measuring on the days with churn.
 That was not measured for this threshold either. A chunk is normally at most an eighth of a second's worth, so it takes about forty copies at one source to reach it.
-A holder's pull through the change index stays with its steward, and gains only because the full copies move away. A move for balance keeps its source too.
+A holder's pull through the change index stays with its steward, and gains only because the full copies move away.
+
+## A source whose line is full
+
+At 235d709a, `a_new_ring_evens_out_although_a_load_keeps_it_overloaded` ended with 1.73 shares on one node. The new pace of moves was the first guess, but it held no move back. The moves had been planned within
+seconds, and some were still copying 25 s later. An overloaded giver names another member as the source, and most had named the same one, which sent 45% of all copied bytes. Its line was the limit and not its ceiling,
+so it asked for pauses of milliseconds and never counted as crowded. Each chunk took about a second, and the copies hardly gained on the load.
+
+The table is for seeds 1 to 24 of that story, whose limit is 1.4 shares.
+
+| | the fullest node, in the three worst runs | batches, mean | batches, fewest |
+|---|---|---|---|
+| before | 1.73, 1.40, 1.29 | 4,247 | 2,973 |
+| a giver that a bulk load overloads sends its own copies | 1.72, 1.58, 1.52 | 3,954 | 2,819 |
+| after a chunk that took over a second, a full copy for balance goes on from the source last named | 1.32, 1.22, 1.19 | 4,319 | 3,127 |
+| the same, and a pass over the change index may begin again once from that source | 1.30, 1.26, 1.23 | 4,496 | 3,184 |
+
+The second row passes with the story's own seed, but is worse on the whole. The third was chosen. It changes the source between two chunks, so nothing is sent twice, and a copy that is slow for its own line loses nothing
+but the size of its next chunk. The fourth needs one more rule for little gain. So a copy that has reached the change index still keeps its source, and the busiest source still sent 38% of the bytes in one run.

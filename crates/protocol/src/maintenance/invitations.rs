@@ -71,7 +71,7 @@ impl Maintenance {
             Some(Job::Handoff(handoff)) if !is_in_the_way && handoff.is_renewed_by(&invitation) => {
                 if handoff.has_advanced_since_renewal() {
                     // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
-                    for peer in BTreeSet::from([from.peer, handoff.invitation.source.peer]) {
+                    for peer in BTreeSet::from([from.peer, handoff.source().peer]) {
                         io.send(peer, Message::SeatStillCopying(key.clone()));
                     }
                     if invitation.reason == Reason::Leave && handoff.is_copying() {

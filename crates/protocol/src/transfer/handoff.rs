@@ -17,7 +17,7 @@ use crate::membership::{ViewChange, ViewChangeEnd, ViewProposal, fits, newcomer}
 use crate::peers::Detector;
 use crate::quorum::Context;
 use crate::replica::Replica;
-use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId};
+use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId, Sender};
 use crate::wire::{Ballot, Invitation, Message, NodeDescriptor, Origin, Reason, View};
 
 /// So many small segments make one of the largest.
@@ -77,6 +77,11 @@ impl Handoff {
         }
     }
 
+    /// It may differ from the one that the invitation names.
+    pub fn source(&self) -> Sender {
+        self.pull.source
+    }
+
     pub fn has_advanced_since_renewal(&self) -> bool {
         self.invitation.base.is_some() || self.pull.has_advanced_since(self.renewed)
     }
@@ -101,13 +106,14 @@ impl Handoff {
 
     /// Goes on copying for another seat of the segment, since every seat needs the same data.
     pub fn redirect(&mut self, now: Instant, invitation: Invitation) {
-        self.invitation = Invitation { source: self.invitation.source, ..invitation.clone() };
+        self.invitation = invitation.clone();
         self.renew(now, &invitation);
     }
 
     pub fn renew(&mut self, now: Instant, invitation: &Invitation) {
         self.renewed = now;
         self.invitation.reason = invitation.reason;
+        self.pull.spare_source = (invitation.reason == Reason::Balance).then_some(invitation.source);
         if self.pull.is_interrupted() || self.pull.is_queueing() {
             self.pull.resume_from(invitation.source);
             self.invitation = invitation.clone();
@@ -117,13 +123,15 @@ impl Handoff {
     /// Whether the copy goes on under the segment's next view. The seat must still be the one that was offered. A source
     /// with another replica id or run is given up. The catch-up fetches whatever the copy misses.
     pub fn carry_over(&mut self, replica: &Replica, descriptor: &NodeDescriptor) -> bool {
-        let Invitation { view: old, arc, reason, source, .. } = &self.invitation;
+        let Invitation { view: old, arc, reason, .. } = &self.invitation;
+        let source = self.source();
         let new = &replica.view;
         let arc = usize::from(*arc);
         let source_in =
             |view: &View| view.member(source.peer.id).map(|seat| (seat.incarnation, seat.replica_id));
         let is_needed_wherever_it_lands = matches!(reason, Reason::Repair { .. } | Reason::Leave);
         self.pull.carry_over(new);
+        self.pull.spare_source = None;
         self.second_pass = None;
         self.next_question = self.renewed;
         self.is_copying()

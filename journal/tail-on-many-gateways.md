@@ -32,7 +32,7 @@ The ratio of waiting to running cannot tell the two cases apart, since a thread 
 
 ## The second run
 
-This is a trial merge of the fixes for [the collapse](whole-site-again.md#what-stands-in-the-way), [starved machines](starved-machines.md), [paced commits](paced-commits.md) and the tail's hosts, on other machines of the same sizes. Their processors were older, and the gateways' stalled for a tenth of the time, so the two runs cannot be compared closely. A minute of the ordinary mix, at these nodes' share of peak, came first.
+This is a trial merge, which is not in the history, of the fixes for [the collapse](tail-that-stayed-down.md), [starved machines](starved-machines.md), [paced commits](paced-commits.md) and the tail's hosts, on other machines of the same sizes. Their processors were older, and the gateways' stalled for a tenth of the time, so the two runs cannot be compared closely. A minute of the ordinary mix, at these nodes' share of peak, came first.
 
 | | on time | read | page | newest page | edit | commits a second | floor |
 |---|--:|--:|--:|--:|--:|--:|--:|

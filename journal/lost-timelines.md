@@ -13,7 +13,7 @@ versions are deleted. The simulator only ever damaged the newest versions.
 | Raise the history GC timestamp past the stretch | It never costs a newest version. But one replica's refusal fails a read, so one damaged disk would end a backup. |
 | Keep the newest version in such a hole, and give up the history only if no majority has it | It would be best, but needs a second kind of hole through splits, merges and eras. It was not built. |
 
-The same damage now costs nothing. What is left is a [known issue](../README.md#known-issues): a key that is rewritten every second is in every stretch, so a majority that loses history at once still stops its segment.
+The same damage now costs nothing. What is left is a [known issue](../docs/known-issues.md): a key that is rewritten every second is in every stretch, so a majority that loses history at once still stops its segment.
 
 **A bad sector ended the node.** A disk that notices damage itself answers `EIO`, which counted as a failing disk. The node exited at every read of that page, although its parity could mend it. Such an error
 now has the file checked, during a read, at a start and before an exit. More than one bad sector in a stripe still ends the node.

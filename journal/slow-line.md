@@ -19,4 +19,4 @@ all lost, while its other packets arrive, holds a copy up for five minutes where
 
 **Changes of view.** Each of them dropped the chunk that was on its way, so at 10 Mbit/s a copy never ended while another member restarted every three seconds. A handoff now takes
 that chunk under the next view, and the test is `a_copy_ends_although_views_change_faster_than_a_chunk_travels`. A catch-up still begins anew, since its sources count only for the view
-in which they were chosen. That is [an open bug](../README.md#known-issues).
+in which they were chosen. That is [an open bug](../docs/known-issues.md).

@@ -43,8 +43,9 @@ pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
 }
 
 /// Whether these are other files than [`found`] has prepared. The originals may have begun the ring since.
+/// A folder that cannot show which it has is taken for a copy.
 pub(crate) fn is_copy(data: &Path, surroundings: &Surroundings) -> bool {
-    surroundings.known.lock().birth_at_founding.is_some_and(|birth| birth_of(data) != Some(birth))
+    surroundings.known.lock().birth_at_founding.is_none_or(|birth| birth_of(data) != Some(birth))
 }
 
 /// To be called once the disk says that the node belongs to a ring.

@@ -37,7 +37,9 @@ pub(crate) fn next_step(
     let has_garbage =
         replica.last_activity_ts > replica.watermarks.tombstone_gc_ts.min(replica.watermarks.txn_gc_ts);
     if let Some(arc) = stays_away(Attendance::Present) {
-        let is_due = has_garbage && reconciler.healthy(cx).len() >= view.majority();
+        // Its heartbeats may only have been for other views, and the group would have one voter fewer for nothing.
+        let is_heard = cx.peers.detector.heard_within(cx.io.now, view.members[arc].peer.id, patience);
+        let is_due = !is_heard && has_garbage && reconciler.healthy(cx).len() >= view.majority();
         return is_due.then_some(ViewProposal::Suspend { arc });
     }
     let arc = stays_away(Attendance::Suspended)?;

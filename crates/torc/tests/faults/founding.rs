@@ -60,16 +60,21 @@ async fn a_founder_that_has_lost_its_disk_needs_seeds_and_then_rejoins() {
 
 #[tokio::test]
 async fn a_copy_of_a_prepared_folder_founds_nothing_and_joins_the_ring_of_the_original() {
-    put_a_prepared_folder_back(&[]).await;
+    put_a_prepared_folder_back(&[], &[]).await;
 }
 
 #[tokio::test]
 async fn a_prepared_folder_that_is_copied_over_its_original_founds_nothing() {
-    put_a_prepared_folder_back(&["FORMAT", "store/LOCK"]).await;
+    put_a_prepared_folder_back(&["FORMAT", "store/LOCK"], &[]).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_a_prepared_folder_that_has_lost_its_notes_founds_nothing() {
+    put_a_prepared_folder_back(&[], &["SURROUNDINGS"]).await;
 }
 
 /// The files that are `kept` stay the same inodes, as when a tool finds them unchanged or writes into them.
-async fn put_a_prepared_folder_back(kept: &[&str]) {
+async fn put_a_prepared_folder_back(kept: &[&str], lost: &[&str]) {
     let mut fleet = Fleet::without_nodes(&[]);
     fleet.prepare();
     fleet[0].found(&[]);
@@ -86,6 +91,7 @@ async fn put_a_prepared_folder_back(kept: &[&str]) {
     assert!(!fleet[0].data.join("MAY-FOUND").exists());
     fs::remove_dir_all(&fleet[0].data).unwrap();
     fs::rename(fleet[0].data.with_extension("old"), &fleet[0].data).unwrap();
+    lost.iter().for_each(|file| fs::remove_file(fleet[0].data.join(file)).unwrap());
     fleet[0].start(&[]);
     assert_founds_nothing(&mut fleet).await;
     assert!(fleet[0].log().contains("this folder is a copy"));

@@ -51,3 +51,7 @@ A coordinator's pings first had 200 ms. A pause of half a second then aborted a 
 
 A model testing these fixes found two cases that remain. A named write with a false compare writes its receipt, which then anchors the batch (6 of 12 rounds). And a batch's first round of locks is still anchored at a ticket, which matters if the combiner dies too (3 of 8).
 [Both have been fixed](batches-anchored-elsewhere.md). Compare-and-swaps by value on a busy key [get fewer answers](rivals-of-a-busy-key.md) than at 9c0982de.
+
+## Pings that were spared for the tail
+
+[To relieve a slow tail](tail-that-stayed-down.md), a writer put off its ping while a majority of the late segment was still heard. That repeated the mistake above, since deaf members are heard. In seed 35 of the same story the ping went after 313 ms, and the healthy listing missed its deadline. The ping is now put off for that reason only in a hot segment.

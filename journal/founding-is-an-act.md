@@ -36,6 +36,8 @@ backup of a member. The price is that a prepared folder cannot be moved to anoth
 
 A model testing `b6b94c87` got past that twice: by copying the folder over its original, which keeps that file, and on a file system without births. So the time is now that of an empty file, `MAY-FOUND`, which the node deletes once it is in a ring. Any tool has to create it anew. Without births, the time of its inode's last change counts.
 
+A model testing `b4e72cea` found that a copy whose `SURROUNDINGS` was missing or damaged founded all the same. A founder without that note now takes itself for a copy.
+
 **What stays.** A snapshot of the whole volume keeps those times. Such a founder still makes a second ring if it meets enough new nodes before any member or seed. It is among the assumptions.
 The check of seeds does not wait for them, so a seed that is silent protects nobody.
 

@@ -62,7 +62,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u32).range(..=100))]
     pub audit_percent: u32,
     // Loads as an ordinary client would, into a range that nobody has split. It is off because that takes several times as
-    // long. Turn it on to test how the ring keeps up with such a client. See journal/bulk-load.md.
+    // long. Turn it on to test how the ring keeps up with such a client. See journal/decisions/bulk-load.md.
     /// Load by ordinary transactions, as etcd is loaded, and not by bulk files
     #[arg(long)]
     pub load_by_puts: bool,
@@ -71,7 +71,7 @@ pub struct Args {
     pub plan_kib: Option<u64>,
     // This and the next flag measure the delay of watches and what they cost the site. They are off because
     // watchers add load. Set them after a change to watches. At 5,000 edits a second, 1,000 watchers of
-    // recent changes had a median delay of 109 ms. See journal/watches.md.
+    // recent changes had a median delay of 109 ms. See journal/decisions/watches.md.
     /// Watchers of recent changes, by all shares together. Each has a connection to a random node
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
     pub watch_recent: u32,
@@ -149,7 +149,7 @@ pub struct Output {
     pub misses: Option<PathBuf>,
     // Tells the misses at nodes that a trial has struck from those at the others. It is off because only the
     // trial's script knows those nodes. Give it in a trial that kills or pauses some. The gain was not
-    // measured. No journal entry is about this flag; journal/vanishing-nodes.md is about such trials.
+    // measured. No journal entry is about this flag; journal/decisions/vanishing-nodes.md is about such trials.
     /// A file, read when the traffic ends, of the endpoints that were killed or paused; they are counted apart
     #[arg(long, value_name = "FILE")]
     pub set_apart: Option<PathBuf>,

@@ -1,7 +1,7 @@
 //! The locks that all threads take for every operation.
 //!
 //! Those of `parking_lot` yield the processor while they wait. On a full machine that hands a whole time slice to a node, and the
-//! generator's own delay then counts against the store. These sleep instead. See journal/peak-regained.md.
+//! generator's own delay then counts against the store. These sleep instead. See journal/decisions/peak-regained.md.
 
 use std::sync::{self, MutexGuard, RwLockReadGuard, RwLockWriteGuard};
 

@@ -33,7 +33,7 @@ use crate::unserved::unimplemented;
 pub const ALL_MEMBERS: &str = "torc-all-members";
 
 /// The release of etcd whose API this is. Clients choose their features and URLs by it.
-/// From 3.4.31 on, Kubernetes would serve lists from its cache that can be stale. See journal/kubernetes.md.
+/// From 3.4.31 on, Kubernetes would serve lists from its cache that can be stale. See journal/decisions/kubernetes.md.
 pub const ETCD_VERSION: &str = "3.4.23";
 
 /// `Status` has to answer when the ring does not.

@@ -1,7 +1,7 @@
 //! A gateway's further coordinators, which take over some of its clients' transactions while its own thread is busy.
 //!
 //! To the ring each is a gateway of its own, with a peer port and a thread. Each one in use costs the replicas packets, so no
-//! more are used than the load needs. See journal/coordinators-of-a-gateway.md.
+//! more are used than the load needs. See journal/decisions/coordinators-of-a-gateway.md.
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;

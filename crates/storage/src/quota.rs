@@ -1,7 +1,7 @@
 //! Finds a quota of the file system that `statvfs` does not show, such as a user's on ext4 or a subvolume's on btrfs.
 //!
 //! No one call reports all kinds of quota, but each kind refuses an allocation. So a probe allocates more room than the
-//! store will need soon, and frees it at once. `journal/hidden-quotas.md` has the measurements.
+//! store will need soon, and frees it at once. `journal/bugs/hidden-quotas.md` has the measurements.
 
 use std::fs;
 use std::io::{self, ErrorKind::QuotaExceeded};

@@ -1,7 +1,7 @@
 //! Finds the rate at which a connection takes only what other traffic leaves of its path.
 //!
 //! Like LEDBAT (RFC 6817), it goes by how much longer a round trip takes than the shortest. That shows a queue wherever it
-//! is, at either end or between two sites, and long before it overflows. `journal/copies-on-the-link.md` has the measurements.
+//! is, at either end or between two sites, and long before it overflows. `journal/decisions/copies-on-the-link.md` has the measurements.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ const TARGET_DELAY: f64 = 0.003;
 /// Each connection may add so many bytes to that. A slow one then bears more delay than a fast one, and so they even out.
 const OWN_QUEUE_BYTES: f64 = 3000.0;
 /// The copies of segments on one link divide these bytes among them instead, if that gives each more. Jitter looks like a queue
-/// that no slowing shortens, and this leaves them about 20 Mbit/s beside 20 ms of it. See `journal/copies-under-jitter.md`.
+/// that no slowing shortens, and this leaves them about 20 Mbit/s beside 20 ms of it. See `journal/decisions/copies-under-jitter.md`.
 const COPIES_QUEUE_BYTES: f64 = 48e3;
 /// In seconds: the most that those bytes add, so that copies still leave a link which clients fill.
 const LONGEST_COPIES_QUEUE: f64 = 0.022;
@@ -18,7 +18,7 @@ const LONGEST_COPIES_QUEUE: f64 = 0.022;
 const FIRST_RATE: f64 = 256e3;
 const LEAST_RATE: f64 = 64e3;
 /// The same where no client has to wait. A connection then gives way neither to a path's jitter, nor much to a queue that only
-/// its acknowledgements pass. See `journal/bulk-load.md`.
+/// its acknowledgements pass. See `journal/decisions/bulk-load.md`.
 const TARGET_DELAY_ALONE: f64 = 0.035;
 const OWN_QUEUE_BYTES_ALONE: f64 = 12e3;
 const LEAST_RATE_ALONE: f64 = 192e3;

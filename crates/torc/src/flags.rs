@@ -27,7 +27,7 @@ pub struct Entrance {
 #[command(next_help_heading = "Clients without TLS")]
 pub struct PlainClients {
     // Lets in the clients that have no TLS. It is off because every program on the machine then has that certificate's
-    // rights. Turn it on where the machine runs only the application. See journal/plain-clients.md.
+    // rights. Turn it on where the machine runs only the application. See journal/decisions/plain-clients.md.
     /// Take plain clients on loopback, as if they had shown this certificate. Replacing the files renews it
     #[arg(long, value_name = "FILE", requires = "plain_key")]
     pub plain_cert: Option<PathBuf>,
@@ -35,7 +35,7 @@ pub struct PlainClients {
     #[arg(long, value_name = "FILE", requires = "plain_cert")]
     pub plain_key: Option<PathBuf>,
     // Keeps the machine's other users out. It is off because many clients cannot dial a Unix socket. Turn it on where
-    // the machine is shared. See journal/plain-clients.md.
+    // the machine is shared. See journal/decisions/plain-clients.md.
     /// Take them at this Unix socket instead, which the gateway's user and group may use
     #[arg(long, value_name = "PATH")]
     pub plain_socket: Option<PathBuf>,

@@ -50,7 +50,7 @@ pub struct Args {
     sick_after_secs: u64,
     // Gains slow answers in place of none for clients that have no other endpoint. It is off because other
     // clients do better at a healthy node. Turn it on if this node's clients know only of it. The gain was
-    // not measured. See journal/sick-machines.md.
+    // not measured. See journal/decisions/sick-machines.md.
     /// Go on serving gRPC clients even then, since they know of no other node
     #[arg(long)]
     keep_clients_when_sick: bool,
@@ -59,13 +59,13 @@ pub struct Args {
     #[arg(value_parser = flags::allowance())]
     copy_mib_per_second: u64,
     // Leaves the rest of a shared or metered link to its owner. It is off because a node finds out by itself what its
-    // link can bear. See journal/unequal-donors.md.
+    // link can bear. See journal/decisions/unequal-donors.md.
     /// What this node may use of its link in each direction. It holds less data to keep to that [default: no limit]
     #[arg(long, value_name = "N", value_parser = flags::allowance())]
     link_mbit: Option<u64>,
     // Keeps the balancer from filling a small disk. It is off because only the donor knows how much room
     // there is. Set it if the disk is small or shared. The gain was not measured. A node that is beyond it
-    // and cannot pass data on makes writes fail. See journal/one-full-node.md.
+    // and cannot pass data on makes writes fail. See journal/bugs/one-full-node.md.
     /// The most data that this node takes on, before compression and without old revisions [default: no limit]
     #[arg(long, value_name = "N", value_parser = flags::allowance())]
     max_data_gib: Option<u64>,
@@ -78,12 +78,12 @@ pub struct Args {
     #[command(flatten)]
     common: CommonArgs,
     // Tests the roll call without a reboot. It is off because a node that was only killed could then not vote
-    // on its own word. Turn it on only in a drill. The gain was not measured. See journal/boot-token.md.
+    // on its own word. Turn it on only in a drill. The gain was not measured. See journal/decisions/boot-token.md.
     /// Start as if the machine had been rebooted, and so without proof that the data folder is no old copy
     #[arg(long, help_heading = "Fault drills")]
     after_power_cut: bool,
     // Gains many splits and moves from little data: 128 gave 190 to 330 segments for 3,000 articles. It is
-    // off because each segment costs work and memory. Turn it on only in a drill. See journal/power-loss.md.
+    // off because each segment costs work and memory. Turn it on only in a drill. See journal/decisions/power-loss.md.
     /// Split segments at this size, so that little data makes many [default: by the ring's data]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MIB))]
     #[arg(help_heading = "Fault drills")]
@@ -99,7 +99,7 @@ pub struct GatewayArgs {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     // Lets one gateway use more than two cores. It is off because each needs a port that the nodes can dial. Turn it on for
-    // more than 15,000 operations a second. See journal/coordinators-of-a-gateway.md.
+    // more than 15,000 operations a second. See journal/decisions/coordinators-of-a-gateway.md.
     /// The most threads that run transactions. They listen for peers on N ports, from that of --listen on
     #[arg(long, value_name = "N", default_value = "1")]
     coordinators: NonZero<u8>,
@@ -137,13 +137,13 @@ struct CommonArgs {
     join: Vec<Address>,
     // Gains encryption, and keeps strangers out. It is off because it needs an authority's certificate. Turn
     // it on for any ring beyond loopback. On nine overloaded nodes of a development build, an operation took
-    // 321 and 267 µs of CPU with it, and 298 and 260 without. See journal/certificates.md.
+    // 321 and 267 µs of CPU with it, and 298 and 260 without. See journal/decisions/certificates.md.
     /// Speak only TLS, with this file from `torc authority invite`. Replacing the file renews the certificate
     #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
     invitation: Option<PathBuf>,
     // Saves certificates and their CPU, which was 23 and 7 µs of about 300 an operation in two runs of a
     // development build. It is off because anyone who reaches a port could read and write everything. Turn it
-    // on only in a closed test network. See journal/certificates.md.
+    // on only in a closed test network. See journal/decisions/certificates.md.
     /// Allow plain text on addresses other than loopback
     #[arg(long)]
     insecure: bool,
@@ -155,30 +155,30 @@ struct CommonArgs {
     logging: logging::Flags,
     // Gains the cause of each slow or refused request. It is off so that a healthy node's log stays quiet.
     // Turn it on while you look for a delay. The traces are kept either way, for 0.4% of the simulator's
-    // instructions; the gain and the cost of logging them were not measured. See journal/late-requests.md.
+    // instructions; the gain and the cost of logging them were not measured. See journal/decisions/late-requests.md.
     /// Log where the time went for requests that take this long, such as 90ms, and for those that are refused
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "Logging")]
     log_slow_requests: Option<Duration>,
     // Shows that wrong suspicion does no harm: at 0.005, 1,265 wrong suspicions led to no eviction and no
-    // error. It is off because it is a fault. Turn it on only in a drill. See journal/acceptance.md.
+    // error. It is off because it is a fault. Turn it on only in a drill. See journal/decisions/acceptance.md.
     /// Declare a live peer dead on this share of probes
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = flags::share)]
     #[arg(help_heading = "Fault drills")]
     suspect_rate: f64,
     // Shows that a wrong wall clock does no harm. It is off because it is a fault. Turn it on only in a
-    // drill. The gain was not measured. See journal/drill-twins-and-crash-loops.md.
+    // drill. The gain was not measured. See journal/decisions/drill-twins-and-crash-loops.md.
     /// Shift this node's wall clock, forwards or backwards
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i64).range(-YEAR_MS..=YEAR_MS), help_heading = "Fault drills")]
     clock_offset_ms: i64,
     // Another file lets a test announce a restore without a hypervisor. None is set by default, because the
     // node then no longer hears of a real restore. Set it only in a drill. The gain was not measured. See
-    // journal/announced-restores.md.
+    // journal/bugs/announced-restores.md.
     /// Learn from this file, in place of the hypervisor's device, that the machine was restored from a snapshot
     #[arg(long, value_name = "FILE", default_value = "/dev/vmclock0", help_heading = "Fault drills")]
     vmclock: PathBuf,
     // Lets a drill move the clock and slow the copies of a running node. It is off because those are faults.
-    // Turn it on only in a drill. The gain was not measured. See journal/drill-twins-and-crash-loops.md.
+    // Turn it on only in a drill. The gain was not measured. See journal/decisions/drill-twins-and-crash-loops.md.
     /// Read this JSON file every second; its `clock_offset_ms` and `copy_mib_per_second` override those flags
     #[arg(long, value_name = "FILE", help_heading = "Fault drills")]
     drill_file: Option<PathBuf>,

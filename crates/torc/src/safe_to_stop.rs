@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = flags::endpoint)]
     via: Vec<String>,
     // Lets a script wait for its turn. It is off so that a person gets a prompt answer. Set it in a rolling
-    // restart. The gain was not measured. No journal entry is about this flag; journal/rolling-restarts.md is
+    // restart. The gain was not measured. No journal entry is about this flag; journal/decisions/rolling-restarts.md is
     // about the command.
     /// How long to wait for it to become safe
     #[arg(long, value_name = "N", default_value_t = 0)]

@@ -29,14 +29,14 @@ pub struct Args {
     #[command(flatten)]
     entrance: Entrance,
     // Gains output that a program can read. It is off because people read the text more easily. Turn it on in
-    // scripts. The gain was not measured. No journal entry is about this flag; journal/seeing-the-ring.md is
+    // scripts. The gain was not measured. No journal entry is about this flag; journal/decisions/seeing-the-ring.md is
     // about how the nodes are asked.
     /// Print JSON, with keys in base64 and "" for the open end
     #[arg(long)]
     json: bool,
     // Gains a quicker answer from a ring that is changing. It is off because a change of view may then look
     // like a flaw. Turn it on if you ask again and again anyway. The gain was not measured. No journal entry
-    // is about this flag; journal/seeing-the-ring.md is about how the nodes are asked.
+    // is about this flag; journal/decisions/seeing-the-ring.md is about how the nodes are asked.
     /// Ask each node once, although a change of view may then look like a flaw
     #[arg(long)]
     once: bool,

@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 15)]
     rows: usize,
     // Gains output that a program can read. It is off because people read the text more easily. Turn it on in scripts.
-    // See journal/who-causes-load.md.
+    // See journal/decisions/who-causes-load.md.
     /// Print JSON, with keys in base64
     #[arg(long)]
     json: bool,

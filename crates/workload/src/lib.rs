@@ -65,7 +65,7 @@ pub struct Shape {
     pub layout: Layout,
     // Lets a run include the bots' traffic. It is off because that is no part of an ordinary day, and there
     // is more to load. Turn it on to measure the bots' day. The gain was not measured. See
-    // journal/three-sites.md.
+    // journal/decisions/three-sites.md.
     /// Give recent changes a past of one entry for each article, and allow the bots' operations in --mix
     #[arg(long)]
     pub bots: bool,

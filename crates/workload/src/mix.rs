@@ -25,8 +25,8 @@ pub struct Habits {
     #[arg(long, value_name = "KIND=WEIGHT,...", default_value = PEAK, value_parser = parse_weights)]
     pub mix: Weights,
     // This and the next flag show how the ring bears one hot article. They are off because an ordinary day
-    // has none. Set them after a change to hot keys. The gain was not measured. See journal/sequencer.md and
-    // journal/three-sites.md, which have such runs.
+    // has none. Set them after a change to hot keys. The gain was not measured. See journal/decisions/sequencer.md and
+    // journal/decisions/three-sites.md, which have such runs.
     /// The share of reads that go to one article
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_share)]
     pub hot_reads: f64,

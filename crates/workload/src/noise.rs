@@ -2,7 +2,7 @@
 //!
 //! In a *stall* a machine's processes stand still. In a *hold* they run, but its link passes nothing in either direction, and
 //! then catches up. Holds make jitter that keeps packets in order, and that does not depend on how many are sent.
-//! The fit is in journal/noisy-days.md.
+//! The fit is in journal/decisions/noisy-days.md.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -36,7 +36,7 @@ const HOLDS: Tail = Tail(&[(2.0, 1.0), (7.0, 0.6), (15.0, 0.14), (35.0, 0.013), 
 const MEAN_GAP_BETWEEN_HOLDS_MS: f64 = 2.5;
 
 /// On overcommitted hosts, the share of the time in which others have a thread's core, and the share of the machines that are
-/// worse. The median thread of journal/whole-site-again.md waited about as long as it ran.
+/// worse. The median thread of journal/decisions/whole-site-again.md waited about as long as it ran.
 const WITHHELD_SHARES: Tail = Tail(&[(0.15, 1.0), (0.45, 0.5), (0.6, 0.25), (0.7, 0.1), (0.8, 0.02)]);
 /// How many milliseconds they keep it at a time. These were not measured.
 const SLICES: Tail = Tail(&[(1.0, 1.0), (3.0, 0.5), (8.0, 0.1), (25.0, 0.01), (60.0, 1e-3)]);

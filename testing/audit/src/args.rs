@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub clock_spread_ms: u32,
     // Shows what slow disks add to each fault. It is off so that the faults also meet ordinary disks. Set it
-    // after a change to timeouts or recovery. See journal/power-cut-with-slow-syncs.md.
+    // after a change to timeouts or recovery. See journal/bugs/power-cut-with-slow-syncs.md.
     /// Every sync takes this much longer during every fault
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub sync_ms: u32,

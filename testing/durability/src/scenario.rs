@@ -15,11 +15,11 @@ const ROW_BYTES: usize = 750;
 const DETECTION: Seconds = 2;
 /// The offer, the view change and the catch-up, all counted before the copy.
 const HANDOVER: Seconds = 1;
-/// As measured at three sites, rounded up. `journal/seat-delay.md` has the runs.
+/// As measured at three sites, rounded up. `journal/decisions/seat-delay.md` has the runs.
 const SEAT_DELAY: Seconds = 3;
 /// Copies give way to clients, but never go below this. The model assumes that they always have to.
 const GENTLE_PACE_MIB: u32 = 8;
-/// The share of their pace that copies reach on real nodes, rounded down. `journal/pace-of-repair.md` has the runs.
+/// The share of their pace that copies reach on real nodes, rounded down. `journal/decisions/pace-of-repair.md` has the runs.
 const EFFICIENCY: f64 = 0.87;
 
 /// The default is the fleet that torc is meant for, under the protocol's own rules and defaults.

@@ -33,8 +33,8 @@
 // because it makes the rules wrong, and is turned on to test a model. Each of the others adds or selects one
 // case, such as a handoff or a restart. They are off because cases multiply the states: `commit` had 26,399
 // with a handoff, 11,615 with forgetting, and 2,610,567 with both. Turn one on after a change to the rule
-// that it is about. The gain was not measured. See journal/holes-found-by-attack.md and
-// journal/thin-voters.md.
+// that it is about. The gain was not measured. See journal/bugs/holes-found-by-attack.md and
+// journal/decisions/thin-voters.md.
 
 pub mod bulk_load;
 pub mod choice;

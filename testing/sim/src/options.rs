@@ -27,48 +27,48 @@ pub struct Options {
     pub suspect_rate: Option<f64>,
     // Tests the timings and sizes that real nodes have. It is off because varied ones make rare paths common.
     // Turn it on to see whether a failure needs an odd setting. The gain was not measured. No journal entry
-    // is about this flag; journal/simulator.md is about the simulator.
+    // is about this flag; journal/decisions/simulator.md is about the simulator.
     /// Keeps every timing and size at its default
     #[arg(long)]
     pub default_tuning: bool,
     // Gives every run to the leases. It is off so that most runs test the store beneath them. Turn it on
-    // after a change to leases or named requests. The gain was not measured. See journal/leases.md.
+    // after a change to leases or named requests. The gain was not measured. See journal/decisions/leases.md.
     /// Gives every run clients of leases and named requests, and not only a quarter of them
     #[arg(long)]
     pub leases: bool,
     // Gives every run to writers that collide. It is off so that most runs have a wider mix of requests. Turn it on
-    // after a change to commits or to atomic operations. See journal/atomic-operations.md.
+    // after a change to commits or to atomic operations. See journal/decisions/atomic-operations.md.
     /// Gives every run bursts of atomic operations on a few keys, and not only a quarter of them
     #[arg(long)]
     pub atomics: bool,
     // Gives every run to shared reads. It is off so that most runs have a wider mix of requests. Turn it on after a
-    // change to shared pages or to the sequencer. See journal/shared-pages.md.
+    // change to shared pages or to the sequencer. See journal/decisions/shared-pages.md.
     /// Gives every run a crowd that reads one page, and not only a fifth of them
     #[arg(long)]
     pub crowd: bool,
     // Demands of every run that it heals without an operator. It is off because reboots and old disks need
     // runs too. Turn it on after a change to restarts. The gain was not measured. See
-    // journal/tests-that-were-eased.md.
+    // journal/bugs/tests-that-were-eased.md.
     /// Reboots no machine, as in a quarter of the runs, so that the ring must heal without an operator
     #[arg(long)]
     pub only_kills: bool,
     // Holds a ring with faults to the deadlines of a calm one. It is off because members need faults too. Turn it on after a
-    // change to gateways or to the scans of leases. See journal/a-stuck-renewal-prolonged-all-leases.md.
+    // change to gateways or to the scans of leases. See journal/bugs/a-stuck-renewal-prolonged-all-leases.md.
     /// Strikes only gateways and spares, and demands that leases end on time and that the history lasts
     #[arg(long, conflicts_with_all = ["faults", "without", "long_life"])]
     pub bystanders: bool,
     // Finds bugs that need a long past. It is off because such runs take longer. Turn it on after a change to
-    // what nodes forget. The gain was not measured. See journal/very-old-disk.md, for one that it found.
+    // what nodes forget. The gain was not measured. See journal/bugs/very-old-disk.md, for one that it found.
     /// Runs several rounds of faults, with long absences, very old disks and very old packets
     #[arg(long, conflicts_with_all = ["leases", "atomics", "only_kills"])]
     pub long_life: bool,
     // Shows that the checks can notice a mistake. It is off because it makes the protocol wrong. Turn it on
-    // to test the simulator. See journal/simulator.md, which has the figures for the planted bugs.
+    // to test the simulator. See journal/decisions/simulator.md, which has the figures for the planted bugs.
     /// Switches on a known wrong shortcut, which some seed should then expose
     #[arg(long, value_parser = named::<Bug>)]
     pub bug: Option<Bug>,
     // Shows whether a bug also reaches a client. It is off because the invariants catch bugs that no answer
-    // shows. Turn it on to judge how bad a failure is. The gain was not measured. See journal/blind-spots.md.
+    // shows. Turn it on to judge how bad a failure is. The gain was not measured. See journal/decisions/blind-spots.md.
     /// Judges only the answers and the healing, and not the nodes' own state
     #[arg(long)]
     pub no_invariants: bool,

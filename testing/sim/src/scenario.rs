@@ -123,7 +123,7 @@ impl Scenario {
 }
 
 /// `TORC_SIM_SALT=N` gives every story other dice. That finds the claims which hold only by the luck of their seed. It is off
-/// because some stories then miss their scene. See journal/lucky-stories.md.
+/// because some stories then miss their scene. See journal/bugs/lucky-stories.md.
 fn salt() -> u64 {
     std::env::var("TORC_SIM_SALT").map_or(0, |salt| salt.parse().expect("TORC_SIM_SALT should be a number"))
 }

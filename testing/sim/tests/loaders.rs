@@ -248,7 +248,7 @@ fn a_repair_draws_on_several_sources_at_its_own_site() {
     assert!(busy > 1.5, "{busy}");
 }
 
-/// An open bug: the only member at the spares' site sends everything while its queue is short (`journal/crowded-sources.md`).
+/// An open bug: the only member at the spares' site sends everything while its queue is short (`journal/bugs/crowded-sources.md`).
 #[test]
 #[should_panic(expected = "the other sites' members send nothing")]
 fn a_repair_draws_on_other_sites_while_its_only_near_source_is_crowded() {

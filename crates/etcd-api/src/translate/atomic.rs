@@ -1,7 +1,7 @@
 //! Atomic operations, which travel as puts with both `ignore_lease` and a `lease`.
 //!
 //! etcd refuses every such put, so none is mistaken for an ordinary one, and its clients can all send them. The lease
-//! is the operation's name, and the value is its operand. See journal/atomic-operations.md.
+//! is the operation's name, and the value is its operand. See journal/decisions/atomic-operations.md.
 
 use bytes::Bytes;
 use strum::FromRepr;

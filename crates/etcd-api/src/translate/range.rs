@@ -13,7 +13,7 @@ use crate::error::Invalid;
 use crate::pb;
 use crate::pb::range_request::{SortOrder, SortTarget};
 
-/// Each page that is too large wastes a read of the largest answer, so the steps are long. See journal/kubernetes.md.
+/// Each page that is too large wastes a read of the largest answer, so the steps are long. See journal/decisions/kubernetes.md.
 const SHORTER_BY: usize = 8;
 /// No answer has more, whatever its limit.
 const MOST_ROWS: usize = MAX_ANSWER_BYTES / size_of::<Entry>();

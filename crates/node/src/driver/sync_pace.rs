@@ -12,7 +12,7 @@ const GAP_PER_WAIT: u32 = 16;
 const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// A sync takes two or three operations of a disk, so the shortest leaves three quarters of a donor's to reads and copies. Commits
 /// there wait far longer for round trips. Admission control would take more than the longest for a queue.
-/// See journal/disk-operations.md.
+/// See journal/decisions/disk-operations.md.
 const GAP_BETWEEN_SITES: RangeInclusive<Duration> = Duration::from_millis(12)..=Duration::from_millis(28);
 /// Drives and schedulers vary by this much with no queue at all.
 const JITTER: Duration = Duration::from_millis(5);

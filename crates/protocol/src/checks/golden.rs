@@ -66,7 +66,7 @@ fn check(name: &str, version: u32, lines: impl IntoIterator<Item = String>) {
     }
     // Saves editing the recorded shapes by hand. It is off because the test would then accept any change to a
     // format that is not yet released. Turn it on when such a change is meant. The gain was not measured. See
-    // journal/upgrades.md.
+    // journal/decisions/upgrades.md.
     if env::var_os("TORC_BLESS").is_some() {
         write(name, &now);
     }

@@ -634,7 +634,7 @@ fn a_retried_commit_that_an_earlier_recovery_has_given_up_stays_so() {
     assert_eq!([is_stored(&[0, 1], 90), is_stored(&[0, 1, 2], 90)], [false; 2]);
 }
 
-/// The members would store the commit, and then begin empty (`journal/commit-in-a-range-without-copies.md`).
+/// The members would store the commit, and then begin empty (`journal/bugs/commit-in-a-range-without-copies.md`).
 #[test]
 fn a_repeat_names_no_commit_for_a_range_without_any_copy() {
     let is_named = |members: &[u64]| {

@@ -171,7 +171,7 @@ fn counter_beside_subkeys(
     }
 }
 
-/// A limit: the numbers 9 to 11 were given out, and have left no trace (`journal/counter-behind-its-keys.md`).
+/// A limit: the numbers 9 to 11 were given out, and have left no trace (`journal/bugs/counter-behind-its-keys.md`).
 #[test]
 #[should_panic(expected = "numbers are given again")]
 fn a_counter_gives_no_number_again_whose_key_is_gone() {

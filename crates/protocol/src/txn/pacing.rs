@@ -11,7 +11,7 @@ use crate::quorum::Context;
 use crate::types::Key;
 use crate::wire::Heat;
 
-/// A commit waits twice, for half of this on average. See journal/paced-commits.md.
+/// A commit waits twice, for half of this on average. See journal/decisions/paced-commits.md.
 const GAP: Duration = Duration::from_millis(20);
 /// A segment's heat counts its writers of about two seconds, so it is busy once their packets are a third of a crowd.
 const HEAT_PER_CROWDED_PACKET: f32 = 2.0 / 9.0;

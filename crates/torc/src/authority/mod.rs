@@ -89,7 +89,7 @@ enum Action {
         names: Vec<Name>,
         // Revokes a name's old certificates without locking out its holder. It is off because a name that is
         // revoked for cause must lose them all. Turn it on after a new key. The gain was not measured. No
-        // journal entry is about this flag; journal/certificates.md is about revocations.
+        // journal entry is about this flag; journal/decisions/certificates.md is about revocations.
         /// Spare each name's newest invitation and client certificate, as after you have sent a new one
         #[arg(long)]
         keep_newest: bool,

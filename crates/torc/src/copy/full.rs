@@ -47,7 +47,7 @@ pub struct Args {
     pub compression: u8,
     // Gains a backup of every key. It is off because restored locks and sessions would never expire, and an
     // overwrite would take live ones off their leases. Turn it on if keys with leases hold data that you
-    // need. The gain was not measured. See journal/restores-and-leased-keys.md.
+    // need. The gain was not measured. See journal/bugs/restores-and-leased-keys.md.
     /// Include the keys that have a lease. They are restored without one, and so never expire
     #[arg(long)]
     pub keep_leased: bool,

@@ -15,12 +15,12 @@ pub struct Args {
     #[arg(required_unless_present = "from", conflicts_with_all = ["Source", "Moving"])]
     file: Option<PathBuf>,
     // Finds a bad line before the job is shared out. It is off because it imports nothing. See
-    // journal/presplitting.md.
+    // journal/decisions/presplitting.md.
     /// Only check the file; this needs no ring
     #[arg(long, conflicts_with_all = ["from", "missing_only", "part"])]
     check: bool,
     // Lets the speed grow with the ring. It is off because one machine suffices for a small one. See
-    // journal/presplitting.md.
+    // journal/decisions/presplitting.md.
     /// Load only the Kth of N parts of the file, so that N machines can share the job
     #[arg(long, value_name = "K/N", conflicts_with = "from")]
     part: Option<Part>,
@@ -31,7 +31,7 @@ pub struct Args {
     #[command(flatten)]
     moving: etcd::Moving,
     // Resumes an import that broke off. It is off so that two sets of data are not mixed by mistake. Turn it
-    // on to resume, or to fill a ring that is in use. The gain was not measured. See journal/backup.md.
+    // on to resume, or to fill a ring that is in use. The gain was not measured. See journal/decisions/backup.md.
     /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
     #[arg(long, visible_alias = "resume", conflicts_with_all = ["follow", "overwrite"])]
     missing_only: bool,

@@ -12,7 +12,7 @@ const MOST_SAVED_UP: Duration = Duration::from_secs(1);
 #[group(skip)]
 pub struct Args {
     // Spares a link that the ring cannot see, or a monthly allowance. It is off because jobs yield to clients
-    // without it, and a slower backup holds history for longer. See journal/backups-in-folders.md.
+    // without it, and a slower backup holds history for longer. See journal/decisions/backups-in-folders.md.
     /// Go through no more keys and values than this, counted before compression [default: no limit]
     #[arg(long, value_name = "N", value_parser = rate)]
     mib_per_second: Option<f64>,

@@ -31,7 +31,7 @@ pub struct Args {
     /// A file or a folder made by `torc backup`, or - for the standard input
     file: PathBuf,
     // Finds a damaged backup before it is needed. It is off because it restores nothing. Turn it on to test
-    // each backup that you keep. The gain was not measured. See journal/restores-of-damaged-folders.md.
+    // each backup that you keep. The gain was not measured. See journal/bugs/restores-of-damaged-folders.md.
     /// Only check the file; this needs no ring
     #[arg(long, conflicts_with_all = ["missing_only", "overwrite", "dry_run", "streaming"])]
     check: bool,
@@ -41,43 +41,43 @@ pub struct Args {
     moment: Moment,
     // Resumes a restore: going over 366,276 keys again took 13.4 s, and restoring them 24.7. It is off so
     // that two sets of data are not mixed by mistake. Turn it on to resume, or to fill a ring that is in use.
-    // See journal/backup.md.
+    // See journal/decisions/backup.md.
     /// Accept a ring that is not empty: add the keys that it lacks, and leave those that it has
     #[arg(long, visible_alias = "resume")]
     missing_only: bool,
     // Undoes damage without emptying the range first, and writes only the keys that differ. It is off because
     // it discards later work. Turn it on to put a prefix back. The gain was not measured. See
-    // journal/backup.md.
+    // journal/decisions/backup.md.
     /// Make the keys just what the backup holds: also overwrite those that differ, and delete those added since.
     /// It first says what it would do, and asks
     #[arg(long, conflicts_with = "missing_only")]
     overwrite: bool,
     // Shows what a restore would change, which took 1.6 s for a million keys that all matched. It is off
-    // because it restores nothing. Turn it on before an overwrite that cannot ask. See journal/backup.md.
+    // because it restores nothing. Turn it on before an overwrite that cannot ask. See journal/decisions/backup.md.
     /// Say what would change, and write nothing
     #[arg(long)]
     dry_run: bool,
     // Shows which keys differ. It is off because there may be millions. Turn it on if the count is a
-    // surprise. The gain was not measured. No journal entry is about this flag; journal/backup.md is about
+    // surprise. The gain was not measured. No journal entry is about this flag; journal/decisions/backup.md is about
     // the command.
     /// With --dry-run, print every key that differs
     #[arg(long, requires = "dry_run")]
     list: bool,
     // Lets a script or a pipe overwrite, and saves one pass over the keys. It is off because an overwrite
     // discards later work. Turn it on after a dry run. The gain was not measured. No journal entry is about
-    // this flag; journal/backup.md is about the command.
+    // this flag; journal/decisions/backup.md is about the command.
     /// Overwrite at once, without a dry run and without asking
     #[arg(long, requires = "overwrite", conflicts_with = "dry_run")]
     yes: bool,
     // Saves the room on disk for a copy of a pipe, and one reading of the backup. It is off because a backup
     // that is cut off then leaves a part of its keys restored. Turn it on if that room is lacking. The gain
-    // was not measured. No journal entry is about this flag; journal/backup.md is about the pages that it
+    // was not measured. No journal entry is about this flag; journal/decisions/backup.md is about the pages that it
     // writes.
     /// Write pages as they arrive, without first checking the whole backup. A pipe then needs no room on disk
     #[arg(long)]
     streaming: bool,
     // Lets the speed grow with the ring. It is off because one machine suffices for a small one. See
-    // journal/presplitting.md.
+    // journal/decisions/presplitting.md.
     /// Do only the Kth of N parts, so that N machines can share the job
     #[arg(long, value_name = "K/N", conflicts_with = "streaming")]
     part: Option<Part>,

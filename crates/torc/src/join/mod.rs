@@ -64,7 +64,7 @@ pub struct Args {
     dir: Option<PathBuf>,
     // Corrects a node's settings and keeps its data. It is off so that a repeated command does not change a
     // working node. Turn it on to correct a flag. The gain was not measured. No journal entry is about this
-    // flag; journal/joining.md is about the command.
+    // flag; journal/decisions/joining.md is about the command.
     /// Write over the site and the addresses of an earlier join. The node keeps its data and its other settings
     #[arg(long)]
     replace: bool,

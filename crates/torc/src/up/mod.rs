@@ -45,7 +45,7 @@ pub struct Args {
     // Gains a local ring that is secured like a real one. It is off because clients then need certificates,
     // and loopback needs none. Turn it on to try clients with TLS. On nine overloaded nodes of a development
     // build, an operation took 321 and 267 µs of CPU with it, and 298 and 260 without. See
-    // journal/certificates.md.
+    // journal/decisions/certificates.md.
     /// For a new ring: use TLS, with an authority and an admin's certificate in the folder
     #[arg(long)]
     tls: bool,

@@ -103,7 +103,7 @@ async fn a_nested_or_named_add_keeps_the_lease_and_has_one_event(node: SocketAdd
     assert_eq!(values, ["0", "3", "13", ""]);
 }
 
-/// An open bug: a node cannot tell the repeat from a second add (`journal/clients-that-repeat.md`).
+/// An open bug: a node cannot tell the repeat from a second add (`journal/bugs/clients-that-repeat.md`).
 #[test]
 #[should_panic(expected = "the library has repeated the add")]
 fn an_add_through_etcd3_counts_once_although_its_answer_is_lost() {

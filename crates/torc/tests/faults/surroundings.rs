@@ -93,7 +93,7 @@ async fn a_member_keeps_its_site_through_an_upgrade() {
     upgrade_without_naming_the_site(4).await;
 }
 
-/// An open bug: it is in no view (`journal/renewal-dropped-the-site.md`).
+/// An open bug: it is in no view (`journal/bugs/renewal-dropped-the-site.md`).
 #[tokio::test]
 #[should_panic(expected = "the site is forgotten")]
 async fn a_spare_keeps_its_site_through_an_upgrade() {

@@ -1,6 +1,6 @@
 //! Replicas of disk format 11 could miss a bulk file for good. The steps that the changelog gives for that put them right.
 //!
-//! `journal/repairing-differences.md` says how the folders were recorded.
+//! `journal/bugs/repairing-differences.md` says how the folders were recorded.
 
 use std::collections::BTreeMap;
 use std::process::Command;

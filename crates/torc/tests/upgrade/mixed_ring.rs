@@ -23,7 +23,7 @@ const NODES: usize = 6;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_ring_is_restarted_node_by_node_while_nodes_join_leave_and_die() {
     // Shows that two releases understand each other. It is off because building the last one compiles RocksDB
-    // a second time. Turn it on before a release, with scripts/test-upgrade. See journal/upgrades.md, which
+    // a second time. Turn it on before a release, with scripts/test-upgrade. See journal/decisions/upgrades.md, which
     // lists the changes that it caught.
     let previous = env::var_os("PREVIOUS_TORC").map(PathBuf::from);
     let mut fleet = Fleet::without_nodes(&["--segment-kib=512"]);

@@ -194,7 +194,7 @@ async fn a_watch_from_a_leap_of_another_length_is_cancelled() {
     }
 }
 
-/// An open bug: it is the very request of a watcher from beyond a leap (`journal/refusals-after-a-leap.md`).
+/// An open bug: it is the very request of a watcher from beyond a leap (`journal/bugs/refusals-after-a-leap.md`).
 #[tokio::test]
 #[should_panic(expected = "a watch of the far future is cancelled")]
 async fn a_watch_waits_for_a_revision_that_is_a_year_ahead() {

@@ -1,5 +1,5 @@
 //! Corners in which a ring has differed from a real etcd. The expected failures are open bugs
-//! (`journal/differences-from-etcd.md`).
+//! (`journal/bugs/differences-from-etcd.md`).
 
 use std::fmt::Debug;
 use std::net::SocketAddr;

@@ -15,7 +15,7 @@ pub enum Bottleneck {
 }
 
 impl Bottleneck {
-    /// How many times peak a ring of twelve serves on time if it refuses nothing. See journal/delay-and-admission.md.
+    /// How many times peak a ring of twelve serves on time if it refuses nothing. See journal/decisions/delay-and-admission.md.
     pub(super) fn capacity(self) -> f64 {
         match self {
             Self::Processor => 2.5,

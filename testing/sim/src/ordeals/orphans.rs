@@ -64,7 +64,7 @@ fn run_until_a_coordinator_sends(
     None
 }
 
-/// A late view (`journal/late-views.md`) can put a member's disk in doubt after the faults have ended. Until it has
+/// A late view (`journal/bugs/late-views.md`) can put a member's disk in doubt after the faults have ended. Until it has
 /// caught up it is one of its group's failures, and a further minority would take the majority.
 fn has_a_doubted_member(world: &World) -> bool {
     let reports = world.running().into_iter().filter_map(|id| world.report(id));

@@ -99,7 +99,7 @@ fn syncs_of_a_second_do_not_stop_a_busy_key_altogether() {
     );
 }
 
-/// An open bug, in about a quarter of such rings (`journal/syncs-of-a-second.md`).
+/// An open bug, in about a quarter of such rings (`journal/bugs/syncs-of-a-second.md`).
 #[test]
 #[should_panic(expected = "most writes are refused")]
 fn a_busy_key_is_written_although_a_sync_takes_a_second() {

@@ -1,4 +1,4 @@
-//! A candidate waits for its disk to have the note of its proposal (`journal/forgotten-candidacy.md`, `journal/repair-with-slow-syncs.md`).
+//! A candidate waits for its disk to have the note of its proposal (`journal/bugs/forgotten-candidacy.md`, `journal/bugs/repair-with-slow-syncs.md`).
 
 use torc_protocol::config::Tuning;
 use torc_protocol::{ReplyKind, RequestKind};

@@ -1,4 +1,4 @@
-//! Data folders that were restored or moved file by file, and can tell (`journal/copied-files.md`).
+//! Data folders that were restored or moved file by file, and can tell (`journal/bugs/copied-files.md`).
 
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;

@@ -67,7 +67,7 @@ fn no_watch_and_no_paged_read_goes_on_from_a_majority_that_was_given_up() {
 }
 
 /// A limit: for all that the survivors know, they have missed a write, as in the test above
-/// (`journal/history-after-a-recovery.md`).
+/// (`journal/bugs/history-after-a-recovery.md`).
 #[test]
 #[should_panic(expected = "a recent revision has been compacted")]
 fn a_revision_that_only_the_lost_majority_has_served_outlasts_the_recovery() {
@@ -245,7 +245,7 @@ fn assert_majority_refuses(ring: &mut Scenario) {
     assert!(!matches!(outcome, Outcome::Answered(_)), "a node that is out has acknowledged a write");
 }
 
-/// A limit of the binaries before wire version 19, which read no era in a hello (`journal/old-binaries-after-a-recovery.md`).
+/// A limit of the binaries before wire version 19, which read no era in a hello (`journal/bugs/old-binaries-after-a-recovery.md`).
 #[test]
 #[should_panic(expected = "a node that is out has acknowledged a write")]
 fn nodes_that_are_out_stop_although_they_understand_no_packet_of_the_ring() {

@@ -1,4 +1,4 @@
-//! A proposal is chosen long after it was made, and seats a run whose disk has gone meanwhile (`journal/late-views.md`).
+//! A proposal is chosen long after it was made, and seats a run whose disk has gone meanwhile (`journal/bugs/late-views.md`).
 
 use torc_protocol::config::Tuning;
 use torc_protocol::era::Stage;

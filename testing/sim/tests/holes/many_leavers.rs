@@ -1,4 +1,4 @@
-//! Leavers that are each missed by only a few members must not strand a group between them (`journal/many-leavers.md`).
+//! Leavers that are each missed by only a few members must not strand a group between them (`journal/bugs/many-leavers.md`).
 
 use torc_checker::Request;
 use torc_protocol::config::Tuning;

@@ -1,4 +1,4 @@
-//! The members of a view that has ended come back, and none of them remembers its end (`journal/revived-views.md`).
+//! The members of a view that has ended come back, and none of them remembers its end (`journal/bugs/revived-views.md`).
 //!
 //! No story has more than a minority of the *present* group on old disks at any time. Only the answers are judged.
 

@@ -1,5 +1,5 @@
 //! A node that is asked to leave must end soon if it cannot hand over, and may wipe its disk only if nobody will ask for it
-//! (`journal/endless-leaves.md`, `journal/leavers-that-are-missed.md`).
+//! (`journal/bugs/endless-leaves.md`, `journal/bugs/leavers-that-are-missed.md`).
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! A proposal has been accepted, and its proposer goes away. One old disk must then need no operator
-//! (`journal/unfinished-views.md`).
+//! (`journal/bugs/unfinished-views.md`).
 
 use std::cell::Cell;
 use std::rc::Rc;

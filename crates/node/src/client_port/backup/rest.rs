@@ -1,7 +1,7 @@
 //! How long a backup's scan rests between its pages, to leave the processor and the disk to clients.
 //!
 //! A rest is a multiple of the time that the page has taken, so it grows with any queue that the read has met, here or at
-//! another replica. `journal/backups-in-folders.md` has the measurements.
+//! another replica. `journal/decisions/backups-in-folders.md` has the measurements.
 
 use std::time::{Duration, Instant};
 

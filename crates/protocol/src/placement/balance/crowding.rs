@@ -2,7 +2,7 @@
 //!
 //! A node's *crowding* at a key is the bytes of its seats, each weighted by how near to that key it lies, over what the node
 //! would have there if its share lay evenly. So it is about 1 everywhere in a well spread ring, and a seat goes to the node that
-//! is least crowded at its keys. `journal/crowding.md` has the reasons for the constants.
+//! is least crowded at its keys. `journal/decisions/crowding.md` has the reasons for the constants.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Which machines should do the work that all writers wait for: that of a much-read tail, and that of the sequencer.
 //!
 //! Neither can be divided, and both move in a moment, whereas a node needs many minutes to give its other seats away. So the work
-//! goes to nodes that hold little, and repairs then pass those over. `journal/hosts-of-the-tail.md` has the reasons.
+//! goes to nodes that hold little, and repairs then pass those over. `journal/decisions/hosts-of-the-tail.md` has the reasons.
 
 use super::scale::Scale;
 use crate::io::Io;

@@ -43,12 +43,12 @@ const STOPPED: &str = "the ring is not like etcd, so move no client to it; \
 #[derive(clap::Args)]
 pub struct Moving {
     // Lets etcd's clients go on during the copy. It is off because the command then does not end by itself. Turn it on to
-    // move a store that is in use. See journal/moving-from-etcd.md.
+    // move a store that is in use. See journal/decisions/moving-from-etcd.md.
     /// After the copy, keep the ring like etcd until Ctrl-C or SIGTERM
     #[arg(long)]
     follow: bool,
     // Resumes a move although etcd has been written since. It is off because it destroys what the ring's own clients have
-    // written. See journal/moving-from-etcd.md.
+    // written. See journal/decisions/moving-from-etcd.md.
     /// Accept a ring that is not empty: overwrite the keys that differ from etcd's, and delete those that etcd lacks
     #[arg(long)]
     overwrite: bool,
@@ -56,12 +56,12 @@ pub struct Moving {
     #[arg(long, requires = "overwrite")]
     yes: bool,
     // Spares the ring the locks and sessions of clients that will start afresh. It is off so that an import drops
-    // nothing unasked. See journal/misread-input.md.
+    // nothing unasked. See journal/bugs/misread-input.md.
     /// Leave out the keys that have a lease
     #[arg(long)]
     skip_leased: bool,
     // Keeps data whose lease nobody will renew. It is off because a copied lock would be held for good. Turn it on if the
-    // source's leased keys may stay. See journal/misread-input.md.
+    // source's leased keys may stay. See journal/bugs/misread-input.md.
     /// Copy the keys that have a lease without it, so that they never expire
     #[arg(long, conflicts_with = "skip_leased")]
     keep_leased: bool,

@@ -1,5 +1,5 @@
 # Prometheus rules for the nodes and gateways of one ring, scraped as the job "torc". Gateways have the label role="gateway".
-# docs/use/operating.md says what to do about each rule. One machine coming or going raises none of them, if the ring has a spare.
+# docs/use/monitoring.md says what to do about each rule. One machine coming or going raises none of them, if the ring has a spare.
 #
 # After a change: promtool test rules deploy/alerts.test.yml
 groups:

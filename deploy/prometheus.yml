@@ -1,4 +1,4 @@
-# Prometheus for one ring. docs/use/operating.md says how to make the files that it names.
+# Prometheus for one ring. docs/use/monitoring.md says how to make the files that it names.
 global:
   scrape_interval: 30s
 rule_files: [alerts.yml]

@@ -40,7 +40,7 @@ leased keys keep their rows in the ring's own segment, because a lock's queue ca
 
 ## What remains
 
-Keys without leases in two groups can tie (`writers_of_different_groups_never_tie`), and revisions of unrelated segments do not follow real time. [The manual](../../docs/use/api.md#recipes-of-your-own) has the safe recipe.
+Keys without leases in two groups can tie (`writers_of_different_groups_never_tie`), and revisions of unrelated segments do not follow real time. [The manual](../../docs/use/leases.md#recipes-of-your-own) has the safe recipe.
 
 A commit in doubt keeps its residue, which is at most one in 128 of a segment's timestamps for writers without stamps. Others are refused there, and try a finer residue at once.
 

@@ -15,7 +15,7 @@ counts only the views that it can see, so it had written the twin and the spare 
 remembered. Those runs could have chosen a next view among themselves, for all that the others can tell, so the refusal is right. Before
 there were witnesses such a roll call went on, and that is how former views were revived.
 
-The ring said what was wrong, and [the operator's guide](../../docs/use/operating.md#members-wait-for-witnesses-or-witnesses-object) says what to do if no later
+The ring said what was wrong, and [the operator's guide](../../docs/use/recovery.md#members-wait-for-witnesses-or-witnesses-object) says what to do if no later
 disk will return. But the simulated operator never overruled a witness.
 
 **The fix** is in the simulator, and changes no fault and no limit. It now keeps its own account of the runs whose disks were destroyed or rolled

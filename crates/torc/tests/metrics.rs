@@ -12,7 +12,7 @@ use crate::support::{TORC, etcdctl, free_ports, said_by};
 
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
 const PROMETHEUS: &str = include_str!("../../../deploy/prometheus.yml");
-const MANUAL: &str = include_str!("../../../docs/use/operating.md");
+const MANUAL: &str = include_str!("../../../docs/use/monitoring.md");
 const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
 
 async fn metrics(node: &Node) -> String {

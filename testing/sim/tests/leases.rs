@@ -507,7 +507,7 @@ fn random_seeds_find_every_planted_bug() {
 fn on_a_calm_ring_leases_of_every_length_end_as_soon_as_promised() {
     let mut ring = ring_with(1, None);
     let granted = ring.now();
-    // Each time to live, with the seconds by which docs/use/api.md allows it to be late.
+    // Each time to live, with the seconds by which docs/use/leases.md allows it to be late.
     let leases = [(10, 1), (110, 3), (900, 4 + 27), (3600, 30 + 108)];
     for (seconds, _) in leases {
         done(&mut ring, Request::Grant { lease: seconds as i64, seconds });

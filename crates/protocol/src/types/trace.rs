@@ -1,6 +1,6 @@
 //! Where the time of a slow or refused request went. A driver gets a [`Trace`] with the answer.
 //!
-//! The names here appear in logs and in the benchmark's report, and docs/use/operating.md explains each.
+//! The names here appear in logs and in the benchmark's report, and docs/use/monitoring.md explains each.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
@@ -241,10 +241,10 @@ mod tests {
 
     #[test]
     fn every_stage_and_delay_is_explained_to_operators() {
-        let guide = include_str!("../../../../docs/use/operating.md");
+        let guide = include_str!("../../../../docs/use/monitoring.md");
         let stages = Stage::VARIANTS.iter().map(<&str>::from);
         for label in stages.chain(Delay::VARIANTS.iter().map(<&str>::from)) {
-            assert!(guide.contains(&format!("| `{label}` |")), "operating.md has no row for {label}");
+            assert!(guide.contains(&format!("| `{label}` |")), "monitoring.md has no row for {label}");
         }
     }
 

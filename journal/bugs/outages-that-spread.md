@@ -54,4 +54,4 @@ A model testing these fixes found two cases that remain. A named write with a fa
 
 ## Pings that were spared for the tail
 
-[To relieve a slow tail](tail-that-stayed-down.md), a writer put off its ping while a majority of the late segment was still heard. That repeated the mistake above, since deaf members are heard. In seed 35 of the same story the ping went after 313 ms, and the healthy listing missed its deadline. **That is open, and the story is expected to fail.** `39d7f924` puts the ping off for that reason only in a hot segment. It changes most runs of the simulator, and was taken out again because there was no time to run them, or even that story.
+[To relieve a slow tail](tail-that-stayed-down.md), a writer put off its ping while a majority of the late segment was still heard. That repeated the mistake above, since deaf members are heard. In seed 35 of the same story the ping went after 313 ms, and the healthy listing missed its deadline. The ping is now put off for that reason only in a hot segment. For a few commits, from `ba9b2b15`, the story was marked as an expected failure, because there had been no time to run the seeds with this fix.

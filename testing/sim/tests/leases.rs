@@ -667,9 +667,8 @@ fn a_healthy_listing_is_read_while_the_segment_of_the_residues_is_down() {
     assert!(listing.is_some(), "doomed creations make a healthy listing unreadable");
 }
 
-/// The coordinator learns of the loss only from its first attempt. An open bug: it puts off its ping while the deaf members are heard.
+/// The coordinator learns of the loss only from its first attempt.
 #[test]
-#[should_panic(expected = "a doomed creation holds up a healthy listing")]
 fn a_coordinator_that_has_not_heard_of_a_loss_holds_up_no_healthy_listing() {
     let is_listed = |seed, has_creation: bool| {
         let (mut ring, majority) = ring_with_residues_apart(seed)?;

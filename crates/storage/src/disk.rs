@@ -223,6 +223,11 @@ impl Disk {
         ends
     }
 
+    /// A third of the bound in `append` is then left, for the writes that the node has already taken.
+    pub fn is_far_ahead(&self) -> bool {
+        self.unwritten.lock().weight > (HEAVIEST_FILE_FACTOR - 2) * MAX_UNWRITTEN_WEIGHT
+    }
+
     /// Buffers the entries that `fill` adds, whose rows take `weight` in memory. Returns their size. No sync divides them.
     pub fn append(&self, weight: usize, fill: impl FnOnce(&mut Unwritten)) -> usize {
         let mut unwritten = self.unwritten.lock();
@@ -230,7 +235,7 @@ impl Disk {
         fill(&mut unwritten);
         let size = unwritten.entries.size() - before;
         unwritten.weight += size + weight;
-        // A node takes no more bulk files while a sync is late, and no writes while one hangs. Those that it had taken must not block it.
+        // A node takes no more bulk files while a sync is late, and no writes once it is far ahead. Those that it had taken must not block it.
         let may_be_late = !unwritten.layers.is_empty() || self.active.is_locked();
         let factor = if may_be_late { HEAVIEST_FILE_FACTOR - 1 } else { 1 };
         if unwritten.weight > factor * MAX_UNWRITTEN_WEIGHT {

@@ -423,6 +423,10 @@ impl Store for DiskStore {
         self.cold_spans.push_back((self.written, Span::new(first, Some(&successor(last)))));
     }
 
+    fn is_far_ahead_of_disk(&self) -> bool {
+        self.disk.is_far_ahead()
+    }
+
     fn has_deleted_enough(&self) -> bool {
         self.disk.has_deleted_enough()
     }

@@ -116,6 +116,10 @@ impl Store for CountingStore {
         self.store.mark_cold(first, last);
     }
 
+    fn is_far_ahead_of_disk(&self) -> bool {
+        self.store.is_far_ahead_of_disk()
+    }
+
     fn has_deleted_enough(&self) -> bool {
         self.store.has_deleted_enough()
     }

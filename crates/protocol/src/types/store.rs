@@ -157,6 +157,11 @@ pub trait Store {
         false
     }
 
+    /// Whether so many writes await a sync that a few more would have to wait for the disk.
+    fn is_far_ahead_of_disk(&self) -> bool {
+        false
+    }
+
     /// Whether further deletions of ranges of versions should wait. It catches up after a sync, and too many at once would hold
     /// all syncs up.
     fn has_deleted_enough(&self) -> bool {

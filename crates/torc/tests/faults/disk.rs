@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -170,19 +171,33 @@ async fn ring_with_a_poor_disk(folder: &TempDir) -> (Fleet, PathBuf) {
     (fleet, trigger)
 }
 
-#[tokio::test]
-async fn a_node_whose_disk_hangs_serves_its_clients_however_much_is_written() {
+/// So many clients write 200 MiB between them, while the last node's disk hangs.
+async fn assert_that_a_hung_disk_freezes_no_node(writers: usize) {
     let folder = TempDir::new().unwrap();
     let (fleet, trigger) = ring_with_a_poor_disk(&folder).await;
     fs::write(&trigger, "").unwrap();
-    let writer = Client::new(fleet[0].client);
-    for number in 0..200 {
-        let write = put(format!("large/{number}"), Vec::from_iter(rand::random_iter::<u8>().take(1 << 20)));
-        eventually(async || writer.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
-    }
+    let write_share = async |first: usize| {
+        let writer = Client::new(fleet[first % 4].client);
+        for number in (first..200).step_by(writers) {
+            let value = Vec::from_iter(rand::random_iter::<u8>().take(1 << 20));
+            let write = put(format!("large/{number}"), value);
+            eventually(async || writer.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
+        }
+    };
+    join_all((0..writers).map(write_share)).await;
     let (client, write) = (Client::new(fleet[4].client), put("small", ""));
     let served = eventually(async || client.call(Transport::Json, &write).await.map_err(|it| it.message));
     timeout(Duration::from_secs(60), served).await.expect("the node has frozen");
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_hangs_serves_its_clients_however_much_is_written() {
+    assert_that_a_hung_disk_freezes_no_node(1).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_hangs_serves_its_clients_however_fast_it_is_written() {
+    assert_that_a_hung_disk_freezes_no_node(8).await;
 }
 
 #[tokio::test]

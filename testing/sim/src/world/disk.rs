@@ -103,6 +103,7 @@ struct Platter {
     cold_share: f64,
     room: Room,
     is_purging: bool,
+    is_far_ahead: bool,
     logged: Option<Logged>,
 }
 
@@ -143,6 +144,11 @@ impl Disk {
 
     pub fn set_purging(&self, is_purging: bool) {
         self.platter().is_purging = is_purging;
+    }
+
+    /// Until the next sync has ended, the store says that its memory is nearly full of writes.
+    pub fn get_far_ahead(&self) {
+        self.platter().is_far_ahead = true;
     }
 
     /// From now on, each sync goes through a WAL.
@@ -193,6 +199,7 @@ impl Disk {
         }
         platter.durable.apply(platter.unsynced.drain(..newly_durable).flatten());
         platter.durable_batches += newly_durable;
+        platter.is_far_ahead = false;
     }
 
     /// Returns how many batches were lost.
@@ -255,6 +262,10 @@ impl Mounted {
 }
 
 impl Store for Mounted {
+    fn is_far_ahead_of_disk(&self) -> bool {
+        self.disk.platter().is_far_ahead
+    }
+
     fn has_deleted_enough(&self) -> bool {
         self.is_purging()
     }

@@ -399,6 +399,13 @@ impl World {
         machine.disk_busy_until = machine.disk_hangs_until.max(machine.disk_busy_until);
     }
 
+    /// As if large writes had piled up behind the sync that hangs.
+    pub fn choke_disk(&mut self, id: MachineId, span: Duration) {
+        self.hang_disk(id, span);
+        self.note(format_args!("{id:?} has its store far ahead of that disk"));
+        self.machines[id.0].disk.iter().for_each(Disk::get_far_ahead);
+    }
+
     pub(crate) fn has_hung_disk(&self, id: MachineId) -> bool {
         self.now < self.machines[id.0].disk_hangs_until
     }

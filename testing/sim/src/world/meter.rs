@@ -21,6 +21,10 @@ impl<S> Metered<S> {
 }
 
 impl<S: Store> Store for Metered<S> {
+    fn is_far_ahead_of_disk(&self) -> bool {
+        self.store.is_far_ahead_of_disk()
+    }
+
     fn has_deleted_enough(&self) -> bool {
         self.store.has_deleted_enough()
     }

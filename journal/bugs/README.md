@@ -75,6 +75,7 @@
 - [A hot value was sent whole to every reader who asked twice](hot-values-sent-whole.md)
 - [A hundred processes that stayed overloaded after a fault](crowded-cores.md)
 - [A hung disk froze its node after 64 MiB of writes](hung-disk-froze-its-node.md)
+- [A killed import left a lease that etcd had revoked](leases-of-a-killed-import.md)
 - [A killed restore left its values in a scratch folder for good](scratch-folder-left-behind.md)
 - [A large delete kept nodes silent for seconds](long-deletes.md)
 - [A large delete overwhelmed the watchers' node](crowds-and-large-deletes.md)

@@ -1,13 +1,13 @@
 //! `torc import --from --follow`, from an etcd whose clients go on writing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use etcd_client::{Client, GetOptions, LeaseGrantOptions, PutOptions};
+use etcd_client::{Client, DeleteOptions, GetOptions, LeaseGrantOptions, PutOptions};
 use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use torc_cluster::Process;
@@ -331,9 +331,7 @@ async fn a_second_run_ends_the_first_ones_leases_with_etcds_but_spares_one_with_
     }
 }
 
-/// An open bug. Nothing in the ring shows that a lease without keys came from this import.
 #[tokio::test]
-#[should_panic(expected = "the ring still has the lease")]
 async fn a_killed_import_of_a_prefix_leaves_no_lease_that_etcd_has_revoked() {
     let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
     let mut client = connect(etcd.endpoint).await;
@@ -351,4 +349,82 @@ async fn a_killed_import_of_a_prefix_leaves_no_lease_that_etcd_has_revoked() {
     Follower::start(&mut follow(), fleet.folder()).await.end(Signal::SIGINT).await.unwrap();
     let lease = connect(fleet.endpoint()).await.lease_time_to_live(1, None).await.unwrap();
     assert_eq!(lease.ttl(), -1, "the ring still has the lease");
+}
+
+async fn leases(client: &mut Client) -> BTreeSet<i64> {
+    client.leases().await.unwrap().leases().iter().map(|lease| lease.id()).collect()
+}
+
+#[tokio::test]
+async fn any_second_run_tells_the_first_ones_leases_without_keys_from_the_rings_own() {
+    const OWN: i64 = 9;
+    for (keys, flags, expected) in [
+        ("--prefix a/", "--overwrite --yes", &[3, OWN][..]),
+        ("--prefix a/", "", &[3, OWN]),
+        ("--prefix a/", "--skip-leased", &[OWN]),
+        ("", "", &[3, OWN]),
+        ("", "--overwrite --yes", &[3]),
+    ] {
+        let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+        let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+        let follow = |flags| import(&etcd, &fleet, &format!("--follow {keys} {flags}"));
+        for lease in 1..=3 {
+            grant(&mut client, lease, 3600).await;
+            put(&mut client, &format!("a/{lease}/"), "", lease).await;
+        }
+        let mut first = Follower::start(&mut follow(""), fleet.folder()).await;
+        grant(&mut ring, OWN, 3600).await;
+        client.delete("a/", Some(DeleteOptions::new().with_prefix())).await.unwrap();
+        eventually(async || {
+            entries(fleet.endpoint()).await.is_empty().then_some(()).ok_or("the keys stay".into())
+        })
+        .await;
+        first.end(Signal::SIGKILL).await.unwrap_err();
+        client.lease_revoke(1).await.unwrap();
+        let mut second = Follower::start(&mut follow(flags), fleet.folder()).await;
+        client.lease_revoke(2).await.unwrap();
+        second.end(Signal::SIGINT).await.unwrap();
+        assert_eq!(Vec::from_iter(leases(&mut ring).await), expected, "{keys} {flags}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_spares_the_leases_of_one_that_has_finished_or_is_of_other_keys() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    for (key, lease) in [("a/lock", 1), ("b/lock", 2)] {
+        grant(&mut client, lease, 3600).await;
+        put(&mut client, key, "", lease).await;
+    }
+    said_by(&mut import(&etcd, &fleet, "--prefix a/")).unwrap();
+    assert_eq!(leases(&mut ring).await, [1].into());
+    let mut other = Follower::start(&mut import(&etcd, &fleet, "--follow --prefix b/"), fleet.folder()).await;
+    other.end(Signal::SIGKILL).await.unwrap_err();
+    for (key, lease) in [("a/lock", 1), ("b/lock", 2)] {
+        ring.delete(key, None).await.unwrap();
+        client.lease_revoke(lease).await.unwrap();
+    }
+    said_by(&mut import(&etcd, &fleet, "--prefix a/ --overwrite --yes")).unwrap();
+    assert!(leases(&mut ring).await.is_superset(&[1, 2].into()));
+    said_by(&mut import(&etcd, &fleet, "--prefix b/")).unwrap();
+    assert_eq!(leases(&mut ring).await, [1].into());
+}
+
+#[tokio::test]
+async fn a_run_that_only_adds_keys_revokes_only_the_first_ones_leases_that_have_none() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    for lease in [1, 2] {
+        grant(&mut client, lease, 3600).await;
+        put(&mut client, &format!("a/{lease}/"), "", lease).await;
+    }
+    let mut first = Follower::start(&mut import(&etcd, &fleet, "--follow --prefix a/"), fleet.folder()).await;
+    first.end(Signal::SIGKILL).await.unwrap_err();
+    ring.delete("a/1/", None).await.unwrap();
+    for lease in [1, 2] {
+        client.lease_revoke(lease).await.unwrap();
+    }
+    said_by(&mut import(&etcd, &fleet, "--prefix a/ --missing-only")).unwrap();
+    assert!(!leases(&mut ring).await.contains(&1));
+    assert!(entries(fleet.endpoint()).await.keys().eq(["a/2/"]));
 }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -15,6 +16,7 @@ use tonic::Status;
 use torc_protocol::keys::KeyRange;
 
 use super::feed::present_revision;
+use super::markers::Markers;
 use crate::copy::selection::EVERY_KEY;
 use crate::copy::store::Store;
 
@@ -35,6 +37,7 @@ pub struct Leases<'a> {
     etcd: &'a Store,
     ring: &'a Store,
     wanted: KeyRange,
+    markers: Markers,
     copied: RefCell<BTreeMap<i64, Lease>>,
     /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
     pub has_lost: watch::Sender<bool>,
@@ -46,7 +49,8 @@ fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
 
 impl<'a> Leases<'a> {
     pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange) -> Self {
-        Self { etcd, ring, wanted, copied: RefCell::default(), has_lost: watch::Sender::default() }
+        let markers = Markers::of(&wanted);
+        Self { etcd, ring, wanted, markers, copied: RefCell::default(), has_lost: watch::Sender::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -65,23 +69,57 @@ impl<'a> Leases<'a> {
 
     async fn copy_one(&self, id: i64) -> Result<()> {
         let Some(ttl) = self.ttl_in_etcd(id).await? else { return Ok(()) };
-        loop {
-            match self.ring.grant(id, ttl).await {
-                Ok(_) => break,
-                Err(failure) if failure.message().contains("lease already exists") => {}
-                Err(failure) => bail!(cannot("copy", id)(failure)),
-            }
-            let Some(its) = self.ring.granted_ttl(id).await.map_err(cannot("look at", id))? else { continue };
-            ensure!(
-                its == ttl,
+        let marker = self.markers.id(id);
+        // One with another time to live is left from an earlier lease with this id.
+        while !self.grant_or_renew(marker, Markers::ttl(ttl)).await.map_err(cannot("mark", id))? {
+            self.unmark(id).await?;
+        }
+        if !self.grant_or_renew(id, ttl).await.map_err(cannot("copy", id))? {
+            self.unmark(id).await?;
+            bail!(
                 "the ring has a lease {id:x} already, with another time to live than etcd's; revoke it there"
             );
-            if self.ring.renew(&[id]).await.map_err(cannot("renew", id))?.is_empty() {
-                break;
-            }
         }
         self.copied.borrow_mut().insert(id, Lease { ttl, renew_at: next_renewal(ttl) });
         Ok(())
+    }
+
+    /// False if the ring has that lease with another time to live.
+    async fn grant_or_renew(&self, id: i64, ttl: Duration) -> Result<bool, Status> {
+        loop {
+            match self.ring.grant(id, ttl).await {
+                Ok(_) => return Ok(true),
+                Err(failure) if failure.message().contains("lease already exists") => {}
+                Err(failure) => return Err(failure),
+            }
+            match self.ring.granted_ttl(id).await? {
+                Some(its) if its != ttl => return Ok(false),
+                Some(_) if self.ring.renew(&[id]).await?.is_empty() => return Ok(true),
+                _ => {}
+            }
+        }
+    }
+
+    async fn unmark(&self, id: i64) -> Result<()> {
+        self.ring.revoke(self.markers.id(id)).await.map_err(cannot("unmark", id))
+    }
+
+    /// Leaves the copies to their holders.
+    pub async fn unmark_all(&self) -> Result<()> {
+        let all = Vec::from_iter(self.copied.borrow().keys().copied());
+        stream::iter(all).map(Ok).try_for_each_concurrent(AT_ONCE, |id| self.unmark(id)).await
+    }
+
+    /// The copies that an unfinished import of this range has left in the ring, and its other leases apart from their markers.
+    pub async fn list(&self) -> Result<(BTreeSet<i64>, BTreeSet<i64>)> {
+        let all = self.ring.leases().await;
+        let all = BTreeSet::from_iter(
+            all.map_err(|it| anyhow!("cannot list the ring's leases: {}", it.message()))?,
+        );
+        let (marked, mut others): (BTreeSet<_>, _) =
+            all.iter().partition(|&&id| all.contains(&self.markers.id(id)));
+        marked.iter().for_each(|&id| _ = others.remove(&self.markers.id(id)));
+        Ok((marked, others))
     }
 
     async fn ttl_in_etcd(&self, id: i64) -> Result<Option<Duration>> {
@@ -109,15 +147,28 @@ impl<'a> Leases<'a> {
         stream::iter(ids).map(Ok).try_for_each_concurrent(AT_ONCE, inherit).await
     }
 
+    pub async fn without_keys(&self, ids: BTreeSet<i64>) -> Result<BTreeSet<i64>> {
+        let look = async |id| Ok(self.keys_of(id).await?.is_empty().then_some(id));
+        let found = stream::iter(ids).map(look).buffer_unordered(AT_ONCE);
+        found.try_filter_map(async |id| Ok(id)).try_collect().await
+    }
+
+    async fn keys_of(&self, id: i64) -> Result<Vec<Bytes>> {
+        Ok(self.ring.lease(id, true).await.map_err(cannot("look at", id))?.keys)
+    }
+
+    pub async fn revoke_all(&self, ids: BTreeSet<i64>) -> Result<()> {
+        stream::iter(ids).map(Ok).try_for_each_concurrent(AT_ONCE, |id| self.revoke(id)).await
+    }
+
     /// One that also has other keys than the wanted ones is in use in the ring, and stays.
     async fn revoke(&self, id: i64) -> Result<()> {
-        if self.wanted != EVERY_KEY {
-            let keys = self.ring.lease(id, true).await.map_err(cannot("look at", id))?.keys;
-            if !keys.iter().all(|key| self.wanted.contains(key)) {
-                return Ok(());
-            }
+        let is_in_use =
+            self.wanted != EVERY_KEY && !self.keys_of(id).await?.iter().all(|key| self.wanted.contains(key));
+        if !is_in_use {
+            self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
         }
-        self.ring.revoke(id).await.map_err(cannot("revoke", id))
+        self.unmark(id).await
     }
 
     /// Revokes the copies of those that have ended in etcd. It must not run beside writes that attach keys.
@@ -161,15 +212,19 @@ impl<'a> Leases<'a> {
     }
 
     async fn renew(&self, ids: &[i64]) -> Result<(), Status> {
-        let renew = async |ids| {
-            for id in self.ring.renew(ids).await? {
+        let renew = async |ids: &[i64]| {
+            let with_markers = Vec::from_iter(ids.iter().flat_map(|&id| [id, self.markers.id(id)]));
+            for id in self.ring.renew(&with_markers).await? {
                 if self.copied.borrow_mut().remove(&id).is_some() {
                     self.has_lost.send_replace(true);
                 }
             }
             Ok(())
         };
-        stream::iter(ids.chunks(RENEWALS_PER_STREAM)).map(Ok).try_for_each_concurrent(AT_ONCE, renew).await
+        stream::iter(ids.chunks(RENEWALS_PER_STREAM / 2))
+            .map(Ok)
+            .try_for_each_concurrent(AT_ONCE, renew)
+            .await
     }
 }
 

@@ -4,6 +4,7 @@ mod feed;
 mod follow;
 mod leases;
 pub mod login;
+mod markers;
 mod queues;
 pub mod snapshot;
 mod source;
@@ -104,9 +105,7 @@ pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving
     let leases = Leases::new(etcd, loader.ring(), wanted.clone());
     let import = Import { etcd, loader, wanted, flags, leases };
     let work = async {
-        if flags.overwrite && import.copies_leases() {
-            import.leases.inherit(import.leases_in_ring().await?).await?;
-        }
+        import.inherit_leases().await?;
         let mut revision = import.copy().await?;
         if flags.follow {
             revision = follow::run(&import, revision).await?;
@@ -129,6 +128,15 @@ pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving
     if flags.follow {
         println!("The ring is like etcd at its revision {revision}. Start the clients on the ring.");
     }
+    // Only now, since until then the command may have to be repeated. The clients need not wait for it.
+    let unmark = async {
+        import.leases.unmark_all().await?;
+        import.leases.renew_all().await
+    };
+    tokio::select! {
+        outcome = unmark => outcome.unwrap_or_else(|error| eprintln!("The import is complete, but afterwards: {error}")),
+        never = import.leases.keep_alive() => never,
+    }
     Ok(())
 }
 
@@ -137,16 +145,24 @@ impl Import<'_> {
         !(self.flags.skip_leased || self.flags.keep_leased)
     }
 
-    /// All of the ring's, or those of the wanted keys.
-    async fn leases_in_ring(&self) -> Result<BTreeSet<i64>> {
-        let ring = self.loader.ring();
-        if self.wanted == EVERY_KEY {
-            let all = ring
-                .leases()
-                .await
-                .map_err(|it| anyhow!("cannot list the ring's leases: {}", it.message()))?;
-            return Ok(all.into_iter().collect());
+    /// Those that an earlier run has left, and with `--overwrite` all of the ring's, or those of the wanted keys.
+    async fn inherit_leases(&self) -> Result<()> {
+        let (mut ids, others) = self.leases.list().await?;
+        if !self.flags.overwrite {
+            // A lease takes its keys along, and only `--overwrite` may delete any.
+            ids = self.leases.without_keys(ids).await?;
         }
+        if !self.copies_leases() {
+            return self.leases.revoke_all(ids).await;
+        }
+        if self.flags.overwrite {
+            ids.extend(if self.wanted == EVERY_KEY { others } else { self.leases_of_keys().await? });
+        }
+        self.leases.inherit(ids).await
+    }
+
+    async fn leases_of_keys(&self) -> Result<BTreeSet<i64>> {
+        let ring = self.loader.ring();
         let (mut ids, mut pages) = (BTreeSet::new(), pin!(present_pages(ring, self.wanted.clone(), 0, true)));
         while let Some(Page { pairs, .. }) = pages.try_next().await? {
             ids.extend(pairs.iter().map(|entry| entry.lease).filter(|&id| id != 0));

@@ -12,7 +12,7 @@ use crate::io::{Io, SyncTicket};
 use crate::replica::{Intents, Server};
 use crate::types::Key;
 use crate::types::reserved::RENEWALS;
-use crate::wire::{Caller, Decision, Request, TxnId, TxnPart};
+use crate::wire::{Caller, Cost, Decision, Request, TxnId, TxnPart};
 
 /// A turn takes no further large step once it has locked or stored so many rows.
 const ROWS_PER_TURN: usize = 8192;
@@ -45,6 +45,9 @@ pub(super) struct CommitQueue {
 impl CommitQueue {
     /// Keeps a request that has to wait, and gives any other back, unless there is no memory for it. Then it is as if lost.
     pub fn hold(&mut self, io: &Io, intents: &Intents, incoming: Incoming) -> Option<Incoming> {
+        if !matches!(incoming.request.traits().cost, Cost::Commit) {
+            return Some(incoming);
+        }
         let rows = count_rows(intents, &incoming.request);
         if lacks_memory_for(io, intents, &incoming.request) {
             return None;
@@ -167,6 +170,6 @@ fn count_rows(intents: &Intents, request: &Request) -> usize {
             locked + writes.as_ref().map_or(0, Vec::len)
         }
         Request::ApplyVersions(rows, _) => rows.len(),
-        _ => 0,
+        _ => unreachable!("a request whose cost is `Commit` must have its rows counted here"),
     }
 }

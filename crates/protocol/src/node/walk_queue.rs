@@ -9,7 +9,7 @@ use super::load_queue::Incoming;
 use crate::flow::WalkBudget;
 use crate::replica::{count_buckets, is_long_walk};
 use crate::types::encoded_size;
-use crate::wire::{Caller, PullPosition, Request, TxnStateCursor};
+use crate::wire::{Caller, Cost, Request};
 
 /// Any more long walks are lost, and will be repeated. So are short ones beyond these bytes.
 const MAX_QUEUED: usize = 4096;
@@ -139,37 +139,28 @@ fn weigh(incoming: &Incoming) -> usize {
 }
 
 pub(super) fn may_visit_many_rows(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Read { .. }
-            | Request::Changes(_)
-            | Request::Pull(_)
-            | Request::Digest { .. }
-            | Request::DigestedRows { .. }
-            | Request::Repair { .. }
-            | Request::AwaitWrite { .. }
-    ) || walks_far(request)
+    !matches!(request.traits().cost, Cost::Light | Cost::Commit)
 }
 
 /// Zero for a request that takes no short walk.
 fn buckets_of_short_walk(request: &Request) -> u64 {
-    match request {
-        Request::Changes(query) if !walks_far(request) => count_buckets(query.after, query.until),
-        // A feed goes to sleep only near the present.
-        Request::AwaitWrite { .. } => 2,
-        _ => 0,
+    match request.traits().cost {
+        Cost::Timeline(after, until) if !is_long_walk(after, until) => count_buckets(after, until),
+        Cost::Present => 2,
+        Cost::Light
+        | Cost::Commit
+        | Cost::Page
+        | Cost::Walk
+        | Cost::Timeline(..)
+        | Cost::CopiedTimeline(..) => 0,
     }
 }
 
 fn walks_far(request: &Request) -> bool {
-    match request {
-        Request::Changes(query) => is_long_walk(query.after, query.until),
-        Request::Pull(cursor) => {
-            matches!(cursor.from, PullPosition::ChangeIndex(_)) && is_long_walk(cursor.after, cursor.until)
-        }
-        Request::RecentKeys { .. } | Request::Count(_) => true,
-        Request::TxnState(cursor) => !matches!(cursor, TxnStateCursor::Intents(_)),
-        _ => false,
+    match request.traits().cost {
+        Cost::Timeline(after, until) | Cost::CopiedTimeline(after, until) => is_long_walk(after, until),
+        Cost::Walk => true,
+        Cost::Light | Cost::Commit | Cost::Page | Cost::Present => false,
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::context::Context;
 use crate::types::trace::{Delay, Resend, Wait};
 use crate::types::{Instant, Peer};
-use crate::wire::Request;
 
 /// A wait that is shorter than this part of the time after which requests are traced explains nothing.
 const NEGLIGIBLE: u32 = 16;
@@ -82,15 +81,5 @@ impl AwaitedReply {
             }
             _ => self.if_held,
         }
-    }
-}
-
-/// What makes a replica hold back its reply to `request`.
-pub(super) fn delay_if_held(request: &Request) -> Delay {
-    match request {
-        Request::Fetch { .. } | Request::Read { .. } => Delay::BehindWriter,
-        Request::Prepare(_) | Request::PrepareUploaded { .. } => Delay::LockOrDisk,
-        Request::SharePage(_) | Request::FencedSnapshot { .. } | Request::Permit { .. } => Delay::PeerWorking,
-        _ => Delay::Disk,
     }
 }

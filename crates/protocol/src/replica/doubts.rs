@@ -11,7 +11,7 @@ use super::participant::Participant;
 use super::replicas::Replicas;
 use crate::io::Io;
 use crate::types::{Change, Direction, Instant, Key, KeyRange, LEAP, Table, Timestamp, decode};
-use crate::wire::{Request, Row};
+use crate::wire::{Keys, Request, Row};
 
 const PREFIX: &[u8] = b"doubt/";
 const PREFIX_END: &[u8] = b"doubt0";
@@ -47,17 +47,13 @@ impl Doubts {
         let is_in = |range: &KeyRange| {
             self.all.range(range.start.clone()..).next().is_some_and(|(key, _)| range.contains(key))
         };
-        match request {
-            _ if self.all.is_empty() => false,
-            Request::Fetch { .. } | Request::Refetch { .. } | Request::StaleFetch => {
-                self.all.contains_key(key)
+        !self.all.is_empty()
+            && match request.traits().keys {
+                Keys::One => self.all.contains_key(key),
+                Keys::Slices(slices) => slices.iter().any(|slice| slice.limit > 0 && is_in(&slice.range)),
+                Keys::Range(range) => is_in(range),
+                Keys::Unnamed | Keys::Part(_) | Keys::Writes(_) | Keys::Rows(_) => false,
             }
-            Request::Read { query, .. } => {
-                query.slices.iter().any(|slice| slice.limit > 0 && is_in(&slice.range))
-            }
-            Request::Count(query) => is_in(&query.range),
-            _ => false,
-        }
     }
 
     /// For the first era, whose time leaps only in a recovery of disk format 10. An intent from before that may yet be aborted.

@@ -2,7 +2,7 @@
 
 use super::message::Message;
 use super::packet::Packet;
-use super::request::Request;
+use super::traits::Priority;
 
 impl Packet {
     /// Moves its probes and heartbeats, if it has any, into a packet of their own.
@@ -18,12 +18,11 @@ impl Packet {
 }
 
 fn shows_liveness(message: &Message) -> bool {
-    matches!(
-        message,
-        Message::Probe(_)
-            | Message::ProbeReply(_)
-            | Message::Heartbeats(_)
-            | Message::Alerts(_)
-            | Message::Request { request: Request::ReportBacklog { .. } | Request::Shield { .. }, .. }
-    )
+    match message {
+        Message::Request { request, .. } => request.traits().priority == Priority::Urgent,
+        _ => matches!(
+            message,
+            Message::Probe(_) | Message::ProbeReply(_) | Message::Heartbeats(_) | Message::Alerts(_)
+        ),
+    }
 }

@@ -12,13 +12,14 @@ use std::time::Duration;
 use super::client_request::ClientRequest;
 use super::footprint::footprint;
 use super::permit::Permit;
+use super::room_check::RoomCheck;
 use crate::flow::Segments;
 use crate::io::RequestId;
 use crate::quorum::{Context, Ended, Queued, Tracer};
 use crate::read::{Fetch, popular_page};
 use crate::types::reserved::{LEASES, RENEWALS};
 use crate::types::trace::Stage;
-use crate::types::{Instant, Key, Operation, RefusalReason, Transaction};
+use crate::types::{Instant, Key, KeyRange, Operation, Read, RefusalReason, Timestamp, Transaction};
 
 /// Smaller requests are bounded by their number.
 const UNRESERVED_BYTES: usize = 32 << 10;
@@ -49,8 +50,16 @@ struct Arrival {
     /// Drawn between 0 and 1. It has room while this and the requests in progress are together below the window, so a
     /// window of a quarter admits one request in four.
     draw: f32,
-    /// If so, it needs no room.
-    is_upkeep: bool,
+    purpose: Purpose,
+}
+
+/// Only a client's request needs room in a window.
+#[derive(Debug)]
+enum Purpose {
+    Client,
+    Upkeep,
+    /// The transaction is not run. It only names the segment that must not be stalled.
+    RoomCheck(Box<RoomCheck>),
 }
 
 /// The requests that have ended in this turn.
@@ -115,7 +124,21 @@ impl AdmissionQueue {
         transaction: Transaction,
         timeout: Duration,
     ) {
-        self.arrivals.push(Arrival { is_upkeep: true, ..Arrival::begin(cx, request, transaction, timeout) });
+        self.arrivals
+            .push(Arrival { purpose: Purpose::Upkeep, ..Arrival::begin(cx, request, transaction, timeout) });
+    }
+
+    pub fn submit_room_check(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        range: KeyRange,
+        since: Timestamp,
+        timeout: Duration,
+    ) {
+        let first_key = Operation::Read(Read::of(KeyRange::single(&range.start))).into();
+        let purpose = Purpose::RoomCheck(Box::new(RoomCheck::new(range, since)));
+        self.arrivals.push(Arrival { purpose, ..Arrival::begin(cx, request, first_key, timeout) });
     }
 
     /// Admits the requests for which there is room, and refuses those that cannot wait for it.
@@ -144,7 +167,7 @@ impl AdmissionQueue {
                 arrival.refuse(cx, RefusalReason::Stopping, answers);
             } else if cx.needs_stalled_segment(&arrival.transaction) {
                 arrival.refuse(cx, RefusalReason::StalledSegment, answers);
-            } else if arrival.is_upkeep {
+            } else if !matches!(arrival.purpose, Purpose::Client) {
                 admitted.add(cx, arrival, Segments::new());
             } else if arrival.is_for_renewals()
                 && cx.flow.open_requests.in_segment(&RENEWALS_WINDOW) < RENEWALS_AT_ONCE
@@ -193,7 +216,7 @@ impl Arrival {
             waited_for: Stage::NodeBusy,
             // Multiples of the golden ratio are spread more evenly than random numbers.
             draw: (request.0 as f64 * GOLDEN_RATIO).fract() as f32,
-            is_upkeep: false,
+            purpose: Purpose::Client,
         }
     }
 
@@ -302,6 +325,11 @@ impl Admitted {
             cx.flow.open_requests.enter_as_shared_page(arrival.request);
         }
         let (now, queued) = (cx.io.now, arrival.queued(cx.io.now));
+        if let Purpose::RoomCheck(check) = arrival.purpose {
+            let admitted =
+                ClientRequest::for_room_check(now, arrival.request, *check, arrival.deadline, queued);
+            return self.client_requests.push(Box::new(admitted));
+        }
         match Fetch::of(now, arrival.request, &arrival.transaction, arrival.deadline, queued) {
             Some(fetch) => self.fetches.push(fetch),
             None => self.add_client_request(now, arrival, None),

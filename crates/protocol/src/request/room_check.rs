@@ -15,8 +15,8 @@ pub(super) struct RoomCheck {
 }
 
 impl RoomCheck {
-    pub fn new(range: &KeyRange, since: Timestamp) -> Self {
-        Self { range: range.clone(), since, calls: Vec::new() }
+    pub fn new(range: KeyRange, since: Timestamp) -> Self {
+        Self { range, since, calls: Vec::new() }
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Poll<bool> {

@@ -64,18 +64,6 @@ impl Transaction {
             .filter(|read| read.at == Some(Read::POSSIBLY_STALE) && read.range.only_key().is_some())
     }
 
-    /// Reads and writes nothing. It succeeds if, in each segment of `range`, a majority has room for renewals of leases and
-    /// has refused none `since` then.
-    pub fn room_check(range: KeyRange, since: Timestamp) -> Self {
-        let limit = Some(since.0 as usize);
-        Operation::Read(Read { at: Some(Read::ROOM_CHECK), limit, ..Read::of(range) }).into()
-    }
-
-    pub(crate) fn as_room_check(&self) -> Option<(&KeyRange, Timestamp)> {
-        let read = self.only_read().filter(|read| read.at == Some(Read::ROOM_CHECK))?;
-        Some((&read.range, Timestamp(read.limit? as u64)))
-    }
-
     /// Reads the newest versions that a majority has stored, without waiting for any writer. So it may miss an acknowledged write, and
     /// a later one may show less.
     pub fn read_committed(reads: impl IntoIterator<Item = Read>) -> Self {
@@ -165,6 +153,11 @@ impl Answer {
 #[derive(Clone, Debug)]
 pub enum Upkeep {
     Run(Transaction),
+    /// Succeeds if, in each segment of `range`, a majority has room for renewals of leases and has refused none `since` then.
+    CheckRoom {
+        range: KeyRange,
+        since: Timestamp,
+    },
     /// Tells a majority of the replicas of these leases' rows that renewals are waiting. They keep the client's `rights` unread.
     /// [`LeaseId::NONE`] stands for all leases, here and in the answer to a question.
     ReportBacklog {
@@ -320,10 +313,8 @@ impl Read {
     pub const PRESENT_UNLESS_COMPACTED: Timestamp = Timestamp(u64::MAX);
     /// As `at` in a transaction that only reads one key, this means whichever timestamp the nearest replica has got to.
     pub const POSSIBLY_STALE: Timestamp = Timestamp(u64::MAX - 1);
-    /// As `at`, this marks a [`Transaction::room_check`], whose `limit` is its timestamp.
-    const ROOM_CHECK: Timestamp = Timestamp(u64::MAX - 2);
     /// As `at`, this marks the reads of [`Transaction::read_committed`].
-    const COMMITTED: Timestamp = Timestamp(u64::MAX - 3);
+    const COMMITTED: Timestamp = Timestamp(u64::MAX - 2);
 
     pub fn is_of_present(&self) -> bool {
         matches!(self.at, None | Some(Self::PRESENT_UNLESS_COMPACTED))

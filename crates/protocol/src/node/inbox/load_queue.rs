@@ -1,14 +1,12 @@
 //! Requests wait here while their rows are loaded from the disk, and everything else goes on meanwhile.
-//!
-//! Nothing is done for a request before its wait is over, not even the epoch check. So to the protocol the wait is
-//! just a delay on the network.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::incoming::Incoming;
 use crate::io::{Io, Prefetch};
 use crate::types::store::LoadTicket;
-use crate::wire::{Caller, Request, ViewRef};
+use crate::wire::{Caller, Request};
 
 /// A disk that is this far behind will not be in time, and further requests are left to the other members.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
@@ -19,14 +17,7 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 const MAX_DECISIONS: usize = 8;
 
 #[derive(Debug)]
-pub(super) struct Incoming {
-    pub caller: Caller,
-    pub segment: ViewRef,
-    pub request: Request,
-}
-
-#[derive(Debug)]
-pub(super) struct AwaitingLoad {
+pub(in crate::node) struct AwaitingLoad {
     pub incoming: Incoming,
     pub prefetch: Prefetch,
     /// The other members may decide a transaction while its prepare waits here. If the decision went first, the prepare
@@ -35,7 +26,7 @@ pub(super) struct AwaitingLoad {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct LoadQueue {
+pub(in crate::node) struct LoadQueue {
     waiting: BTreeMap<LoadTicket, AwaitingLoad>,
     bytes: usize,
 }

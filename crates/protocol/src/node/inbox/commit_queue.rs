@@ -1,13 +1,10 @@
 //! The steps of large commits wait here until a turn has room for them, so that a transaction with many rows in each of
 //! many segments is not locked or applied in one turn. A commit with many rows in one segment stays at the head of the
 //! queue while its versions are stored, a page in each turn.
-//!
-//! As in the load queue, nothing else is done for a request before its wait is over. To the protocol the wait is just a
-//! delay on the network.
 
 use std::collections::VecDeque;
 
-use super::load_queue::Incoming;
+use super::incoming::Incoming;
 use crate::io::{Io, SyncTicket};
 use crate::replica::{Intents, Server};
 use crate::types::Key;
@@ -32,7 +29,7 @@ const MAX_LOCKED_BYTES: usize = 256 << 20;
 const LOCKED_ROW_BYTES: usize = 512;
 
 #[derive(Debug, Default)]
-pub(super) struct CommitQueue {
+pub(in crate::node) struct CommitQueue {
     waiting: VecDeque<Incoming>,
     bytes: usize,
     /// The versions that the first request commits have been stored up to this key.

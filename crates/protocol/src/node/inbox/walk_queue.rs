@@ -1,11 +1,11 @@
 //! Requests that walk through a timeline or through many rows wait here until a turn has room for them.
 //!
-//! As in the load queue, nothing is done for a request before its wait is over. Short walks have a queue of their own, so that
-//! watches of the present do not wait behind catch-ups. Every request passes that first.
+//! Short walks have a queue of their own, so that watches of the present do not wait behind catch-ups.
+//! Every request passes that first.
 
 use std::collections::VecDeque;
 
-use super::load_queue::Incoming;
+use super::incoming::Incoming;
 use crate::flow::WalkBudget;
 use crate::replica::{count_buckets, is_long_walk};
 use crate::types::encoded_size;
@@ -21,7 +21,7 @@ const BUCKETS_PER_TURN: u64 = 4096;
 const VISITS_PER_TURN: usize = 1 << 15;
 
 #[derive(Debug, Default)]
-pub(super) struct WalkQueue {
+pub(in crate::node) struct WalkQueue {
     short: ShortWalks,
     long: LongWalks,
     is_draining: bool,
@@ -138,7 +138,7 @@ fn weigh(incoming: &Incoming) -> usize {
     size_of::<Incoming>() + encoded_size(&incoming.segment) + encoded_size(&incoming.request)
 }
 
-pub(super) fn may_visit_many_rows(request: &Request) -> bool {
+pub(in crate::node) fn may_visit_many_rows(request: &Request) -> bool {
     !matches!(request.traits().cost, Cost::Light | Cost::Commit)
 }
 

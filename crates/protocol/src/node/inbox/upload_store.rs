@@ -1,13 +1,10 @@
 //! Keeps uploaded writes in memory, and puts them back into the prepares that name them.
-//!
-//! That is done before the epoch check, and a prepare waits here if its upload is still on its way. So to the protocol this
-//! is an ordinary prepare, which the network may have delayed or lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::load_queue::Incoming;
+use super::incoming::Incoming;
 use crate::quorum::Context;
 use crate::types::{Instant, encoded_size};
 use crate::wire::{Decision, Payload, Prepare, Reply, Request, UploadId, Write};
@@ -51,7 +48,7 @@ struct TurnedAway {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct UploadStore {
+pub(in crate::node) struct UploadStore {
     stored: BTreeMap<UploadId, Stored>,
     turned_away: BTreeMap<UploadId, TurnedAway>,
     waiting: Vec<AwaitingUpload>,

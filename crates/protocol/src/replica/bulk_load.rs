@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use super::participant::Participant;
 use super::replicas::Replicas;
-use super::state::{Contents, Replica};
+use super::state::Replica;
 use crate::io::Io;
 use crate::replica::mvcc::versions::resample;
 use crate::types::bulk_file::BulkFile;
@@ -41,7 +41,7 @@ impl Participant {
         if io.facts.is_recording() {
             visit_rows(file, &range, at, |row| io.facts.committed(&row));
         }
-        if replica.contents != Contents::Whole || at <= replica.cursor() {
+        if !replica.takes(at) {
             return;
         }
         let heads = [false, true].map(|is_packed| first_version(at, is_packed).record(&[]).into());

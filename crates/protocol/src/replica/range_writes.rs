@@ -10,7 +10,7 @@ use super::mvcc::layout::{Timeline, TimelineRow, key_at};
 use super::mvcc::versions;
 use super::participant::Participant;
 use super::replicas::Replicas;
-use super::state::{Contents, Replica};
+use super::state::Replica;
 use crate::io::{Allowance, Io};
 use crate::types::{Direction, Key, KeyRange, Source, Space, Store, Table, Timestamp, Tuning, Value};
 use crate::wire::{Decision, RangeTombstone, RangeWrite, Reply, Row, Version};
@@ -95,10 +95,7 @@ impl Participant {
     /// Stores a range tombstone, unless the cursor shows that it is here already, or not needed.
     pub(super) fn apply_tombstone(&mut self, io: &mut Io, replica: &mut Replica, tombstone: &RangeTombstone) {
         let (range, at) = (tombstone.range.intersect(&replica.range), tombstone.at);
-        if replica.contents == Contents::Whole
-            && at > replica.cursor()
-            && self.store_tombstone(io, replica, tombstone)
-        {
+        if replica.takes(at) && self.store_tombstone(io, replica, tombstone) {
             replica.note_version(io, &range.start, at);
             self.sleepers.wake_range(io, &range, at);
             for run in unwritten_since(io, range, at) {

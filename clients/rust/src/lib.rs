@@ -7,6 +7,7 @@ mod attempt;
 mod connection;
 mod database;
 mod error;
+mod numbered;
 mod snapshot;
 mod span;
 mod transaction;
@@ -18,8 +19,9 @@ mod pb {
 
 pub use database::{Certificates, Database, Options, Scan};
 pub use error::Error;
+pub use numbered::Numbered;
 pub use span::prefix;
-pub use transaction::{Numbered, Transaction};
+pub use transaction::Transaction;
 
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);

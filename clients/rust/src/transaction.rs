@@ -1,24 +1,13 @@
 //! The calls that a function can make.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
 
 use tokio::sync::OwnedMutexGuard;
 
 use crate::attempt::Attempt;
+use crate::numbered::Numbered;
 use crate::span::Span;
 use crate::{Error, Row};
-
-/// The entry that [`Transaction::next`] adds.
-#[derive(Clone, Debug, Default)]
-pub struct Numbered(pub(crate) Arc<OnceLock<Vec<u8>>>);
-
-impl Numbered {
-    /// It has none until its transaction has been committed.
-    pub fn key(&self) -> Option<&[u8]> {
-        self.0.get().map(Vec::as_slice)
-    }
-}
 
 /// Its reads see one snapshot and its own writes. Its writes stay here until the function has returned.
 // The function owns it. If it only borrowed it, the compiler could not tell that its future is `Send`.

@@ -5,9 +5,8 @@ use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use torc_protocol::api::MAX_OPERATIONS;
 
-use crate::error::Invalid;
+use crate::error::{Invalid, Reply};
 use crate::memory::Charge;
-use crate::service::Reply;
 
 /// The compares and the two branches, each with all that is nested in it.
 const MOST_PARTS: usize = 3 * MAX_OPERATIONS;

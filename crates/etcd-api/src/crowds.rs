@@ -13,11 +13,12 @@ use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
+use crate::error::Reply;
 use crate::pb::compare::{CompareTarget, TargetUnion};
 use crate::pb::request_op::Request;
 use crate::queue::{compare, only_if};
 use crate::rights::Rights;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::{lock, pb};
 
 const COMMIT: Duration = Duration::from_millis(50);

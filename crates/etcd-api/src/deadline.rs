@@ -5,8 +5,7 @@ use std::time::Duration;
 use axum::http::{HeaderMap, HeaderName};
 use tonic::Status;
 
-use crate::error::Invalid;
-use crate::service::Reply;
+use crate::error::{Invalid, Reply};
 
 static HEADER: HeaderName = HeaderName::from_static("grpc-timeout");
 

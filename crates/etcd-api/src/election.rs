@@ -11,12 +11,13 @@ use tonic::Status;
 use torc_protocol::time::Timestamp;
 
 use crate::backend::Backend;
+use crate::error::Reply;
 use crate::memory::{Account, Charge};
 use crate::pb;
 use crate::pb::compare::{CompareTarget, TargetUnion};
 use crate::pb::request_op::Request;
 use crate::queue::{Front, compare, delete, only_if, reach_front, read_patiently, waiters_of};
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::streaming::Streaming;
 use crate::translate::{key_range, key_value};
 use crate::watch::Cursor;

@@ -15,6 +15,8 @@ use torc_protocol::trace::Cause;
 use crate::advice::{Retry, advise, explain};
 use crate::memory::{BODY_TIMEOUT, Full, TooSlow};
 
+pub type Reply<T> = Result<T, Status>;
+
 /// The text of the one error after which a write may or may not take effect.
 pub const OUTCOME_UNKNOWN: &str = "etcdserver: request timed out";
 

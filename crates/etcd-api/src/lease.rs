@@ -11,11 +11,11 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::unescape;
 
 use crate::backend::Backend;
-use crate::error::{lease_failure, permission_denied, ttl_too_large};
+use crate::error::{Reply, lease_failure, permission_denied, ttl_too_large};
 use crate::host::OnRuntime;
-use crate::keep_alive::are_renewals_behind;
+use crate::keep_alive::backlog::are_renewals_behind;
 use crate::pb;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 
 impl<B: Backend> Service<'_, B> {
     pub async fn grant(

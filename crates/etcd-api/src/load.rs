@@ -5,10 +5,9 @@ use tokio::sync::Semaphore;
 use torc_protocol::api::{Operation, Transaction};
 use torc_protocol::bulk_file::BulkFile;
 
-use crate::error::Invalid;
+use crate::error::{Invalid, Reply};
 use crate::pb;
 use crate::pb::request_op::Request;
-use crate::service::Reply;
 
 /// Each check holds up to twice the largest value, and a thread that reads of the disk might need.
 static CHECKS: Semaphore = Semaphore::const_new(4);

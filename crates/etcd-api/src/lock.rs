@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use crate::backend::Backend;
+use crate::error::Reply;
 use crate::pb;
 use crate::queue::{Front, reach_front};
-use crate::service::{Reply, Service};
+use crate::service::Service;
 
 pub async fn lock(backend: impl Backend, request: pb::LockRequest) -> Reply<pb::LockResponse> {
     let Front { header, key, .. } = reach_front(backend, request.name, request.lease, None).await?;

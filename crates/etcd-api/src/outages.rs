@@ -17,11 +17,12 @@ use torc_protocol::keys::{KeyRange, prefix_range};
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
+use crate::error::Reply;
 use crate::keep_alive::{RENEWED_AT_ONCE, keep_alive};
 use crate::memory::Budget;
 use crate::pb::watch_request::RequestUnion;
 use crate::rights::Rights;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::streaming::Streaming;
 use crate::{grpc, json, lock, pb, watch};
 

@@ -12,12 +12,12 @@ use torc_protocol::changes::{ChangeBatch, Follow, FollowError};
 use torc_protocol::time::Timestamp;
 
 use crate::backend::{Backend, Executed, Identity, Overview};
+use crate::error::Reply;
 use crate::host::report_backlog;
 use crate::keep_alive::keep_alive;
 use crate::memory::Budget;
 use crate::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use crate::rights::Rights;
-use crate::service::Reply;
 use crate::streaming::Streaming;
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::http::HeaderMap;
 use prost::Message;
 use tokio::time::{self, Instant, sleep};
-use tonic::Status;
 use torc_leases::Name;
 use torc_protocol::api::{Answer, MAX_REQUEST_BYTES, Operation, Read, Refusal, Transaction};
 use torc_protocol::keys::KeyRange;
@@ -16,14 +15,17 @@ use torc_protocol::time::Timestamp;
 use crate::backend::{Backend, Executed};
 use crate::deadline;
 use crate::error::{
-    Invalid, lease_failure, name_expired, no_leader, permission_denied, refused, refused_for, requires_leader,
+    Invalid, Reply, lease_failure, name_expired, no_leader, permission_denied, refused, refused_for,
+    requires_leader,
 };
 use crate::host::OnRuntime;
 use crate::load::check_rows;
 use crate::named::{fingerprint, name_in};
 use crate::pb;
 use crate::pb::alarm_request::AlarmAction;
-use crate::queue::{Adoptions, Lookups, execute_in_turn, pin_fronts, queue_joined_by};
+use crate::queue::adoption::Adoptions;
+use crate::queue::lookups::{Lookups, pin_fronts};
+use crate::queue::recipes::{execute_in_turn, queue_joined_by};
 use crate::stale::relax;
 use crate::timing::ServerTiming;
 use crate::translate::Call;
@@ -39,8 +41,6 @@ pub const ETCD_VERSION: &str = "3.4.23";
 /// `Status` has to answer when the ring does not.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_FOR_HEALTH_AFTER: Duration = Duration::from_millis(300);
-
-pub type Reply<T> = Result<T, Status>;
 
 pub struct Service<'a, B>(pub &'a B);
 

@@ -7,9 +7,8 @@ use axum::http::HeaderMap;
 use futures_util::stream::{BoxStream, StreamExt};
 use tonic::Status;
 
-use crate::error::requires_leader;
+use crate::error::{Reply, requires_leader};
 use crate::memory::Account;
-use crate::service::Reply;
 
 pub struct Streaming<B, In> {
     pub backend: B,

@@ -19,8 +19,7 @@ use torc_protocol::api::{BACKLOG_REMEMBERED, LeaseId, Upkeep};
 use torc_protocol::keys::{KeyRange, Value};
 use torc_protocol::time::Instant;
 
-use crate::countdown::OUTAGE;
-use crate::host::Host;
+use crate::host::{Host, OUTAGE};
 use crate::rows::encode;
 use crate::segments::by_segment;
 

@@ -10,11 +10,10 @@ use torc_protocol::api::LeaseId;
 use torc_protocol::changes::is_leap_ahead;
 use torc_protocol::time::{Instant, Timestamp};
 
+use crate::host::OUTAGE;
 use crate::rows::Renewal;
 use crate::sparing::Spared;
 
-/// If a read takes longer than this, renewals were probably not getting through either.
-pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 /// A lease that is still there this long after it was found due is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// After so many changes of views, those who have counted from the beginning may soon be gone.

@@ -15,8 +15,7 @@ use torc_protocol::time::Timestamp;
 
 use crate::batch::Batch;
 use crate::call::Call;
-use crate::countdown::OUTAGE;
-use crate::host::Host;
+use crate::host::{Host, OUTAGE};
 use crate::reach::check_reach;
 use crate::rows::{Closed, Renewal, attached_keys, delete, is_attached, is_unchanged, span_of};
 

@@ -7,6 +7,9 @@ use torc_protocol::config::Bug;
 use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Instant;
 
+/// If a read takes longer than this, renewals were probably not getting through either.
+pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
+
 pub trait Host: Sync {
     /// Answers or refuses within `timeout`.
     fn execute(

@@ -14,12 +14,10 @@ use torc_protocol::time::Timestamp;
 
 use crate::call::Call;
 use crate::deleter::{AFTER_FAILURE, Deleter, IsInTheWay};
-use crate::ending::Left;
+use crate::ending::{FIRST_CLAIM, Left};
 use crate::host::Host;
 use crate::rows::{Closed, Renewal, delete, encode};
 
-/// Each claim that follows a silent one lasts twice as long, since the work itself may have crowded out its renewals.
-pub(crate) const FIRST_CLAIM: Duration = Duration::from_secs(4);
 const LONGEST_CLAIM: Duration = Duration::from_secs(64);
 const CLAIM_RENEWED_EVERY: Duration = Duration::from_millis(500);
 /// A replica's try may take so many times as long as its claim.

@@ -12,8 +12,7 @@ use torc_protocol::api::{Detail, Read, Refusal};
 use torc_protocol::keys::{Key, KeyRange, successor};
 
 use crate::call::Call;
-use crate::countdown::OUTAGE;
-use crate::host::Host;
+use crate::host::{Host, OUTAGE};
 
 const SAMPLES_OF_ALL: usize = 32;
 /// Leases that are overdue for a renewal are usually few enough to be read one and all.

@@ -10,8 +10,7 @@ use torc_protocol::keys::KeyRange;
 use torc_protocol::reserved::CLIENT_KEYS;
 
 use crate::call::{Call, pages};
-use crate::countdown::OUTAGE;
-use crate::host::Host;
+use crate::host::{Host, OUTAGE};
 use crate::rows::{covers_all, decode};
 use crate::segments::by_segment;
 

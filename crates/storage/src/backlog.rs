@@ -7,24 +7,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
-use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, Once};
 use torc_wal::Contents;
 
-use crate::overlay::Layer;
+use crate::logged::Logged;
 use crate::parity;
 use crate::rest::Rests;
 use crate::tables::Tables;
-
-/// What one file of the WAL holds.
-#[derive(Default)]
-pub struct Logged {
-    pub contents: Contents,
-    /// The whole value of each put that refers to another row.
-    pub values: Vec<Bytes>,
-    /// Those of each bulk file.
-    pub layers: Vec<[Arc<Layer>; 2]>,
-}
 
 pub struct FullFile {
     pub logged: Logged,

@@ -7,7 +7,8 @@ use std::path::Path;
 
 use nix::libc::EIO;
 
-use crate::folder::{Folder, OpenError};
+use crate::folder::Folder;
+use crate::open_error::OpenError;
 use crate::parity::{self, Finding, PAGE_BYTES};
 
 /// Writes over the unreadable pages of the file that the error names, and returns whether there were any. Those that parity

@@ -14,10 +14,12 @@ use torc_wal::{
     BLOCK_BYTES, DirectFile, EntryBuffer, GROWTH_BYTES, Lsn, SyncPoint, SyncPointFile, Writer, files,
 };
 
-use crate::backlog::{Backlog, FullFile, Logged};
+use crate::backlog::{Backlog, FullFile};
 use crate::cache::Cache;
 use crate::engine::Engine;
-use crate::folder::{Folder, OpenError};
+use crate::folder::Folder;
+use crate::logged::Logged;
+use crate::open_error::OpenError;
 use crate::options::Sizes;
 use crate::overlay::Layer;
 use crate::reclaim::Reclaimer;

@@ -22,8 +22,8 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::{Extent, LostRows, Table, Visitor};
 use torc_wal::Lsn;
 
-use crate::folder::OpenError;
 use crate::manifest;
+use crate::open_error::OpenError;
 use crate::options::{self, BLOCK_BYTES, Sizes};
 use crate::overlay::Overlay;
 use crate::span::{Key, Span, successor};

@@ -10,7 +10,7 @@ use torc_protocol::store::Visitor;
 use torc_wal::Lsn;
 
 use crate::engine::Engine;
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::span::{Span, successor};
 use crate::values::Stored;
 

@@ -25,10 +25,11 @@ use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
-use torc_wal::Lsn;
 
 use crate::lost::{LOST_DRAFT, LOST_FILE, ROLLBACK_NOTE};
+use crate::open_error::OpenError;
 use crate::reserve::BALLAST_FILE;
+use crate::small_files::{mend_flipped_bit, write_durably};
 use crate::wal_reserve::{self, WalReserve};
 use crate::{manifest, parity};
 
@@ -38,81 +39,6 @@ const FORMAT_PREFIX: &str = "torc data format ";
 const DAMAGE_NOTE: &str = "DAMAGE";
 pub(crate) const DROPPED_NOTE: &str = "DROPPED";
 const OWNER_ONLY: u32 = 0o700;
-
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("another process is using it")]
-    InUse,
-    #[error("it holds something other than torc's data; name an empty or a new folder")]
-    Foreign,
-    #[error(
-        "it is in format {0}, too new for this release, which reads format {FORMAT}; run a later release"
-    )]
-    TooNew(u32),
-    #[error(
-        "it is in format {0}, too old for this release, which reads format {FORMAT}; upgrade one release at a \
-         time, or join with an empty folder"
-    )]
-    TooOld(u32),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Engine(#[from] rocksdb::Error),
-    #[error("{0}")]
-    Damaged(String),
-    /// Damage that may have taken some of the node's promises with it.
-    #[error("{0}")]
-    Unsalvageable(String),
-}
-
-impl OpenError {
-    pub(crate) fn wal_ends_at(end: Lsn) -> Self {
-        Self::Unsalvageable(format!("its WAL cannot be read beyond LSN {end}"))
-    }
-
-    pub(crate) fn wal_refers_to_nothing() -> Self {
-        Self::Unsalvageable("its WAL refers to a row that is not there".into())
-    }
-
-    pub(crate) fn changed(file: &Path) -> Self {
-        Self::Damaged(format!("{} is missing or has changed", file.display()))
-    }
-
-    pub(crate) fn is_lack_of_room(&self) -> bool {
-        match self {
-            _ if self.is_over_quota() => true,
-            Self::Io(error) => error.kind() == io::ErrorKind::StorageFull,
-            Self::Engine(error) => error.as_ref().contains("No space left on device"),
-            _ => false,
-        }
-    }
-
-    pub(crate) fn is_over_quota(&self) -> bool {
-        match self {
-            Self::Io(error) => error.kind() == io::ErrorKind::QuotaExceeded,
-            // The C libraries begin this text differently.
-            Self::Engine(error) => error.as_ref().to_lowercase().contains("quota exceeded"),
-            _ => false,
-        }
-    }
-
-    /// As for a bad sector, which a disk replaces once it is written again.
-    pub(crate) fn is_unreadable_file(&self) -> bool {
-        let text = self.to_string();
-        text.contains("Input/output error") && parity::names_a_file(&text)
-    }
-
-    /// A full or failing disk is not damage: the data may be whole once the cause is gone.
-    pub(crate) fn is_damage(&self) -> bool {
-        match self {
-            Self::Engine(error) => {
-                error.kind() == rocksdb::ErrorKind::Corruption
-                    || error.as_ref().contains("No such file or directory")
-            }
-            other => matches!(other, Self::Damaged(_) | Self::Unsalvageable(_)),
-        }
-    }
-}
 
 #[derive(Debug)]
 pub struct Folder {
@@ -337,22 +263,6 @@ fn text_of(format: u32) -> String {
     format!("{FORMAT_PREFIX}{format}\n")
 }
 
-/// Has the file say `text`, if it is one flipped bit away from that. Returns whether it was.
-pub(crate) fn mend_flipped_bit(path: &Path, text: &str) -> io::Result<bool> {
-    let is_mendable = is_one_bit_from(text, &fs::read(path)?);
-    if is_mendable {
-        let mut file = File::options().write(true).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-    }
-    Ok(is_mendable)
-}
-
-pub(crate) fn is_one_bit_from(text: &str, found: &[u8]) -> bool {
-    let flipped: u32 = text.bytes().zip(found).map(|(one, other)| (one ^ other).count_ones()).sum();
-    text.len() == found.len() && flipped == 1
-}
-
 fn check_format(text: &[u8]) -> Result<u32, OpenError> {
     let text = String::from_utf8_lossy(text);
     match text.trim_end().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()) {
@@ -361,12 +271,6 @@ fn check_format(text: &[u8]) -> Result<u32, OpenError> {
         Some(other) => Err(OpenError::TooOld(other)),
         None => Err(OpenError::Foreign),
     }
-}
-
-pub(crate) fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(contents.as_ref())?;
-    file.sync_all()
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use torc_protocol::store::{Extent, Loaded, Miss, Table, Visitor};
 use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::export;
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::span::{Span, successor};
 
 /// One load of a scan ends after this many bytes.

@@ -8,7 +8,8 @@ use std::path::Path;
 use torc_protocol::store::{LostRows, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::folder::{OpenError, write_durably};
+use crate::open_error::OpenError;
+use crate::small_files::write_durably;
 
 pub const LOST_FILE: &str = "LOST";
 pub const LOST_DRAFT: &str = "LOST.new";

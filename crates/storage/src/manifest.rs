@@ -12,8 +12,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::folder::{OpenError, is_one_bit_from, mend_flipped_bit};
+use crate::open_error::OpenError;
 use crate::parity::Check;
+use crate::small_files::{is_one_bit_from, mend_flipped_bit};
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use torc_protocol::store::{Extent, Ingestion, Table};
 use torc_wal::{Action, Contents, Entry};
 
-use crate::backlog::Logged;
 use crate::cache::{Cache, Retired, Row};
 use crate::engine::Engine;
-use crate::folder::OpenError;
+use crate::logged::Logged;
 use crate::lost;
+use crate::open_error::OpenError;
 use crate::overlay::Layer;
 use crate::span::Span;
 use crate::value_ref::{self, LoggedChange, ValueRef};

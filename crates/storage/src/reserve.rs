@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use torc_protocol::room::{Room, Space};
 use torc_wal::{Contents, DirectFile, Lsn, Writer, files};
 
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::quota::Quota;
 use crate::wal_reserve::{self, WalReserve};
 

@@ -12,7 +12,8 @@ use torc_protocol::store::{LostRows, Table};
 use torc_wal::Lsn;
 
 use crate::engine::{Engine, stored};
-use crate::folder::{Folder, OpenError};
+use crate::folder::Folder;
+use crate::open_error::OpenError;
 use crate::parity::{self, Check, Finding};
 use crate::reserve::{ENGINE_OVERHEAD, Reserve};
 use crate::span::successor;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::disk::Disk;
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::parity::{self, Check, Finding};
 use crate::rest::Rests;
 

@@ -10,8 +10,10 @@ use std::net::SocketAddr;
 
 use crate::checkpoint::ingest;
 use crate::disk::Syncer;
-use crate::folder::{Folder, OpenError, is_store_file, write_durably};
+use crate::folder::{Folder, is_store_file};
+use crate::open_error::OpenError;
 use crate::salvage::{SALVAGED, SCRATCH, remove_folder};
+use crate::small_files::write_durably;
 
 const WIPE_NOTE: &str = "WIPE";
 const FORMER_PEERS: &str = "LEFT";

@@ -6,8 +6,6 @@ use rand::prelude::*;
 
 use super::{Listing, Record, Site, Stamp};
 
-/// Bots work in this many of the largest categories.
-pub(super) const BUSY_CATEGORIES: usize = 5;
 const UPDATE_ENTRIES: std::ops::RangeInclusive<usize> = 10..=100;
 
 impl Site {

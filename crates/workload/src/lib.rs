@@ -35,6 +35,8 @@ pub use record::{Listing, Record, Stamp};
 pub use share::Share;
 use text::Corpus;
 
+/// Bots work in this many of the largest categories.
+const BUSY_CATEGORIES: usize = 5;
 const ARTICLE_BYTES_SIGMA: f64 = 1.2;
 const SHORTEST_ARTICLE_BYTES: u32 = 64;
 /// The longest article is this many times the median, unless that is more than a value may be.
@@ -124,7 +126,7 @@ impl Site {
             .collect();
         members.iter_mut().for_each(Vec::shrink_to_fit);
         let mut busy_categories = category_by_size.ranked;
-        busy_categories.truncate(if shape.bots { bots::BUSY_CATEGORIES } else { 0 });
+        busy_categories.truncate(if shape.bots { BUSY_CATEGORIES } else { 0 });
         Self { prefix, shape, corpus: Corpus::new(rng), articles, members, busy_categories }
     }
 

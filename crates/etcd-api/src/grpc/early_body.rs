@@ -12,7 +12,7 @@ use bytes::Bytes;
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 
-use super::MAX_MESSAGE_BYTES;
+use super::message::MAX_MESSAGE_BYTES;
 use crate::memory::Account;
 
 /// The beginning of a request's body, which has been taken from its stream already.

@@ -8,7 +8,6 @@ use flate2::bufread::MultiGzDecoder;
 use super::message::Unreadable;
 use crate::memory::Charge;
 
-pub const ACCEPTED: &str = "identity,gzip";
 /// Memory is charged for this much at a time, so a small message cannot unpack into more than its connection may hold.
 const STEP_BYTES: u64 = 64 << 10;
 

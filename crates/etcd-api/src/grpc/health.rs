@@ -9,7 +9,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::reflection::services;
 use crate::backend::Backend;
-use crate::service::Reply;
+use crate::error::Reply;
 use crate::streaming::Streaming;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);

@@ -5,11 +5,15 @@ use h2::RecvStream;
 use prost::Message;
 use tonic::Status;
 use tonic::metadata::MetadataValue;
+use torc_protocol::api::MAX_REQUEST_BYTES;
 
-use super::encoding::ACCEPTED;
 use crate::error::in_vain;
 use crate::memory::Full;
 
+const ACCEPTED_ENCODINGS: &str = "identity,gzip";
+pub const MEDIA_TYPE: &str = "application/grpc";
+/// A request somewhat over the limit is still read, so that it gets etcd's error and not the transport's.
+pub(super) const MAX_MESSAGE_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 pub(super) const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +42,9 @@ impl From<Unreadable> for Status {
             Unreadable::NoRoom(full) => full.into(),
             Unreadable::UnknownEncoding => {
                 let mut status = Status::unimplemented(text);
-                status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static(ACCEPTED));
+                status
+                    .metadata_mut()
+                    .insert("grpc-accept-encoding", MetadataValue::from_static(ACCEPTED_ENCODINGS));
                 status
             }
             _ => Status::internal(text),

@@ -10,7 +10,7 @@ use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use tonic_reflection::pb::{v1, v1alpha};
 
-use crate::service::Reply;
+use crate::error::Reply;
 use crate::streaming::Streaming;
 
 static FILES: LazyLock<Vec<FileDescriptorProto>> = LazyLock::new(|| {

@@ -15,12 +15,12 @@ use h2::{Reason, RecvStream, SendStream};
 use prost::Message;
 use tonic::Status;
 
+use super::early_body::EarlyBody;
 use super::encoding::Encoding;
-use super::message::{self, PREFIX_BYTES, Unreadable};
-use super::{EarlyBody, MEDIA_TYPE};
+use super::message::{self, MEDIA_TYPE, PREFIX_BYTES, Unreadable};
 use crate::backend::Backend;
+use crate::error::Reply;
 use crate::memory::{Account, Charge};
-use crate::service::Reply;
 use crate::streaming::Streaming;
 
 /// No request of a stream has more than two keys.

@@ -1,6 +1,6 @@
 //! `LeaseKeepAlive`, the stream through which a client renews all its leases.
 
-mod backlog;
+pub(crate) mod backlog;
 mod queue;
 mod rounds;
 mod sharing;
@@ -17,26 +17,23 @@ use tonic::{Code, Status};
 use torc_leases::{Call, Error};
 use torc_protocol::api::{LeaseId, Refusal};
 
-pub(crate) use backlog::are_renewals_behind;
+pub(crate) use queue::RENEWED_AT_ONCE;
 use queue::{Queue, Request};
-use sharing::{Shared, SharedCommits};
+use sharing::{RENEWAL_TIMEOUT, Shared, SharedCommits};
 
 use crate::backend::Backend;
-use crate::error::{lease_failure, no_leader};
+use crate::error::{Reply, lease_failure, no_leader};
 use crate::host::OnRuntime;
 use crate::lease::seconds;
 use crate::memory::Account;
 use crate::pb;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::streaming::Streaming;
 
 /// A renewal that was shed is sent again after this long, since its client would otherwise break off its stream.
 const AFTER_SHEDDING: Duration = Duration::from_millis(50);
 /// What a renewal takes while it is under way.
 const RENEWAL_BYTES: usize = 2 << 10;
-/// Between distant sites, that is about 10,000 renewals a second.
-pub(crate) const RENEWED_AT_ONCE: usize = 2048;
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Renewals are answered in order, as in etcd, unless one takes longer than this. Its range may have lost its majority.
 const OVERTAKEN_AFTER: Duration = Duration::from_millis(500);
 

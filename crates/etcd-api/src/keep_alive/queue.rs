@@ -14,13 +14,14 @@ use tokio::time::Instant;
 use torc_leases::{Renewer, Waiting};
 use torc_protocol::api::LeaseId;
 
-use super::RENEWED_AT_ONCE;
 use super::rounds::{Entrant, RenewalRounds};
+use crate::error::Reply;
 use crate::host;
 use crate::memory::{Account, Charge};
 use crate::pb::LeaseKeepAliveRequest;
-use crate::service::Reply;
 
+/// Between distant sites, that is about 10,000 renewals a second.
+pub(crate) const RENEWED_AT_ONCE: usize = 2048;
 const MOST_QUEUED: usize = 1 << 17;
 /// With so many, others probably lie unread. A queue that is being refilled does not fall below this.
 const NEARLY_FULL: usize = MOST_QUEUED / 8 * 7;

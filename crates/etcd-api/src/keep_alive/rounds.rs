@@ -10,8 +10,8 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::Mutex;
 
+use crate::error::Reply;
 use crate::pb::LeaseKeepAliveResponse;
-use crate::service::Reply;
 
 #[derive(Default)]
 pub struct RenewalRounds {

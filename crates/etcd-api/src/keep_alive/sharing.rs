@@ -10,11 +10,11 @@ use torc_leases::{Call, Lease, by_segment};
 use torc_protocol::api::{LeaseId, Refusal};
 use torc_protocol::time::Timestamp;
 
-use super::RENEWAL_TIMEOUT;
 use crate::backend::Backend;
 use crate::host::OnRuntime;
 use crate::service::Service;
 
+pub(super) const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// So many make a commit that is still too small to count as a bulk write.
 const MAX_SHARED: usize = 256;
 /// After some renewals have begun, the next ones gather for so long.

@@ -8,8 +8,6 @@ use std::collections::BTreeSet;
 use torc_protocol::api::{Condition, Effect, LeaseId, Operand, Operation, Outcome, Relation, Transaction};
 use torc_protocol::keys::{Key, KeyRange, Value};
 
-use super::key_suffix;
-
 /// The rows with the claims on the keys that a client's transaction may adopt. There are usually none.
 pub struct Adoptions(BTreeSet<Key>);
 
@@ -68,4 +66,10 @@ pub fn pin(row: &Key) -> Operation {
     };
     let then = vec![Operation::Put { key: row.clone(), value: Value::new() }];
     Operation::Nested(Transaction { conditions: vec![has_claims], then, otherwise: Vec::new() })
+}
+
+/// What follows the queue's name in a waiter's key.
+pub(super) fn key_suffix(LeaseId(lease): LeaseId) -> String {
+    let sign = if lease < 0 { "-" } else { "" };
+    format!("/{sign}{:x}", lease.unsigned_abs())
 }

@@ -112,7 +112,7 @@ fn pin_if_waiter(key: &Key, lease: LeaseId) -> Operation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::queue::key_suffix;
+    use crate::queue::adoption::key_suffix;
 
     #[test]
     fn a_waiters_name_gives_its_lease() {

@@ -4,16 +4,14 @@
 //! `docs/design/watches-and-leases.md` argues that two waiters can never both find themselves there, and that no call
 //! which leaves the queue takes the key away from a holder.
 
-mod adoption;
+pub mod adoption;
 mod claims;
-mod lookups;
-mod recipes;
+pub mod lookups;
+pub mod recipes;
 mod sighting;
 mod turns;
 mod waiter;
 mod withdrawal;
-
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -25,23 +23,18 @@ use torc_protocol::keys::{KeyRange, prefix_range};
 use torc_protocol::reserved::{escape, escape_range, unescape};
 use torc_protocol::time::Timestamp;
 
-pub use self::adoption::Adoptions;
-pub use self::lookups::{Lookups, pin_fronts};
-pub use self::recipes::{execute_in_turn, queue_joined_by};
+use self::adoption::key_suffix;
 use self::turns::Ticket;
-use self::waiter::Waiter;
+use self::waiter::{PAUSE_AFTER_FAILURE, TIMEOUT, Waiter};
 use crate::backend::Backend;
-use crate::error::refused;
+use crate::error::{Reply, refused};
 use crate::host::OnRuntime;
 use crate::pb;
 use crate::pb::compare::{CompareTarget, TargetUnion};
 use crate::pb::range_request::{SortOrder, SortTarget};
 use crate::pb::request_op::Request;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 
-/// For each transaction of a call that has no deadline of its own.
-const TIMEOUT: Duration = Duration::from_secs(10);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A join that is refused for overload is tried again for as long as others get in, and then so many more times, after
 /// pauses that double and come to about 3 s.
 const RETRIES_OF_JOIN: u32 = 5;
@@ -195,12 +188,6 @@ async fn front(waiter: &Waiter<'_, impl Backend>, created: Timestamp) -> Reply<F
         create_revision: created.0.cast_signed(),
         lease: waiter.lease.0,
     })
-}
-
-/// What follows the queue's name in a waiter's key.
-fn key_suffix(LeaseId(lease): LeaseId) -> String {
-    let sign = if lease < 0 { "-" } else { "" };
-    format!("/{sign}{:x}", lease.unsigned_abs())
 }
 
 /// Reads a whole queue, from the front.

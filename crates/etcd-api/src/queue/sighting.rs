@@ -11,9 +11,9 @@ use torc_protocol::reserved::escape;
 
 use super::adoption::{is_waiter, pin};
 use crate::backend::Backend;
-use crate::error::refused;
+use crate::error::{Reply, refused};
 use crate::pb;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::translate::Call;
 
 impl<B: Backend> Service<'_, B> {

@@ -11,12 +11,14 @@ use torc_protocol::keys::{Key, KeyRange, Value};
 use torc_protocol::time::Timestamp;
 
 use super::claims::Claims;
-use super::{PAUSE_AFTER_FAILURE, TIMEOUT};
 use crate::backend::Backend;
 use crate::errands::Errand;
 use crate::host::OnRuntime;
 use crate::watch::Cursor;
 
+/// For each transaction of a call that has no deadline of its own.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// How often a waiting call makes sure that its claim has not been struck out.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 

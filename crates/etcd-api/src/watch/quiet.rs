@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Buf;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use ring::digest::{SHA256, digest};
 use torc_protocol::api::{
     Condition, Detail, Effect, Entry, Operand, Operation, Read, Refusal, Relation, Transaction,
 };
@@ -238,13 +237,6 @@ async fn read(backend: &impl Backend, read: Read) -> Result<Vec<Entry>, Refusal>
         Some(Effect::Read(page)) => Ok(page.entries),
         _ => unreachable!("a read gives a page"),
     }
-}
-
-/// The hash must resist collisions, or one client could have another's watch skip changes.
-pub(super) fn key_of_note(range: &KeyRange, wants_puts: bool, wants_deletions: bool) -> Key {
-    let bounds = serde_json::to_vec(range).expect("a range is plain data");
-    let filters = [if wants_puts { "" } else { "/noput" }, if wants_deletions { "" } else { "/nodelete" }];
-    [QUIET_RANGES, digest(&SHA256, &bounds).as_ref(), filters.concat().as_bytes()].concat().into()
 }
 
 #[cfg(test)]

@@ -21,11 +21,11 @@ use super::cursor::follow;
 use super::responses::{RESPONSE_BYTES, first_part, with_events};
 use super::watcher::{NO_WATCH, Watcher};
 use crate::backend::Backend;
-use crate::error::{COMPACTED, no_leader};
+use crate::error::{COMPACTED, Reply, no_leader};
 use crate::memory::Charge;
 use crate::pb;
 use crate::pb::watch_request::RequestUnion;
-use crate::service::{Reply, Service};
+use crate::service::Service;
 use crate::streaming::Streaming;
 
 const IN_THE_WAY: &str = "torc: the range is unavailable, and later watches wait behind this one; try again";

@@ -1,11 +1,12 @@
 //! What a client has asked of one watch.
 
 use bytes::Bytes;
+use ring::digest::{SHA256, digest};
 use torc_protocol::changes::{KeyChange, Topic};
-use torc_protocol::keys::Key;
+use torc_protocol::keys::{Key, KeyRange};
+use torc_protocol::reserved::QUIET_RANGES;
 use torc_protocol::time::Timestamp;
 
-use super::quiet::key_of_note;
 use crate::error::permission_denied;
 use crate::pb;
 use crate::pb::watch_create_request::FilterType;
@@ -69,4 +70,11 @@ impl Watcher {
     pub fn wants(&self, change: &KeyChange) -> bool {
         if change.is_deletion() { self.wants_deletions } else { self.wants_puts }
     }
+}
+
+/// The hash must resist collisions, or one client could have another's watch skip changes.
+fn key_of_note(range: &KeyRange, wants_puts: bool, wants_deletions: bool) -> Key {
+    let bounds = serde_json::to_vec(range).expect("a range is plain data");
+    let filters = [if wants_puts { "" } else { "/noput" }, if wants_deletions { "" } else { "/nodelete" }];
+    [QUIET_RANGES, digest(&SHA256, &bounds).as_ref(), filters.concat().as_bytes()].concat().into()
 }

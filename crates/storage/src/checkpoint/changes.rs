@@ -6,7 +6,7 @@ use strum::VariantArray;
 use torc_protocol::store::Table;
 use torc_wal::{Action, Entry};
 
-use crate::backlog::Logged;
+use crate::logged::Logged;
 use crate::span::Span;
 use crate::value_ref::{self, LoggedChange};
 

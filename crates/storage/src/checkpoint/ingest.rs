@@ -11,7 +11,7 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::Table;
 
 use crate::engine::Engine;
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::salvage::remove_folder;
 use crate::span::Span;
 

@@ -10,9 +10,9 @@ pub mod ingest;
 use torc_protocol::store::Table;
 use torc_wal::Lsn;
 
-use crate::backlog::Logged;
 use crate::engine::Engine;
-use crate::folder::OpenError;
+use crate::logged::Logged;
+use crate::open_error::OpenError;
 use crate::options;
 use crate::rest::Rests;
 use crate::values::Emptying;

@@ -20,7 +20,7 @@ use torc_wal::{Lsn, side_by_side};
 
 use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
-use crate::folder::OpenError;
+use crate::open_error::OpenError;
 use crate::parity;
 use crate::rest::Rests;
 

@@ -26,11 +26,14 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use self::renewing::{Record, read_successor};
+use crate::authorities::name_of;
 use crate::certificate::{self, Certificate, Name, Role};
-use crate::renewals::{self, RENEWAL};
+use crate::client_files::key_in;
+use crate::renewals::{self, RENEWAL, blocks_in};
 use crate::terms::Terms;
 use crate::{Address, Authorities, Connector, Credentials, Flags, Invitation, Prefixes, Revocations, files};
+
+type Record = (Certificate, CertificateDer<'static>);
 
 const KEY: &str = "ca.key";
 const CERTIFICATE: &str = "ca.crt";
@@ -276,4 +279,32 @@ fn check_names(node: &Name, shared: Option<&Name>) -> Result<()> {
 fn encode(certificate: &[u8]) -> String {
     let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
     pem::encode_config(&Pem::new("CERTIFICATE", certificate), config)
+}
+
+/// The successor's key and its own certificate, and what names it. One that stands alone is first moved into its
+/// predecessor's place, so a crash may interrupt that at any point.
+fn read_successor(folder: &Path) -> Result<Option<(KeyPair, String, Vec<Pem>)>> {
+    let file = folder.join(NEXT);
+    if !file.exists() {
+        return Ok(None);
+    }
+    let (key, own, named) = files::read(&file, |text| {
+        let key = KeyPair::try_from(&key_in(text)?)?;
+        Ok((key, pem::parse(text)?, blocks_in(text)))
+    })?;
+    let stands_alone =
+        successions_in(folder)?.iter().any(|it| name_of(it.contents()) == name_of(own.contents()));
+    let own = encode(own.contents());
+    if !stands_alone {
+        return Ok(Some((key, own, named)));
+    }
+    files::write(&folder.join(CERTIFICATE), &own)?;
+    files::write(&folder.join(KEY), &key.serialize_pem())?;
+    fs::remove_file(file)?;
+    Ok(None)
+}
+
+fn successions_in(folder: &Path) -> Result<Vec<Pem>> {
+    let file = folder.join(SUCCESSIONS);
+    if file.exists() { files::read(&file, |text| Ok(blocks_in(text))) } else { Ok(Vec::new()) }
 }

@@ -1,24 +1,19 @@
 //! Signing the nodes' keys anew, for a later expiry or by a new authority.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use pem::Pem;
 use rcgen::{Issuer, KeyPair, SubjectPublicKeyInfo};
-use rustls::pki_types::CertificateDer;
 use x509_parser::parse_x509_certificate;
 
-use super::{Authority, CERTIFICATE, KEY, NEXT, RENEWALS, SUCCESSIONS, new_root};
-use crate::authorities::{is_signed_by, is_successor, name_of, step};
-use crate::client_files::key_in;
+use super::{Authority, CERTIFICATE, NEXT, RENEWALS, Record, SUCCESSIONS, new_root, successions_in};
+use crate::authorities::{is_signed_by, is_successor, step};
 use crate::renewals::{RENEWAL, blocks_in, compose};
 use crate::terms::Terms;
 use crate::{Authorities, Certificate, Renewals, Role, certificate, files};
-
-pub(super) type Record = (Certificate, CertificateDer<'static>);
 
 impl Authority {
     /// Makes each invitation good for at least `lifetime` with every authority that counts, unless it has been revoked or
@@ -141,32 +136,4 @@ impl Authority {
     fn successions(&self) -> Result<Vec<Pem>> {
         successions_in(&self.folder)
     }
-}
-
-fn successions_in(folder: &Path) -> Result<Vec<Pem>> {
-    let file = folder.join(SUCCESSIONS);
-    if file.exists() { files::read(&file, |text| Ok(blocks_in(text))) } else { Ok(Vec::new()) }
-}
-
-/// The successor's key and its own certificate, and what names it. One that stands alone is first moved into its
-/// predecessor's place, so a crash may interrupt that at any point.
-pub(super) fn read_successor(folder: &Path) -> Result<Option<(KeyPair, String, Vec<Pem>)>> {
-    let file = folder.join(NEXT);
-    if !file.exists() {
-        return Ok(None);
-    }
-    let (key, own, named) = files::read(&file, |text| {
-        let key = KeyPair::try_from(&key_in(text)?)?;
-        Ok((key, pem::parse(text)?, blocks_in(text)))
-    })?;
-    let stands_alone =
-        successions_in(folder)?.iter().any(|it| name_of(it.contents()) == name_of(own.contents()));
-    let own = super::encode(own.contents());
-    if !stands_alone {
-        return Ok(Some((key, own, named)));
-    }
-    files::write(&folder.join(CERTIFICATE), &own)?;
-    files::write(&folder.join(KEY), &key.serialize_pem())?;
-    fs::remove_file(file)?;
-    Ok(None)
 }

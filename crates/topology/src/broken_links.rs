@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torc_protocol::report::Report;
 
-use crate::concerns::{NODES_NAMED, name_some};
+use crate::concern::{NODES_NAMED, name_some};
 use crate::segments::MISSED_HEARTBEATS;
 use crate::{Concern, Severity, Topology};
 

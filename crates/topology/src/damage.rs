@@ -5,7 +5,7 @@ use torc_protocol::report::Report;
 
 use crate::Topology;
 use crate::abridge;
-use crate::concerns::{Concern, NODES_NAMED, Severity, name_some};
+use crate::concern::{Concern, NODES_NAMED, Severity, name_some};
 use crate::segments::{Member, ReplicaStatus, Segment};
 
 impl Topology {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use torc_protocol::report::{Report, Vitals};
 
-use crate::concerns::{NODES_NAMED, name_some};
+use crate::concern::{NODES_NAMED, name_some};
 use crate::{Concern, Segment, Severity, Topology};
 
 const DAY: u64 = 24 * 3600;

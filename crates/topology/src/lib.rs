@@ -6,7 +6,7 @@
 pub mod abridge;
 mod absentees;
 mod broken_links;
-mod concerns;
+mod concern;
 mod damage;
 mod failures;
 #[cfg(any(test, feature = "fixtures"))]
@@ -24,6 +24,7 @@ mod segments;
 mod sites;
 mod stalls;
 mod traffic;
+mod verdict;
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
@@ -33,7 +34,7 @@ use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
 
-pub use concerns::{Concern, Severity, Verdict};
+pub use concern::{Concern, Severity};
 pub use failures::Failures;
 pub use holds::OldestHold;
 pub use keyless::KEYLESS_REPORTS;
@@ -43,6 +44,7 @@ pub use recoveries::UNKNOWN_CLIENT_ADDRESS;
 pub use segments::{LostPast, Member, ReplicaStatus, Segment};
 pub use sites::{Site, needs_own_site};
 pub use traffic::{TrafficSample, client_ops_per_second};
+pub use verdict::Verdict;
 
 const CALLS_AT_ONCE: usize = 128;
 

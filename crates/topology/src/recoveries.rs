@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use torc_protocol::report::{ContactReport, Report};
 
-use crate::concerns::{Concern, NODES_NAMED, Severity, name_some};
+use crate::concern::{Concern, NODES_NAMED, Severity, name_some};
 use crate::{Segment, Topology};
 
 /// That of a contact which can be asked only through its peer port.

@@ -1,6 +1,6 @@
 //! Finds the repairs that have taken so long that the ring should no longer be said to be mending itself.
 
-use crate::concerns::{Concern, Severity};
+use crate::concern::{Concern, Severity};
 use crate::{ReplicaStatus, Segment, Topology, abridge};
 
 /// A ring waits ten minutes for a site that is away, before it even begins to copy.
@@ -33,7 +33,7 @@ pub fn stalled_repairs(topology: &Topology) -> Option<Concern> {
 mod tests {
     use torc_protocol::report::SeatReport;
 
-    use crate::concerns::Severity::{Mending, NeedsPerson, Well};
+    use crate::concern::Severity::{Mending, NeedsPerson, Well};
     use crate::fixtures::{node, seat, topology};
 
     #[test]

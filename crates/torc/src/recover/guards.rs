@@ -7,7 +7,7 @@ use torc_protocol::era::{Distrust, Forecast, LossKind};
 use torc_protocol::formats::WIRE;
 use torc_topology::{Silence, Topology};
 
-use super::Args;
+use super::args::Args;
 
 pub const HOW_TO_CHOOSE: &str = "to choose between two groups, stop the nodes that are only in the one that is to \
                                  lose, and run `torc recover` at a node of the other";

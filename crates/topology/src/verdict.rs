@@ -8,32 +8,14 @@ use torc_protocol::era::Era;
 use torc_protocol::identity::{Location, Peer};
 use torc_protocol::report::{Ailment, Report, SeatReport, UnreachablePeer};
 
+use crate::concern::{Concern, NODES_NAMED, Severity, name_some};
 use crate::segments::PASSING_SILENCE;
 use crate::stalls::stalled_repairs;
 use crate::{ReplicaStatus, Segment, Topology, abridge, recoveries};
 use Severity::{Mending, NeedsPerson, Notice, Well};
 
-pub(crate) const NODES_NAMED: usize = 3;
 /// Somebody has to go to each of these, so more are named.
 const MISSING_NAMED: usize = 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Severity {
-    Well,
-    /// Something is wrong with a machine, and the ring does without it or is not harmed by it.
-    Notice,
-    Mending,
-    /// Many requests fail. That ends by itself if its cause is a rush or a passing fault, so it calls for nobody.
-    Failing,
-    NeedsPerson,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Concern {
-    pub severity: Severity,
-    pub text: String,
-}
 
 #[derive(Debug, Serialize)]
 pub struct Verdict {
@@ -543,14 +525,6 @@ fn tally<'a>(locations: impl Iterator<Item = &'a Location>, domain: Domain) -> V
 
 fn most_sharing(segment: &Segment, domain: Domain) -> usize {
     tally(segment.members.iter().map(|member| &member.location), domain).into_iter().max().unwrap_or_default()
-}
-
-pub(crate) fn name_some(names: Vec<String>, most: usize) -> String {
-    let named = names[..names.len().min(most)].join(", ");
-    match names.len().saturating_sub(most) {
-        0 => named,
-        more => format!("{named} and {more} more"),
-    }
 }
 
 #[cfg(test)]

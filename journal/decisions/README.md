@@ -80,6 +80,7 @@
 - [One machine, beside the release and etcd](one-machine.md)
 - [One node's hiccup in everybody's reads](hiccups.md)
 - [One sequencer for the writers of hot ranges](sequencer.md)
+- [One table of requests, and one inbox](table-of-requests.md)
 - [Overload and pacing](overload-and-pacing.md)
 - [Packages and joining](joining.md)
 - [Pages over tombstones](tombstones.md)

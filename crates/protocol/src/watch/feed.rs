@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::backlog::Backlog;
+use super::last_batches::Backlog;
 use super::reader::{ChangeReader, Demand};
 use super::shared::SharedByFeeds;
 use super::upstream::{MAX_WAIT_OF_CHILD, Upstream};

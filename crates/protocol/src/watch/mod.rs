@@ -4,11 +4,11 @@
 //! same topic at this node, either through its own `reader` or from another node's feed, its `upstream`. `present`
 //! finds the timestamp at which a new follower begins.
 
-mod backlog;
 mod beginnings;
 mod dropped_keys;
 mod feed;
 mod gathering;
+mod last_batches;
 mod lone_sweep;
 mod pace;
 mod present;

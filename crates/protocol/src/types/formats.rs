@@ -70,4 +70,20 @@ pub trait Versioned: Serialize + DeserializeOwned {
     fn decode(_version: u8, bytes: &[u8]) -> Option<Self> {
         postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
     }
+
+    /// For a reader with whom no version has been agreed. The last release reads the oldest, and the first byte names it.
+    fn to_labelled_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(512);
+        bytes.push(Self::VERSIONS.oldest);
+        self.encode(Self::VERSIONS.oldest, &mut bytes);
+        bytes
+    }
+
+    /// If the last release speaks two versions, this has to go on reading the older of those too.
+    fn from_labelled_bytes(bytes: &[u8]) -> Option<Self> {
+        let (&version, rest) = bytes.split_first()?;
+        (Self::VERSIONS.oldest..=Self::VERSIONS.newest)
+            .contains(&version)
+            .then(|| Self::decode(version, rest))?
+    }
 }

@@ -347,21 +347,21 @@ impl Versioned for Response {
 
 impl Order {
     pub fn to_bytes(&self) -> Vec<u8> {
-        to_bytes(self)
+        self.to_labelled_bytes()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        from_bytes(bytes)
+        Self::from_labelled_bytes(bytes)
     }
 }
 
 impl Response {
     pub fn to_bytes(&self) -> Vec<u8> {
-        to_bytes(self)
+        self.to_labelled_bytes()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        from_bytes(bytes)
+        Self::from_labelled_bytes(bytes)
     }
 
     pub(crate) fn sender(&self) -> Sender {
@@ -375,18 +375,6 @@ impl Response {
     pub fn client_address(&self) -> SocketAddr {
         self.client_address
     }
-}
-
-/// The wire version comes first, since a command and a node agree on none beforehand.
-fn to_bytes(value: &impl Versioned) -> Vec<u8> {
-    let mut bytes = vec![WIRE.newest];
-    value.encode(WIRE.newest, &mut bytes);
-    bytes
-}
-
-fn from_bytes<T: Versioned>(bytes: &[u8]) -> Option<T> {
-    let (&version, rest) = bytes.split_first()?;
-    (WIRE.oldest..=WIRE.newest).contains(&version).then(|| T::decode(version, rest))?
 }
 
 #[cfg(test)]

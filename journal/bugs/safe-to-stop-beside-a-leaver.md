@@ -8,4 +8,4 @@
 
 **The fix.** It refuses while another member of one of the node's segments is leaving.
 
-**The test** is `a_member_that_is_leaving_is_no_replica` in `crates/torc/src/safe_to_stop.rs`.
+**The test** is `a_member_that_is_leaving_is_no_replica` in `crates/torc/src/safe_to_stop/mod.rs`.

@@ -19,6 +19,7 @@ use torc_protocol::keys::KeyRange;
 use torc_tls::{Certificate, FROM_COMMAND, Role};
 use torc_topology::KEYLESS_REPORTS;
 
+use super::STOP_CLAIM;
 use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
 
@@ -103,6 +104,8 @@ impl Routes {
             && (!self.may_monitor || FOR_MONITORS.contains(&path) || path.starts_with("/page/"))
         {
             (self.may_monitor, "a certificate that is limited to key prefixes may not look at the ring")
+        } else if path.starts_with(STOP_CLAIM) {
+            (self.may_see_borders, "this needs a certificate that may run `torc safe-to-stop`")
         } else if only_looks {
             (self.may_see_borders, "this would show keys, which a monitor's certificate may not see")
         } else {

@@ -19,6 +19,7 @@ mod recover;
 mod relay;
 mod retire;
 mod ring;
+mod stop_claim;
 mod yielding;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,7 @@ use access::Access;
 use counted::Counted;
 pub use hold::HOLD_OF_FUTURE;
 pub use recover::ORDER_TIMEOUT;
+pub use stop_claim::STOP_CLAIM;
 use yielding::Yielding;
 
 /// How HTTP/2's preface starts, and no HTTP/1 request.
@@ -86,6 +88,7 @@ pub async fn serve(
     let pages = operator::routes(node.clone())
         .merge(recover::routes(node.clone()))
         .merge(retire::routes(node.clone()))
+        .merge(stop_claim::routes(node.clone()))
         .merge(ring::routes(node.clone()))
         .merge(gate.trust().map(access::routes).unwrap_or_default());
     let parting = parting_of(&node);

@@ -25,6 +25,7 @@ use torc_tls::Stream;
 use super::wire::{self, Hello, Purpose};
 use super::{Payload, Transport};
 use crate::retirement::{Reply, RetirementOrder};
+use crate::stop_claim::ClaimOrder;
 
 const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
@@ -32,6 +33,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
 const MOST_REMEMBERED: usize = 32;
 
+/// Questions and answers name no version, so a later release may only add kinds at the end.
 #[derive(Serialize, Deserialize)]
 enum Question {
     /// Answered with the token.
@@ -40,6 +42,8 @@ enum Question {
     CallMe(Asker),
     /// Answered with a [`Reply`].
     Retire(RetirementOrder),
+    /// Answered with whether the node is about to be stopped.
+    Claim(ClaimOrder),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +121,13 @@ impl<P: Payload> Transport<P> {
         timeout(ANSWER_TIMEOUT, self.ask(peer, Question::Retire(order))).await?
     }
 
+    pub async fn pass_claim_on(&self, peer: SocketAddr, order: ClaimOrder) -> io::Result<bool> {
+        if peer == self.advertised {
+            return Ok(self.stop_claim.obey(order));
+        }
+        timeout(ANSWER_TIMEOUT, self.ask(peer, Question::Claim(order))).await?
+    }
+
     async fn ask<Answer: DeserializeOwned>(
         &self,
         peer: SocketAddr,
@@ -135,6 +146,7 @@ impl<P: Payload> Transport<P> {
         let answer = match timeout(ANSWER_TIMEOUT, wire::read_small(&mut stream)).await?? {
             Question::WhoIsThere => wire::encode_small(&self.call_backs.token),
             Question::Retire(order) => wire::encode_small(&self.retirement.deliver(order).await),
+            Question::Claim(order) => wire::encode_small(&self.stop_claim.obey(order)),
             // The node has found itself among its seeds, under another address.
             Question::CallMe(asker) if asker.token == self.call_backs.token => return Ok(()),
             Question::CallMe(asker) => {

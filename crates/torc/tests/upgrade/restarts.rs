@@ -5,10 +5,11 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use tokio::task::JoinSet;
 
-use crate::support::etcdctl;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
+use crate::support::{etcdctl, torc};
 use crate::upgrade::is_safe_to_stop;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -24,6 +25,47 @@ async fn nodes_restart_in_turn_under_load_each_when_it_is_safe() {
         fleet.start(number);
     }
     receipts.assert_honoured(&fleet).await;
+}
+
+/// What donors do after an upgrade, all at once and with nothing but their invitations.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn donors_who_restart_at_the_same_moment_take_turns() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    let ask = |number: usize| {
+        let mut question = tokio::process::Command::from(torc());
+        question.args(["safe-to-stop", "--wait-secs=300", &format!("--endpoint={}", fleet[number].client)]);
+        question.arg("--cert").arg(&fleet[number].invitation).kill_on_drop(true);
+        async move { (number, question.output().await.unwrap()) }
+    };
+    let mut waiting = JoinSet::from_iter((0..5).map(ask));
+    while let Some(answer) = waiting.join_next().await {
+        let (number, output) = answer.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        // Longer than the question takes, as for a person who has yet to type the restart.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(fleet[number].stop(Signal::SIGINT).await.success());
+        let other = waiting.try_join_next();
+        assert!(other.is_none(), "node{number} was told to go ahead together with {other:?}");
+        fleet.start(number);
+    }
+    fleet.await_whole().await;
+}
+
+#[tokio::test]
+async fn only_a_yes_that_is_meant_keeps_the_neighbours_waiting_even_if_it_came_through_another_node() {
+    let fleet = Fleet::found_with(5, &["--advertise-client=127.0.0.1:1"]).await;
+    let ask = |number: usize, via: usize, flags: &[&str]| {
+        let nodes = [format!("--endpoint={}", fleet[number].peer), format!("--via={}", fleet[via].client)];
+        let output = torc().arg("safe-to-stop").args(nodes).args(flags).output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    ask(0, 3, &["--wait-secs=30", "--dry-run"]).unwrap();
+    ask(1, 3, &["--wait-secs=30"]).unwrap();
+    for flags in [&[][..], &["--dry-run"]] {
+        let refusal = ask(2, 4, flags).unwrap_err();
+        assert!(refusal.contains("node1") && refusal.contains("about to be stopped"), "{refusal}");
+    }
+    ask(1, 4, &["--wait-secs=30"]).unwrap();
 }
 
 async fn await_complaint(fleet: &Fleet, words: &str) {

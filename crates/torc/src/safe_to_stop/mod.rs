@@ -8,12 +8,15 @@
 //!
 //! It does not ask for the whole ring to be well, since a large one is always mending somewhere.
 
+mod claims;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
+use torc_node::STOP_CLAIM_LASTS;
 use torc_protocol::formats::WIRE;
 use torc_protocol::identity::NodeId;
 use torc_protocol::report::Report;
@@ -21,8 +24,11 @@ use torc_topology::{ReplicaStatus, Topology, abridge};
 
 use crate::caller::Caller;
 use crate::flags::{self, Entrance};
+use claims::Claims;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Each look asks every node, and all the donors of a ring may be waiting at once.
+const LONGEST_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// A quiescent segment sends a heartbeat only every two seconds.
 const HEARTBEAT_WAIT_SECS: u64 = 5;
 
@@ -41,17 +47,22 @@ pub struct Args {
     /// How long to wait for it to become safe
     #[arg(long, value_name = "N", default_value_t = 0)]
     wait_secs: u32,
+    /// Only ask. Otherwise a yes makes the node's neighbours wait until it has restarted, for a minute at most
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
-    let deadline = Instant::now() + Duration::from_secs(args.wait_secs.into());
-    loop {
-        match check(&caller, &args.entrance.endpoint, &args.via).await {
-            Ok(()) => break,
-            Err(obstacle) if Instant::now() >= deadline => return Err(obstacle.context("it is not safe")),
-            Err(_) => sleep(POLL_INTERVAL).await,
+    let began = Instant::now();
+    let deadline = began + Duration::from_secs(args.wait_secs.into());
+    while let Err(obstacle) = check(&caller, &args).await {
+        if Instant::now() >= deadline {
+            return Err(obstacle.context("it is not safe"));
         }
+        // Two who have given way to each other must not meet again.
+        let pause = (began.elapsed() / 10).clamp(POLL_INTERVAL, LONGEST_POLL_INTERVAL);
+        sleep_until(deadline.min(Instant::now() + pause.mul_f64(0.5 + fastrand::f64()))).await;
     }
     match &args.entrance.endpoint[..] {
         [node] => println!("{node} may be stopped: its segments have all their replicas."),
@@ -59,10 +70,14 @@ pub async fn run(args: Args) -> Result<()> {
             println!("{} may be stopped: no segment would be more than one replica short.", nodes.join(", "))
         }
     }
+    if !args.dry_run {
+        eprintln!("Do so within {} seconds, or ask again.", STOP_CLAIM_LASTS.as_secs());
+    }
     Ok(())
 }
 
-async fn check(caller: &Caller, endpoints: &[String], via: &[String]) -> Result<()> {
+async fn check(caller: &Caller, args: &Args) -> Result<()> {
+    let (endpoints, via) = (&args.entrance.endpoint, &args.via);
     let asked = Instant::now();
     let (stopping, entrances) = if via.is_empty() {
         let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await;
@@ -74,7 +89,27 @@ async fn check(caller: &Caller, endpoints: &[String], via: &[String]) -> Result<
         (endpoints.iter().map(|endpoint| node_at(&topology, endpoint)).collect::<Result<_>>()?, via)
     };
     let look = async || judge(&caller.topology(entrances).await?, &stopping);
-    await_heartbeats(asked, look).await
+    let topology = caller.topology(entrances).await?;
+    judge(&topology, &stopping)?;
+    let claims = Claims::new(caller, &topology, &stopping);
+    // Those who wait make no claim, or they would keep each other waiting.
+    claims.ensure_no_rival().await?;
+    if args.dry_run {
+        return await_heartbeats(asked, look).await;
+    }
+    let take_turn = async {
+        claims.make().await?;
+        claims.ensure_no_rival().await?;
+        // A neighbour's claim also ends when it restarts, so the ring is judged afterwards.
+        await_heartbeats(asked, look).await?;
+        // The time to stop counts from the answer.
+        claims.make().await
+    };
+    let outcome = take_turn.await;
+    if outcome.is_err() {
+        claims.withdraw().await;
+    }
+    outcome
 }
 
 /// Nodes behind different routers may have the same private client address, but never the same peer address.

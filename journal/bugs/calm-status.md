@@ -30,3 +30,7 @@ knows only that it has just refused a write, which counts for ten seconds. An al
 balancer that has taken the node away. Asking the replicas would be exact, but needs another kind of request.
 
 As in etcd, `/readyz` and gRPC's health checks ignore the alarm. So do `MemberList` and torc's own commands, which are needed to make room.
+
+## A revoked certificate of plain clients
+
+A model testing status at `aec575ef` revoked a gateway's `--plain-cert`. The gateway rightly shut its plain clients out, but status said that all was well, because the gateway reported only the certificate's date. It now reports a certificate that it no longer accepts as one that has expired, so status calls for a person and the alert fires. `status_calls_for_a_person_once_the_certificate_of_plain_clients_is_revoked` shows it.

@@ -565,6 +565,22 @@ mod tests {
         });
     }
 
+    #[test]
+    fn a_writer_is_told_that_it_is_far_ahead_of_a_sync_before_it_has_to_wait_for_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(Folder::claim(dir.path()).unwrap(), Sizes::default()).unwrap().0;
+        // A sync that hangs holds this, and a writer that had to wait would never return.
+        let hanging = disk.active.lock();
+        let is_far_ahead_after_a_row = |key| {
+            append_row(&disk, key, MAX_UNWRITTEN_WEIGHT * 3 / 4);
+            disk.is_far_ahead()
+        };
+        assert_eq!([0, 1, 2].map(is_far_ahead_after_a_row), [false, false, true]);
+        drop(hanging);
+        disk.sync(Caller::Syncer);
+        assert!(!disk.is_far_ahead());
+    }
+
     /// In the child no flush ever ends, and so neither does the start's own checkpoint.
     #[test]
     fn the_first_file_has_the_same_bound_while_the_start_finishes_its_recovery() {

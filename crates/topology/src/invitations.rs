@@ -44,8 +44,11 @@ impl Topology {
     pub(crate) fn expiring_plain_certificates(&self) -> Option<Concern> {
         let expiring = self.expiring(|vitals| vitals.plain_certificate_secs);
         let (soonest, _) = *expiring.first()?;
-        let when =
-            if soonest == 0 { "has expired".into() } else { format!("expires in {}", in_words(soonest)) };
+        let when = if soonest == 0 {
+            "has expired or been revoked".into()
+        } else {
+            format!("expires in {}", in_words(soonest))
+        };
         let text = format!(
             "Plain clients need a new --plain-cert at {}, since the first {when}. Make one with `torc authority certify`.",
             names_of(&expiring)

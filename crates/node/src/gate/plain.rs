@@ -88,8 +88,17 @@ impl PlainCertificate {
         Ok(Arc::new(Self { files: files.clone(), trust: trust.clone(), current }))
     }
 
-    pub fn current(&self) -> Certificate {
+    fn current(&self) -> Certificate {
         self.current.borrow().clone()
+    }
+
+    /// The current one, as if it expired now if it has been revoked or its authority has been replaced.
+    pub fn as_reported(&self) -> Certificate {
+        let mut certificate = self.current();
+        if self.trust.check(&certificate).is_err() {
+            certificate.expires = certificate.expires.min(std::time::SystemTime::now());
+        }
+        certificate
     }
 
     /// For a new connection.

@@ -175,6 +175,19 @@ async fn status_calls_for_a_person_before_and_after_the_certificate_of_plain_cli
 }
 
 #[tokio::test]
+async fn status_calls_for_a_person_once_the_certificate_of_plain_clients_is_revoked() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let _gateway = Gateway::for_plain_clients(&fleet).await;
+    fleet.authority(&format!("revoke app --endpoint {}", fleet[0].client));
+    eventually(async || {
+        let status = fleet.status();
+        let is_said = status["concerns"].to_string().contains("need a new --plain-cert");
+        (is_said && status["needs_person"] == true).then_some(()).ok_or(format!("{status:#}"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_gateway_with_a_unix_socket_takes_plain_clients_only_there() {
     let fleet = Fleet::found_with_tls(5).await;
     fleet.authority("certify app --role read-write --prefix app/");

@@ -34,3 +34,7 @@ As in etcd, `/readyz` and gRPC's health checks ignore the alarm. So do `MemberLi
 ## A revoked certificate of plain clients
 
 A model testing status at `aec575ef` revoked a gateway's `--plain-cert`. The gateway rightly shut its plain clients out, but status said that all was well, because the gateway reported only the certificate's date. It now reports a certificate that it no longer accepts as one that has expired, so status calls for a person and the alert fires. `status_calls_for_a_person_once_the_certificate_of_plain_clients_is_revoked` shows it.
+
+## Open: a monitor behind a broken link
+
+The same model parted two sites that still talked through the third. A monitor's status, asked at one of them, called the other silent in six scenes of six. That errs on the safe side. The node that collects the reports sends its questions as it sends a recovery's orders, which never take a detour. That path was left alone so close to a release. `the_ring_page_and_a_monitor_see_the_site_behind_a_broken_link_as_root` is expected to fail.

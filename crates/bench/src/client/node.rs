@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use torc_etcd_api::ServerTiming;
 use torc_etcd_api::pb::RangeRequest;
 use torc_tls::Connector;
@@ -30,6 +30,15 @@ pub struct Node {
     health: Cell<Health>,
     calls_in_flight: Cell<usize>,
     silent_since: Cell<Instant>,
+}
+
+/// A call may be dropped before its answer.
+struct InFlight<'a>(&'a Cell<usize>);
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.update(|calls| calls - 1);
+    }
 }
 
 impl Node {
@@ -66,16 +75,28 @@ impl Node {
         if self.calls_in_flight.replace(self.calls_in_flight.get() + 1) == 0 {
             self.silent_since.set(Instant::now());
         }
+        let _in_flight = InFlight(&self.calls_in_flight);
         let outcome = timeout(self.timeout, connection.call(call)).await.unwrap_or(Err(Failure::Timeout));
-        self.calls_in_flight.update(|calls| calls - 1);
         match &outcome {
-            Err(failure) if failure.blames_the_node() => {
-                self.health
-                    .update(|health| if health == Health::Answering { Health::Failed } else { health });
-            }
+            Err(failure) if failure.blames_the_node() => self.note_failure(),
             _ => self.silent_since.set(Instant::now()),
         }
         outcome
+    }
+
+    pub(super) fn note_failure(&self) {
+        self.health.update(|health| if health == Health::Answering { Health::Failed } else { health });
+    }
+
+    /// Asks over a new connection, since the node's own may be full of a large message. A read without a key is refused at once.
+    pub(super) async fn await_sign_of_life(&self, connector: &Connector) {
+        let ask = async || {
+            let connection = Connection::open(connector, &self.address, self.timeout).await?;
+            connection.call(&RangeRequest::default()).await
+        };
+        while let Err(Failure::Connection(_)) = ask().await {
+            sleep(SILENCE).await;
+        }
     }
 
     /// A connection that gives no answer at all is replaced, since its machine may be gone for good.

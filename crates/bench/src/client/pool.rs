@@ -13,13 +13,15 @@ use futures_util::future::join_all;
 use rand::prelude::*;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
+use torc_bulk::{falls_silent, first_of};
 use torc_tls::Connector;
 
-use super::{Address, Endpoints, Node};
+use super::{Address, Endpoints, Failure, Node};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const RETRY_FOR: Duration = Duration::from_secs(60);
+const OTHERS_ASKED: usize = 3;
 
 pub struct Pool {
     nodes: RefCell<Vec<Rc<Node>>>,
@@ -74,6 +76,30 @@ impl Pool {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Like [`Pool::persist`], for attempts that may take minutes. One is given up as soon as its node seems dead.
+    pub async fn persist_at_length<T, E: From<Failure>>(
+        &self,
+        attempt: impl AsyncFn(&Node) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let watched = async |node: &Node| {
+            tokio::select! {
+                outcome = attempt(node) => return outcome,
+                () = self.falls_silent(node) => node.note_failure(),
+            }
+            Err(Failure::Connection("the node is silent".into()).into())
+        };
+        self.persist(watched).await
+    }
+
+    async fn falls_silent(&self, node: &Node) {
+        let other = async || {
+            let others = self.nodes.borrow().clone().into_iter().filter(|it| it.address != node.address);
+            let some = others.filter(|it| it.answers()).sample(&mut rand::rng(), OTHERS_ASKED);
+            first_of(some.iter().map(|it| it.await_sign_of_life(&self.connector))).await;
+        };
+        falls_silent(async || node.await_sign_of_life(&self.connector).await, other).await;
     }
 
     async fn follow(self: Rc<Self>, endpoints: Endpoints) {

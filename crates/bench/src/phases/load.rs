@@ -5,10 +5,11 @@ use std::num::NonZero;
 use std::thread;
 
 use anyhow::{Context, Result};
+use futures_util::stream;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::sync::oneshot;
-use torc_bulk::{Cutter, KeyRange, Piece, PlannedSegment, presplit, segment_bytes, spread_and_load};
+use torc_bulk::{Cutter, KeyRange, Lanes, Piece, PlannedSegment, presplit, segment_bytes, spread_and_load};
 use torc_etcd_api::pb::request_op::Request;
 use torc_etcd_api::pb::{RangeRequest, RequestOp, TxnRequest};
 use torc_tls::Connector;
@@ -86,7 +87,10 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
         block_on(async {
             let pool = connect(args, 0, 1).await?;
             let announce = async |plan: &_| {
-                pool.persist(async |node| presplit(connector, &node.address.to_string(), plan).await).await
+                pool.persist_at_length(async |node| {
+                    presplit(connector, &node.address.to_string(), plan).await
+                })
+                .await
             };
             let load = async |_| {
                 let (done, outcome) = oneshot::channel();
@@ -98,30 +102,29 @@ fn by_files(args: &Args, site: &Site) -> Result<()> {
     })
 }
 
-/// Each lot is one segment. They take turns, so that all their groups are busy from the start to the end.
+/// Each lot is one segment, and has a lane of its own.
 fn send_lots(args: &Args, connector: &Connector, site: &Site, lots: &[Lot]) -> Result<()> {
-    let mut parts = Vec::from_iter(lots.iter().flat_map(|lot| site.parts_of(lot, PART_BYTES).enumerate()));
-    parts.sort_by_key(|(turn, _)| *turn);
+    let parts = Vec::from_iter(lots.iter().map(|lot| Vec::from_iter(site.parts_of(lot, PART_BYTES))));
     let nodes = args.endpoints().list()?.len().div_ceil(args.sharing.share.count() as usize);
-    let threads =
-        args.bulk_requests.map_or(MOST_PIECES.min(PIECES_PER_NODE * nodes), NonZero::get).min(parts.len());
+    let threads = args.bulk_requests.map_or(MOST_PIECES.min(PIECES_PER_NODE * nodes), NonZero::get);
+    let threads = threads.min(parts.iter().map(Vec::len).sum());
     let progress = Progress::new("load", lots.iter().map(|lot| lot.bytes).sum());
-    let (queue, done) = (Mutex::new(parts.iter()), Mutex::new((0, 0)));
+    let (lanes, done) = (Lanes::from_iter(parts.iter().map(stream::iter)), Mutex::new((0, 0)));
     let note = |piece: &Piece| {
         let (keys, bytes) = &mut *done.lock();
         (*keys, *bytes) = (*keys + piece.keys(), *bytes + piece.plain_bytes() as u64);
         progress.show(*bytes, format!("{keys} keys, {} MB", *bytes / 1_000_000));
     };
-    let next = || queue.lock().next();
     on_threads(threads, async |thread| {
         let pool = connect_by(connector.clone().yielding(), args, thread, threads).await?;
-        while let Some((_, part)) = next() {
+        let send_part = async |part| {
             for piece in pieces_of(site, part) {
-                send(&pool, piece.clone()).await.inspect_err(|_| *queue.lock() = [].iter())?;
+                send(&pool, piece.clone()).await?;
                 note(&piece);
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        lanes.work(send_part).await
     })
 }
 
@@ -137,7 +140,7 @@ async fn send(pool: &Pool, piece: Piece) -> Result<(), Failure> {
     let mut unsent = vec![piece];
     while let Some(piece) = unsent.pop() {
         let request = piece.transaction();
-        let answer = pool.persist(async |node| match node.call(&request).await {
+        let answer = pool.persist_at_length(async |node| match node.call(&request).await {
             Err(Failure::Status(status)) if status.message().contains("too large") && piece.keys() > 1 => {
                 Ok(None)
             }
@@ -154,7 +157,7 @@ async fn send(pool: &Pool, piece: Piece) -> Result<(), Failure> {
         let keys = range.start.to_vec()..range.end.key().expect("a piece has a last key").to_vec();
         let (key, range_end) = (keys.start.clone().into(), keys.end.clone().into());
         let count = RangeRequest { key, range_end, count_only: true, ..Default::default() };
-        if pool.persist(async |node| node.call(&count).await).await?.count < piece.keys() as i64 {
+        if pool.persist_at_length(async |node| node.call(&count).await).await?.count < piece.keys() as i64 {
             unsent
                 .extend(piece.without(scan(pool, &keys).await?.into_iter().map(|entry| entry.key).collect()));
         }

@@ -9,7 +9,7 @@ use torc_bench::Progress;
 use torc_protocol::keys::KeyRange;
 
 use super::Page;
-use super::input::{LANES, in_lanes, on_own_thread, with_changes};
+use super::input::{LANES, on_own_thread, with_changes};
 use super::lines_file::LinesFile;
 use super::loader::Loader;
 use super::part::Part;
@@ -40,7 +40,7 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
 
     let segments = loader.segments(&wanted, &survey.sizes, part);
     let lanes = survey.sizes.divide(&wanted, segments.len().min(LANES)).into_iter().map(|lane| lane.range);
-    let pages = in_lanes(lanes, |range| match &sorted {
+    let pages = lanes.map(|range| match &sorted {
         Some(sorted) => {
             let mut empty = Some(Page { range, pairs: Vec::new() });
             on_own_thread(with_changes(move || Ok(empty.take()), Some(sorted.clone()))).left_stream()
@@ -49,7 +49,7 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
     });
     println!("Importing {}.", describe(&wanted));
     let progress = || Progress::new("import", survey.tally.keys / part.of as u64);
-    let report = loader.spread_and_load(segments, pages, progress).await.context(STOPPED)?;
+    let report = loader.spread_and_load(segments, pages.collect(), progress).await.context(STOPPED)?;
     report.conclude()?;
     if part == Part::WHOLE && report.steps() < survey.tally.keys {
         println!(

@@ -175,28 +175,20 @@ pub fn pages(
     on_own_thread(with_changes(reader.pages(wanted.clone()), changes))
 }
 
-/// In the order and the size in which a ring takes them fastest.
+/// In the lanes and the size in which a ring takes them fastest. A single file can be read only from its beginning.
 pub fn pages_to_load(
     reader: Reader,
     changes: Option<Arc<Overlay>>,
     wanted: &KeyRange,
-) -> impl Stream<Item = Result<Page>> + use<> {
-    let Reader::Folder(folder) = reader else { return pages(reader, changes, wanted).left_stream() };
+) -> Vec<impl Stream<Item = Result<Page>> + use<>> {
+    let Reader::Folder(folder) = reader else { return vec![pages(reader, changes, wanted).left_stream()] };
     let ranges = folder.manifest.ranges_in(wanted);
     let lanes = (1..=LANES).filter_map(move |number| Part { number, of: LANES }.of_ranges(ranges.clone()));
     let read = move |range| {
         let reader = Reader::Folder(FolderReader::new(folder.manifest.clone()).into());
-        on_own_thread(joined(with_changes(reader.pages(range), changes.clone())))
+        on_own_thread(joined(with_changes(reader.pages(range), changes.clone()))).right_stream()
     };
-    in_lanes(lanes, read).right_stream()
-}
-
-/// Reads all the ranges at once, and takes their pages in turn. Those that are under way then go to different groups.
-pub fn in_lanes<S: Stream<Item = Result<Page>> + Unpin>(
-    ranges: impl Iterator<Item = KeyRange>,
-    read: impl Fn(KeyRange) -> S,
-) -> stream::SelectAll<S> {
-    stream::select_all(ranges.map(read))
+    lanes.map(read).collect()
 }
 
 pub fn with_changes(mut next_page: impl Pages, changes: Option<Arc<Overlay>>) -> impl Pages {

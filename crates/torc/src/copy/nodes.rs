@@ -37,7 +37,7 @@ pub struct Node {
     channel: Channel,
     /// A renewal must not wait behind megabytes of writes.
     lease_channel: Channel,
-    /// The node with the earliest time is asked next.
+    /// Among those with the fewest calls, the node with the earliest time is asked next.
     turn: Cell<Instant>,
     /// None if it has answered since.
     failed_at: Cell<Option<Instant>>,
@@ -156,8 +156,9 @@ impl Nodes {
 
     pub fn choose(&self) -> Rc<Node> {
         let known = self.known.borrow();
-        let due =
-            known.iter().filter(|node| node.turn.get() <= Instant::now()).min_by_key(|node| node.turn.get());
+        // Each call holds its node. In plain turns, all calls would end up waiting at the slowest.
+        let due = known.iter().filter(|node| node.turn.get() <= Instant::now());
+        let due = due.min_by_key(|node| (Rc::strong_count(node), node.turn.get()));
         let node =
             due.or_else(|| known.iter().min_by_key(|node| node.failed_at.get())).expect("there is a node");
         node.turn.set(node.turn.get().max(Instant::now()));

@@ -16,6 +16,7 @@ use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status};
+use torc_bulk::{falls_silent, first_of};
 use torc_etcd_api::{REQUEST_ID, pb};
 use torc_protocol::api::{HOLD_LASTS, Refusal};
 use torc_protocol::keys::KeyRange;
@@ -166,12 +167,12 @@ impl Store {
             .await?
     }
 
-    /// A piece may take minutes, which is too long to wait for a dead node.
     async fn falls_silent(&self, node: &Node) {
-        sleep(CALL_TIMEOUT).await;
-        while timeout(CALL_TIMEOUT, self.nodes.await_sign_of_life(&node.address)).await.is_ok() {
-            sleep(CALL_TIMEOUT).await;
-        }
+        let other = async || {
+            let others = self.nodes.some_others(node);
+            first_of(others.iter().map(|address| self.nodes.await_sign_of_life(address))).await;
+        };
+        falls_silent(async || self.nodes.await_sign_of_life(&node.address).await, other).await;
     }
 
     /// Gives the new lease's id, which the ring chooses if `id` is 0. An attempt that is not answered may leave a lease behind, which expires unused.

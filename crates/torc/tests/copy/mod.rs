@@ -16,6 +16,7 @@ mod outages;
 mod plumbing;
 mod restore;
 mod shared_loads;
+mod slow_and_dead;
 mod taps;
 mod tunnels;
 mod undo;

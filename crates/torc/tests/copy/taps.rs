@@ -56,8 +56,19 @@ fn contains(bytes: &[u8], text: &str) -> bool {
 
 /// Also gives the address of one proxy. The fleet's own addresses lead past them.
 pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps>>) {
-    let mut fleet = Fleet::without_nodes(options);
     let taps = Arc::new(Mutex::new(Taps::default()));
+    let shared = taps.clone();
+    let (fleet, proxy) =
+        ring_behind(options, move |client, node| pass_on(client, node, shared.clone())).await;
+    (fleet, proxy, taps)
+}
+
+/// Like [`tapped_ring`], with `proxy` serving each connection to a node.
+pub async fn ring_behind<F: Future<Output: Send> + Send + 'static>(
+    options: &[&str],
+    proxy: impl Fn(TcpStream, SocketAddr) -> F + Clone + Send + 'static,
+) -> (Fleet, SocketAddr) {
+    let mut fleet = Fleet::without_nodes(options);
     let mut proxies = Vec::new();
     for _ in 0..5 {
         let number = fleet.prepare();
@@ -71,15 +82,15 @@ pub async fn tapped_ring(options: &[&str]) -> (Fleet, SocketAddr, Arc<Mutex<Taps
         fleet[number].advertised_client = Some(proxies[number]);
         let line = Vec::from_iter(entry.into_iter().chain(options.iter().map(ToString::to_string)));
         fleet[number].start(&line);
-        let taps = taps.clone();
+        let proxy = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(pass_on(client, node, taps.clone()));
+                tokio::spawn(proxy(client, node));
             }
         });
     }
     fleet.await_whole().await;
-    (fleet, proxies[0], taps)
+    (fleet, proxies[0])
 }
 
 async fn pass_on(mut client: TcpStream, node: SocketAddr, taps: Arc<Mutex<Taps>>) -> io::Result<()> {

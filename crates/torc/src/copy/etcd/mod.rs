@@ -184,7 +184,7 @@ impl Import<'_> {
             Page::from(page)
         });
         let segments = loader.segments(wanted, &survey.sizes, Part::WHOLE);
-        let report = loader.spread_and_load(segments, pages, || Progress::new("import", keys)).await;
+        let report = loader.spread_and_load(segments, vec![pages], || Progress::new("import", keys)).await;
         report.and_then(|report| report.conclude())?;
         let leased = HumanCount(survey.leased);
         match survey.leased {

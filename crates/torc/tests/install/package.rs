@@ -52,6 +52,7 @@ async fn a_node_from_the_package_takes_over_data() {
     for (file, text) in [
         ("lib/systemd/system/torc.service", "RestartPreventExitStatus=3"),
         ("lib/systemd/system/torc-gateway.service", "torc gateway --config /etc/torc/gateway.toml"),
+        ("etc/needrestart/conf.d/torc.conf", "override_rc"),
         ("usr/share/torc/torc.toml", "max-data-gib"),
         ("usr/share/torc/grafana.json", "panels"),
         ("usr/share/bash-completion/completions/torc", "--advertise"),

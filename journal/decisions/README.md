@@ -21,6 +21,7 @@
 - [A short manual](short-manual.md)
 - [A test bench with donors' limits](test-bench.md)
 - [A thousand nodes on one machine](thousand-nodes.md)
+- [A trial of the release after 0.2.0](next-release.md)
 - [A window of revisions holds every transaction that a recovery tears](window-of-torn-revisions.md)
 - [Acceptance runs](acceptance.md)
 - [After an unknown outcome](unknown-outcomes.md)
@@ -47,6 +48,7 @@
 - [Days on machines that stall](noisy-days.md)
 - [Delay and admission](delay-and-admission.md)
 - [Deleting a range took a write for each key](dropping-ranges.md)
+- [Donors who restart at the same moment](turns-to-restart.md)
 - [Each recovery leaps by a length of its own](leap-of-random-length.md)
 - [etcd's own tests, run against torc](etcd-suites-run.md)
 - [Every recovery begins a new era](eras.md)

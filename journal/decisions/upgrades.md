@@ -37,6 +37,8 @@ Each of these changes was then made in turn, with the present shapes recorded an
 
 ## Still open
 
+[A later trial](next-release.md) added gateways, detours, a recovery and TLS.
+
 - No test covers going back to the earlier release, or a mixed ring with TLS.
 - The mixed ring sends no named requests and uses no leases. It meets thin voters, covers and recoveries only by chance.
 - The example packets have the same small number in every field. They show that a translation can read and write each kind, and not that it puts each value in its place.

@@ -15,6 +15,7 @@ middle of every packet's header. Disk format 15 has a new field in the node's id
 |---|---|
 | `scripts/test-upgrade`, with the rehearsed release's binary | All 12 tests passed at the first try. They include a ring with a gateway of each release under checked load, a detour between the releases, a recovery by the new command through an old node, and the folders and the backup that the release had recorded. |
 | `torc-lab day calm --restart-all --next-torc`, with TLS, nine nodes, three gateways of the old release, and 200 operations a second for 150 s | All nine nodes were upgraded. No answer was wrong, the audit was clean, and no node met a packet that it could not read. 95.8% were on time, on four cores that were fully busy with other work too, so that figure says nothing. |
+| The test of detours and recovery, after the trial was made to write relayed packets in its newest version | It failed, as it should. |
 
 ## What stood in the way
 
@@ -30,5 +31,4 @@ These were found by reading, and mended before the trial.
 ## Still open
 
 - The patch changes no type deep inside a message. That needs a copy of each type on the way down, or a new kind of message beside the old one.
-- Nobody has seen the new test of detours and recovery fail between two releases.
 - The relays of a crowded node were not in the trial. They pass packets on as a detour does.

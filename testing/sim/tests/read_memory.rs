@@ -6,11 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torc_checker::{Outcome, Read, Request, Span, Step};
+use torc_protocol::ReplyKind;
 use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::{SpareMemory, Tuning};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::time::Timestamp;
-use torc_sim::script::{PROMISE, SECOND, get, put, range, write};
+use torc_sim::script::{LOSING_NOTHING, Operator, PROMISE, SECOND, get, lose, put, range, write};
 use torc_sim::{Fate, Layout, MachineId, Scenario, Topology};
 
 const BUDGET: usize = 512 << 10;
@@ -290,5 +291,28 @@ fn a_shared_page_reaches_its_caller_although_it_alone_fills_the_room_for_replies
         panic!("the page was declined until its deadline")
     };
     assert_eq!(answer.answers[0].entries().len(), keys);
+    ring.judge().unwrap();
+}
+
+/// A seal ends the reading of a shared page, since that is done for peers. Memory then runs out at every node.
+#[test]
+fn a_sealed_node_does_not_ask_a_reader_that_it_has_ended_for_its_memory() {
+    let mut ring = ring(Tuning { shares_every_page: true, ..Tuning::default() });
+    let keys = BUDGET / VALUE_BYTES;
+    fill(&mut ring, keys);
+    let page = Step::Read(Read { limit: Some(keys), ..Read::of(Span::new("k", "l")) });
+    ring.submit(VIA, 0, Request::of([page]), PROMISE);
+    let held = |ring: &Scenario, id| ring.node(id).expect("it runs").bytes_held_by_readers();
+    let reader = |ring: &Scenario| ring.running().into_iter().find(|&id| held(ring, id) > BUDGET / 3);
+    assert!(ring.step_until(PROMISE, |ring| reader(ring).is_some()));
+    let reader = reader(&ring).expect("it was found");
+    lose(&mut ring, move |it| it.to == reader && it.carries(ReplyKind::Readout));
+    let command = ring.begin_recovery(reader, Operator { even_if_healthy: true, ..LOSING_NOTHING });
+    assert!(ring.step_until(PROMISE, |ring| ring.report(reader).is_some_and(|it| it.era.seal.is_some())));
+    ring.kill_command(command);
+    assert!(held(&ring, reader) > BUDGET / 3, "the page should still be under way");
+    assert!(ring.step_until(PROMISE, |ring| held(ring, reader) == 0));
+    ring.retune(|tuning| tuning.spare_memory = SpareMemory(0));
+    ring.run_for(PROMISE);
     ring.judge().unwrap();
 }

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 
 use torc_checker::{Request, Span, Step};
-use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
+use torc_protocol::{MessageKind, RequestKind};
 use torc_sim::scenes::groups_apart;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
@@ -198,6 +198,24 @@ fn a_member_that_only_the_steward_cannot_hear_is_not_suspended_over_and_over() {
     ring.run_for(12 * PROMISE);
     let views = ring.events().get(Event::ViewChosen) - before;
     assert!(views <= 8, "{views} views have been chosen in two minutes");
+}
+
+/// Heartbeats for another view do not count, so a member can seem to send none while views change quickly.
+#[test]
+fn a_member_that_is_heard_keeps_its_vote_although_its_heartbeats_are_missed() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), small_and_forgetful());
+    let members = ring.settle().group_of("k").machines();
+    let quiet = members[4];
+    lose(&mut ring, move |it| it.from == quiet && it.to != quiet && it.carries(MessageKind::Heartbeats));
+    let before = ring.events().get(Event::ViewChosen);
+    for second in 0..120 {
+        write(&mut ring, quiet, |attempt| Request::of([put("k", format!("{second} {attempt}"))]));
+        ring.run_for(SECOND);
+        assert_eq!(ring.events().get(Event::ViewChosen), before, "it is suspended after {second} s");
+    }
+    members[..2].iter().for_each(|&member| ring.crash(member));
+    write(&mut ring, quiet, |attempt| Request::of([put("k", format!("last {attempt}"))]));
+    ring.judge().unwrap();
 }
 
 /// The member falls silent at some moment of a commit, and is back at some step of losing its seat's past.

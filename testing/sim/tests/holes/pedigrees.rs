@@ -141,6 +141,19 @@ fn a_forgotten_view_is_no_rival() {
 }
 
 #[test]
+fn a_disk_from_a_forgotten_view_rejoins_once_it_is_emptied() {
+    let (mut ring, old) = return_on_a_disk_from_a_forgotten_view();
+    assert!(has_dispute(&ring, old));
+    ring.wipe(old);
+    ring.start(old);
+    ring.run_for(3 * PROMISE);
+    ring.settle();
+    assert!(ring.running().into_iter().all(|node| !has_dispute(&ring, node)));
+    write(&mut ring, old, |attempt| Request::of([put("emptied", attempt.to_string())]));
+    ring.assert_equal_copies();
+}
+
+#[test]
 #[should_panic(expected = "the old disk waits for a person")]
 fn a_disk_from_a_forgotten_view_rejoins() {
     let (ring, old) = return_on_a_disk_from_a_forgotten_view();

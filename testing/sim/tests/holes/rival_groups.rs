@@ -819,6 +819,21 @@ fn a_group_serves_while_one_run_of_a_disk_holds_out() {
     }
 }
 
+#[test]
+fn a_run_that_holds_out_needs_only_an_empty_folder_and_no_recovery() {
+    for seed in SEEDS {
+        let mut divided = original_that_wakes_late(seed);
+        let (ring, holdout) = (&mut divided.ring, divided.inside[0]);
+        ring.run_for(3 * PROMISE);
+        assert!(ring.report(holdout).expect("it runs").seats.iter().any(|seat| seat.dispute.is_some()));
+        ring.wipe(holdout);
+        ring.start(holdout);
+        assert_eq!(divided.keys_once_settled(), ["before", "outside"]);
+        write_key(&mut divided.ring, holdout, "outside");
+        assert_eq!(divided.ring.latest_era(), Some(era::Era::FIRST));
+    }
+}
+
 /// The others were rebooted, so it takes a roll call, in which the copy answers for the original.
 #[test]
 fn one_disk_that_has_run_twice_in_a_roll_call_needs_no_ruling() {

@@ -405,6 +405,7 @@
 - [Three cases in which a lease ends late](late-by-necessity.md)
 - [Three fixes slowed some writers down](rivals-of-a-busy-key.md)
 - [Three fresh seeds that failed without a wrong answer](three-fresh-seeds.md)
+- [Three more tests that had been eased](three-eased-tests.md)
 - [Three survivors need a recovery that may lose writes](rebooted-learner.md)
 - [Transactions of many ranges held up their node](wide-transactions.md)
 - [Transactions that needed a lost range kept a healthy key locked](doomed-transactions.md)

@@ -9,6 +9,7 @@ use torc_checker::leases::{Reply, Request};
 use torc_protocol::RequestKind;
 
 use crate::dice::Dice;
+use crate::profile::Profile;
 use crate::script::{PROMISE, SECOND, lose};
 use crate::world::{MachineId, World};
 
@@ -18,6 +19,7 @@ const BETWEEN_FAULTS: Duration = Duration::from_millis(250);
 pub struct Bystanders {
     dice: Dice,
     victims: Vec<MachineId>,
+    strikes_former_spares: bool,
     /// It has a seat, and takes the calls of these checks.
     member: MachineId,
     first_revision: i64,
@@ -29,7 +31,8 @@ pub struct Bystanders {
 
 impl Bystanders {
     /// For a ring whose seats have settled. A lease comes due in each second that the faults last.
-    pub fn new(world: &mut World, lasting: Duration, dice: Dice) -> Result<Self, String> {
+    pub fn new(world: &mut World, profile: &Profile, dice: Dice) -> Result<Self, String> {
+        let &Profile { faults_last: lasting, strikes_former_spares, .. } = profile;
         let (members, victims): (Vec<_>, _) =
             world.endpoints().into_iter().partition(|&id| has_seat(world, id));
         let (member, mut silent, mut revisions) = (members[0], VecDeque::new(), Vec::new());
@@ -42,7 +45,16 @@ impl Bystanders {
             silent.push_back((lease, world.now() + Duration::from_secs(seconds) + SECOND));
         }
         let (first_revision, next_fault) = (revisions[0], world.now());
-        Ok(Self { dice, victims, member, first_revision, next_fault, silent, inspections: Vec::new() })
+        Ok(Self {
+            dice,
+            victims,
+            strikes_former_spares,
+            member,
+            first_revision,
+            next_fault,
+            silent,
+            inspections: Vec::new(),
+        })
     }
 
     pub fn next_at(&self) -> Duration {
@@ -59,8 +71,9 @@ impl Bystanders {
         }
         self.next_fault = world.now() + BETWEEN_FAULTS * self.dice.among(1..=4) as u32;
         // Balancing seats spares as the load splits the ring, and two faults of members can be an outage.
-        let seatless = Vec::from_iter(self.victims.iter().copied().filter(|&id| !has_seat(world, id)));
-        let victim = self.dice.pick(&seatless).expect("there are gateways");
+        let may_strike = |&id: &MachineId| self.strikes_former_spares || !has_seat(world, id);
+        let victims = Vec::from_iter(self.victims.iter().copied().filter(may_strike));
+        let victim = self.dice.pick(&victims).expect("there are gateways");
         match self.dice.among(0..=15) {
             0 => world.pause(victim),
             1 => world.crash(victim),

@@ -57,6 +57,11 @@ pub struct Options {
     /// Strikes only gateways and spares, and demands that leases end on time and that the history lasts
     #[arg(long, conflicts_with_all = ["faults", "without", "long_life"])]
     pub bystanders: bool,
+    // Shows an open bug in about one seed of 130. It is off so that any other failure stands out. Turn it on after a change to
+    // how leases end beside faulty members. See journal/bugs/three-eased-tests.md.
+    /// Goes on striking spares that have gained a seat
+    #[arg(long, requires = "bystanders")]
+    pub former_spares: bool,
     // Finds bugs that need a long past. It is off because such runs take longer. Turn it on after a change to
     // what nodes forget. The gain was not measured. See journal/bugs/very-old-disk.md, for one that it found.
     /// Runs several rounds of faults, with long absences, very old disks and very old packets
@@ -111,6 +116,7 @@ impl fmt::Display for Options {
             self.crowd.then(|| "crowd".into()),
             self.only_kills.then(|| "only-kills".into()),
             self.bystanders.then(|| "bystanders".into()),
+            self.former_spares.then(|| "former-spares".into()),
             self.long_life.then(|| "long-life".into()),
             self.bug.map(|bug| format!("bug {bug}")),
             self.no_invariants.then(|| "no-invariants".into()),

@@ -206,6 +206,21 @@ fn seeds_that_strike_only_gateways_and_spares_pass_as_calm_ones() {
     assert_seldom_fails(0, 40, |seed| simulate(seed, &options, Trace::Silent).failure.map_or(Ok(()), Err));
 }
 
+/// An open bug: spares that have gained seats are struck too, and may be starved, or several at once. Few seeds show it, so the
+/// search begins near one that has.
+#[test]
+#[should_panic(expected = "s is late")]
+fn leases_end_on_time_although_the_faults_of_spares_go_on_once_they_are_seated() {
+    let options = Options { bystanders: true, former_spares: true, ..Options::default() };
+    let failure = |seed| Some((seed, simulate(seed, &options, Trace::Silent).failure?));
+    assert_eq!(
+        Vec::from_iter(288..2000)
+            .chunks(32)
+            .find_map(|seeds| seeds.par_iter().copied().find_map_first(failure)),
+        None
+    );
+}
+
 /// The three that have restarted would otherwise outvote the two that remember.
 #[test]
 fn a_report_counts_although_most_who_have_heard_it_restart() {

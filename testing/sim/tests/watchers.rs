@@ -75,6 +75,18 @@ fn one_node_reads_the_replicas_for_all() {
     assert!(askers.iter().all(|&asker| asker == askers[0]));
 }
 
+/// An open bug: the feed asks once for each commit, so that its watchers hear of that at once.
+#[test]
+#[should_panic(expected = "the replicas are asked too often")]
+fn a_feed_asks_about_several_commits_of_a_busy_range_at_once() {
+    let mut crowd = Crowd::gather(1);
+    let askers = note_askers(&mut crowd.ring);
+    assert!(crowd.append_for(3 * SECOND) < SECOND / 5);
+    let queries = askers.borrow().len();
+    assert!(queries >= 50, "{queries} queries");
+    assert!(queries < 200, "the replicas are asked too often: {queries} queries");
+}
+
 /// The sender of each query for changes from now on.
 fn note_askers(ring: &mut Scenario) -> Rc<RefCell<Vec<MachineId>>> {
     let askers = Rc::<RefCell<Vec<_>>>::default();

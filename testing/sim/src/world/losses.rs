@@ -40,6 +40,15 @@ impl World {
         }
     }
 
+    /// Whether it has ever heard, or been heard by, a node that runs in the latest era.
+    pub(crate) fn has_met_the_latest_era(&self, id: MachineId) -> bool {
+        let latest = self.running().into_iter().filter(|&other| self.era_of(other) == self.latest_era());
+        let mut pairs = latest.filter_map(|other| self.node_on(id).zip(self.node_on(other)));
+        pairs.any(|(it, other)| {
+            [[it, other], [other, it]].iter().any(|pair| self.eras.hearings.contains_key(pair))
+        })
+    }
+
     pub(super) fn check_unflagged_losses(&self, plan: &IssuedPlan) {
         let is_signer = |id: &MachineId| self.node_on(*id).is_some_and(|node| plan.signers.contains(&node));
         let signers =

@@ -1,5 +1,9 @@
 //! What a sealed node may still do, and on which disk a plan may be installed.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use torc_checker::{Outcome, Request, Span};
 use torc_protocol::MessageKind;
 use torc_protocol::config::Tuning;
@@ -56,6 +60,50 @@ fn a_sealed_minority_can_be_joined_and_then_recovered() {
     ring.run_for(PROMISE);
     ring.recover_via(ENTRANCE, LOSING_RECENT_WRITES);
     assert_whole(ring);
+}
+
+/// A limit: neither it nor any survivor has an address of the other.
+#[test]
+#[should_panic(expected = "the newcomer stays in the old era")]
+fn a_newcomer_hears_of_the_next_era_although_all_that_it_knows_are_lost() {
+    let mut ring = Scenario::calm(1, Layout::even(40, 3), Tuning::default());
+    ring.settle();
+    let (newcomer, acquaintances) = (ring.add_machine(), Rc::new(RefCell::new(BTreeSet::new())));
+    let note_acquaintances = |ring: &mut Scenario, is_cut_off: bool| {
+        let noted = acquaintances.clone();
+        ring.intercept(move |it| {
+            let is_its = it.from == newcomer || it.to == newcomer;
+            noted
+                .borrow_mut()
+                .extend([it.from, it.to].into_iter().filter(|&node| is_its && node != newcomer));
+            let may_be_gossip = !is_its && noted.borrow().contains(&it.from);
+            if may_be_gossip || is_its && is_cut_off { Fate::Drop } else { Fate::Deliver }
+        });
+    };
+    note_acquaintances(&mut ring, false);
+    assert!(
+        ring.step_until(PROMISE, |ring| ring.report(newcomer).is_some_and(|it| it.ring_config.is_some()))
+    );
+    note_acquaintances(&mut ring, true);
+    let destroy_acquaintances = |ring: &mut Scenario| {
+        for _ in 0..60 {
+            let lost =
+                Vec::from_iter(ring.running().into_iter().filter(|it| acquaintances.borrow().contains(it)));
+            lost.into_iter().for_each(|node| ring.destroy(node));
+            ring.run_for(SECOND);
+        }
+    };
+    destroy_acquaintances(&mut ring);
+    ring.recover(Operator { even_if_healthy: true, ..LOSING_EVERYTHING });
+    // The simulator has restarted the signers with new seeds, and given some of them the newcomer.
+    destroy_acquaintances(&mut ring);
+    heal(&mut ring);
+    let has_followed = |ring: &Scenario| ring.era_of(newcomer) == ring.latest_era();
+    let is_unaided = ring.step_until(12 * PROMISE, has_followed);
+    ring.crash(newcomer);
+    ring.start(newcomer);
+    assert!(ring.step_until(PROMISE, has_followed), "not even living seeds bring it back");
+    assert!(is_unaided, "the newcomer stays in the old era");
 }
 
 #[test]

@@ -386,6 +386,7 @@
 - [The first key was not kept if the read had a filter](filtered-first-key.md)
 - [The first read after a restart walked every tombstone](saved-tombstone-runs.md)
 - [The first start of a new release failed on a full disk](upgrade-on-a-full-disk.md)
+- [The guard missed keys that a transaction named but did not read](guard-of-unread-keys.md)
 - [The last survivor could not be recovered](last-survivor.md)
 - [The members of a healthy segment took different outcomes of one commit](two-outcomes-in-one-segment.md)
 - [The nodes did not finish a recovery with `--folders-were-moved`](moved-folders-after-a-power-cut.md)

@@ -137,11 +137,9 @@ fn translate(txn: &pb::TxnRequest, pinnable: Pinnable) -> Result<Transaction, In
     guarded(txn, Transaction { conditions, then, otherwise })
 }
 
-/// The guard comes last, so that no response takes its effect.
-fn guarded(txn: &pb::TxnRequest, mut transaction: Transaction) -> Result<Transaction, Invalid> {
+fn guarded(txn: &pb::TxnRequest, transaction: Transaction) -> Result<Transaction, Invalid> {
     let since = u64::try_from(txn.unchanged_since).map_err(|_| Invalid::UnchangedSince)?;
-    transaction.then.extend((since > 0).then_some(Operation::UnchangedSince(Timestamp(since))));
-    Ok(transaction)
+    Ok(if since > 0 { transaction.guarded(Timestamp(since)) } else { transaction })
 }
 
 fn plan(steps: &[pb::RequestOp], pinnable: Pinnable) -> Result<Vec<Operation>, Invalid> {

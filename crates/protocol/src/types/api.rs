@@ -253,7 +253,7 @@ pub enum Operation {
         transaction: Transaction,
     },
     /// Has the commit refused if a client's key that the transaction compares, reads or writes may have been written or deleted after this timestamp.
-    /// Unlike a condition that a key is absent, that can never become true again.
+    /// Unlike a condition that a key is absent, that can never become true again. [`Transaction::guarded`] adds it.
     UnchangedSince(Timestamp),
 }
 

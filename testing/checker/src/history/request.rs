@@ -14,7 +14,7 @@ pub struct Request {
     pub compares: Vec<Compare>,
     pub success: Vec<Step>,
     pub failure: Vec<Step>,
-    /// `success` may write only if no key that is compared, or that it reads or writes, has changed after this.
+    /// `success` may write only if no key that the request names has changed after this.
     #[serde(default)]
     pub unchanged_since: Option<Revision>,
 }

@@ -30,14 +30,11 @@ pub fn check(history: &[Operation], effects: &Effects, timelines: &Timelines) ->
     Ok(())
 }
 
-/// What it compares, and what its success branch writes or reads in full of the present.
+/// All that it names.
 fn guarded_spans(request: &Request) -> impl Iterator<Item = Span> + Clone {
-    let of_steps = request.success.iter().filter_map(|step| match step {
-        Step::Put { key, .. } => Some(Span::key(key)),
-        Step::Read(Read { span, limit: None, revision: None, .. })
-        | Step::Delete(span)
-        | Step::Drop { span, .. } => Some(span.clone()),
-        Step::Read(_) => None,
+    let of_steps = request.success.iter().chain(&request.failure).map(|step| match step {
+        Step::Put { key, .. } => Span::key(key),
+        Step::Read(Read { span, .. }) | Step::Delete(span) | Step::Drop { span, .. } => span.clone(),
     });
     request.compares.iter().map(|compare| compare.span.clone()).chain(of_steps)
 }

@@ -15,10 +15,10 @@ use torc_protocol::time::Timestamp;
 pub const POSSIBLY_STALE: i64 = Read::POSSIBLY_STALE.0.cast_signed();
 
 pub fn transaction(request: &Request) -> Transaction {
-    let mut transaction = unguarded(request);
-    let since = request.unchanged_since.map(|since| Timestamp(since.cast_unsigned()));
-    transaction.then.extend(since.map(Operation::UnchangedSince));
-    transaction
+    match request.unchanged_since {
+        Some(since) => unguarded(request).guarded(Timestamp(since.cast_unsigned())),
+        None => unguarded(request),
+    }
 }
 
 fn unguarded(request: &Request) -> Transaction {

@@ -40,9 +40,8 @@ pub fn the_tombstone_has_been_collected(casting: Casting) -> Stage {
     stage
 }
 
-/// An open limit: the guard is checked along with the reads that a commit validates, and these three make none of the key.
+/// The guard is checked along with the reads that a commit validates, and these three would make none of the key.
 #[test]
-#[should_panic(expected = "the guard has passed [true, true, true]")]
 fn a_guard_covers_every_key_that_its_transaction_names() {
     let (mut stage, [a, ..], _) = Casting::new(0, None).trio(|_| {});
     ["n1", "n2", "n3", "n4"].into_iter().for_each(|key| stage.put(a, key));
@@ -54,12 +53,14 @@ fn a_guard_covers_every_key_that_its_transaction_names() {
         Request::of(read(Span::new("n", "o"), Some(1), None)),
         Request::of(read(Span::key("n9"), None, since)),
     ];
-    let mut names = ["k1", "k2", "k3"].into_iter();
-    let passed = requests.map(|mut request| {
-        request.success.push(stage.write(names.next().unwrap()));
-        stage.ask(a, Request { unchanged_since: since, ..request }).is_some()
-    });
-    assert!(!passed.contains(&true), "the guard has passed {passed:?}");
+    for (name, request) in ["k1", "k2", "k3"].into_iter().zip(requests) {
+        let present = guarded_put(&mut stage, a).unchanged_since;
+        for (unchanged_since, is_unchanged) in [(since, false), (present, true)] {
+            let mut request = Request { unchanged_since, ..request.clone() };
+            request.success.push(stage.write(name));
+            assert_eq!(stage.ask(a, request.clone()).is_some(), is_unchanged, "{request}");
+        }
+    }
 }
 
 #[test]

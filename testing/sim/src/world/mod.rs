@@ -164,6 +164,8 @@ pub struct World {
     /// Computing takes no time here, so a ring that would drown in its own work shows only by exceeding this.
     pub(crate) max_effort: u64,
     pub processor: Option<Processor>,
+    /// Whether nodes learn how busy that keeps them.
+    pub meters_threads: bool,
     /// Real nodes always do. Here most go on trying, which leaves them more chances to give a wrong answer.
     pub refuses_when_cut_off: bool,
     /// For the nodes that start from now on.
@@ -216,6 +218,7 @@ impl World {
             effort: 0,
             max_effort: u64::MAX,
             processor: None,
+            meters_threads: false,
             refuses_when_cut_off: false,
             lease_settings: Default::default(),
             uses_leases: Default::default(),

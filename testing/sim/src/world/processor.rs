@@ -40,3 +40,23 @@ impl Processor {
         if matches!(output, Output::Send { .. }) { self.packet } else { Duration::ZERO }
     }
 }
+
+/// Moving averages of the shares of the time for which a node's thread runs, and waits for a core, as a real driver keeps them.
+#[derive(Debug, Default)]
+pub(super) struct ThreadMeter {
+    read_at: Duration,
+    pub running: f32,
+    pub waiting: f32,
+}
+
+impl ThreadMeter {
+    const MEMORY: Duration = Duration::from_millis(1500);
+
+    /// A turn at `time` needs the processor for `work`, and `takes` so long with the waits for it.
+    pub fn note_turn(&mut self, time: Duration, work: Duration, takes: Duration) {
+        let kept =
+            (-(time - std::mem::replace(&mut self.read_at, time)).div_duration_f32(Self::MEMORY)).exp();
+        self.running = kept * self.running + work.div_duration_f32(Self::MEMORY);
+        self.waiting = kept * self.waiting + takes.saturating_sub(work).div_duration_f32(Self::MEMORY);
+    }
+}

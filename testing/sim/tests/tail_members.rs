@@ -7,7 +7,7 @@ use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::{Lane, ReplyKind, RequestKind};
 use torc_sim::script::{SECOND, lose, put};
-use torc_sim::{CallId, Layout, MachineId, Scenario, Topology};
+use torc_sim::{CallId, Layout, MachineId, Processor, Scenario, Topology};
 
 const STEP: Duration = Duration::from_millis(4);
 
@@ -26,7 +26,11 @@ fn traffic(ring: &mut Scenario, span: Duration) -> Vec<CallId> {
 }
 
 fn busy_ring(tuning: Tuning) -> Scenario {
-    let mut ring = Scenario::calm(1, Layout::even(15, 5), tuning);
+    busy_ring_of(15, tuning)
+}
+
+fn busy_ring_of(nodes: usize, tuning: Tuning) -> Scenario {
+    let mut ring = Scenario::calm(1, Layout::even(nodes, 5), tuning);
     ring.settle();
     ring.ignore_invariants();
     ring.keep_packets_in_order();
@@ -159,21 +163,27 @@ fn a_node_asks_a_silent_sequencer_for_no_more_stamps_once_one_is_overdue() {
     assert!((1..25).contains(&recovered), "{recovered}");
 }
 
-/// Fifteen nodes that hold a share each, and two newcomers for each site. From then on copies are slow.
-fn full_ring_with_newcomers() -> (Scenario, Vec<MachineId>) {
+/// Nodes that hold a share each of so many rows of 50 KB.
+fn full_ring(nodes: usize, rows: usize, light_work: u64) -> Scenario {
     let sizes = Tuning {
         sample_bytes: 1000,
         min_segment_bytes: 100_000,
         max_segment_bytes: 1 << 20,
         ..Tuning::default()
     };
-    let mut ring = busy_ring(Tuning { light_work: 20, ..sizes });
-    for number in 0..1500 {
-        let row = put(&format!("row/{:04}", number * 389 % 1500), format!("{number:50000}"));
-        ring.submit(MachineId(number % 15), number, Request::of([row]), 5 * SECOND);
+    let mut ring = busy_ring_of(nodes, Tuning { light_work, ..sizes });
+    for number in 0..rows {
+        let row = put(&format!("row/{:04}", number * 389 % rows), format!("{number:50000}"));
+        ring.submit(MachineId(number % nodes), number, Request::of([row]), 5 * SECOND);
         ring.run_for(SECOND / 50);
     }
     ring.run_for(20 * SECOND);
+    ring
+}
+
+/// Fifteen full nodes, and two newcomers for each site. From then on copies are slow.
+fn full_ring_with_newcomers() -> (Scenario, Vec<MachineId>) {
+    let mut ring = full_ring(15, 1500, 20);
     ring.retune(|tuning| tuning.copy_bandwidth = 100_000);
     let newcomers = [0, 0, 1, 1, 2, 2].map(|site| ring.add_machine_at(site));
     ring.run_for(3 * SECOND);
@@ -240,4 +250,49 @@ fn the_hosts_of_a_tail_give_up_their_copies_and_begin_none_in_a_pause() {
         }
         ring.run_for(SECOND);
     }
+}
+
+/// Their windows stay narrow, but they neither wait for their cores nor stand out by late packets.
+#[test]
+fn a_tail_leaves_members_whose_slow_cores_are_full_although_all_nodes_hold_a_share() {
+    let mut ring = full_ring(15, 1500, 20);
+    ring.retune(|tuning| tuning.copy_bandwidth = 100_000);
+    let (packet, message) = (Duration::from_micros(120), Duration::from_micros(120));
+    ring.processor =
+        Some(Processor { packet, message, client_request: Duration::ZERO, kilobyte: Duration::ZERO });
+    ring.meters_threads = true;
+    traffic(&mut ring, 8 * SECOND);
+    let slow = [member_at(&ring, 0), member_at(&ring, 1)];
+    slow.iter().for_each(|&member| ring.slow_down(member, 2.5));
+    traffic_until(&mut ring, 25 * SECOND, |ring| members(ring).iter().all(|member| !slow.contains(member)));
+    let hosts = members(&ring);
+    traffic(&mut ring, 12 * SECOND);
+    assert_eq!(members(&ring), hosts);
+}
+
+/// Each seat takes about 20 s to copy.
+#[test]
+fn busy_hosts_soon_give_their_other_seats_away_although_all_nodes_hold_a_share() {
+    let mut ring = full_ring(45, 1500, 1);
+    ring.retune(|tuning| tuning.copy_bandwidth = 30_000);
+    let light_traffic = |ring: &mut Scenario, span: Duration| {
+        for _ in 0..span.as_micros() / (5 * STEP).as_micros() {
+            traffic(ring, STEP);
+            ring.run_for(4 * STEP);
+        }
+    };
+    let hosts = members(&ring);
+    let held = |ring: &Scenario| hosts.iter().map(|&host| bytes_of(ring, host)).sum::<u64>();
+    let at_first = held(&ring);
+    hosts.iter().for_each(|&host| ring.set_cpu_share(host, 0.7));
+    light_traffic(&mut ring, 90 * SECOND);
+    let left = held(&ring);
+    assert!(left < at_first / 4, "{left} of {at_first} bytes are left");
+
+    let victim =
+        ring.running().into_iter().find(|id| *id != sequencer(&ring) && !hosts.contains(id)).unwrap();
+    ring.destroy(victim);
+    light_traffic(&mut ring, 30 * SECOND);
+    assert_eq!(members(&ring), hosts);
+    assert!(held(&ring) < at_first / 4, "repairs have filled the hosts again");
 }

@@ -44,6 +44,12 @@ impl HostedTail {
         self.last.is_some()
     }
 
+    /// Whether the node uses over half of its core too. It then gives its other seats away as fast as they are taken, whatever
+    /// that costs.
+    pub(super) fn is_pressing(&self, cx: &Context) -> bool {
+        self.exists() && cx.health().cpu_percent() > 0
+    }
+
     pub(super) fn work(&self) -> u64 {
         self.last.as_ref().map_or(0, |(_, work, _)| *work)
     }

@@ -122,6 +122,7 @@
 - [The newest page in one round trip](pages-in-one-round-trip.md)
 - [The pace of repair](pace-of-repair.md)
 - [The project's checks](checks.md)
+- [The promises, checked from outside before 0.2.0](promises-checked-before-0.2.0.md)
 - [The ring's time](ring-time.md)
 - [The runs on 400 nodes at three sites](four-hundred-nodes.md)
 - [The sequencer sees no votes](thin-sequencer.md)

@@ -34,3 +34,7 @@ Each member was then paused for 12 s in turn, and one was killed. Both runs ende
 Only the first column can be due to that change. The others show how much the machine varied.
 
 **Left as it is.** The first copy reads one revision twice, and fails if etcd compacts that meanwhile. Kubernetes does so after five to ten minutes, unless told otherwise.
+
+## One cut-off node ended the import
+
+A model testing the import at `fe7193ef` cut one of six nodes off from its peers, while etcd's clients took new leases. The command exited with 1 in three runs of three, and lost nothing. It granted its copies by the call that a restore uses for a lease that it can do without, which gives up at the first refusal. It now waits and asks another node, as it does for puts. `leases_are_copied_although_a_node_that_still_answers_is_cut_off_as_root` shows it.

@@ -161,7 +161,7 @@ impl<'a> Names<'a> {
             (Some(lease), _) => Ok(lease),
             (None, Some((at, failure))) if *at + REFUSAL_HOLDS_FOR > asked => Err(failure.clone()),
             (None, _) => {
-                let outcome = self.ring.grant(0, self.ttl.get()).await;
+                let outcome = self.ring.grant(0, self.ttl.get(), WhenRefused::Fail).await;
                 self.lease.set(outcome.clone().ok());
                 *last_refusal = outcome.clone().err().map(|failure| (Instant::now(), failure));
                 outcome

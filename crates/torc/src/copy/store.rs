@@ -176,7 +176,7 @@ impl Store {
     }
 
     /// Gives the new lease's id, which the ring chooses if `id` is 0. An attempt that is not answered may leave a lease behind, which expires unused.
-    pub async fn grant(&self, id: i64, ttl: Duration) -> Result<i64, Status> {
+    pub async fn grant(&self, id: i64, ttl: Duration, when_refused: WhenRefused) -> Result<i64, Status> {
         let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id };
         self.persist(async |node, patience| {
             // A refusal comes only at the deadline, and has to arrive before the attempt is given up.
@@ -187,7 +187,7 @@ impl Store {
                 .map(Response::into_inner)
             {
                 Ok(answer) => self.check_ring(node, answer.header).await.map(|()| Ok(answer.id)),
-                Err(failure) => WhenRefused::Fail.sort(failure),
+                Err(failure) => when_refused.sort(failure),
             }
         })
         .await?

@@ -10,9 +10,10 @@ use std::time::Duration;
 use etcd_client::{Client, DeleteOptions, GetOptions, LeaseGrantOptions, PutOptions};
 use nix::sys::signal::Signal;
 use tokio::time::sleep;
-use torc_cluster::Process;
+use torc_cluster::{Process, Sandbox};
 
 use crate::copy::{bank, contents};
+use crate::support::cuts::{cut, heal};
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::{Etcd, etcdctl, said_by, torc};
 
@@ -427,4 +428,23 @@ async fn a_run_that_only_adds_keys_revokes_only_the_first_ones_leases_that_have_
     said_by(&mut import(&etcd, &fleet, "--prefix a/ --missing-only")).unwrap();
     assert!(!leases(&mut ring).await.contains(&1));
     assert!(entries(fleet.endpoint()).await.keys().eq(["a/2/"]));
+}
+
+#[tokio::test]
+async fn leases_are_copied_although_a_node_that_still_answers_is_cut_off_as_root() {
+    Sandbox::enter().unwrap();
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(6).await);
+    let mut follower = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    let mut client = connect(etcd.endpoint).await;
+
+    cut(&fleet, &[1], &[0, 2, 3, 4, 5]);
+    for lease in 1..=200 {
+        grant(&mut client, lease, 3600).await;
+        put(&mut client, &format!("k/{lease}"), "", lease).await;
+    }
+    let expected = entries(etcd.endpoint).await;
+    eventually(async || (entries(fleet[0].client).await == expected).then_some(()).ok_or(follower.said()))
+        .await;
+    heal();
+    follower.end(Signal::SIGTERM).await.unwrap();
 }

@@ -18,7 +18,7 @@ use torc_protocol::keys::KeyRange;
 use super::feed::present_revision;
 use super::markers::Markers;
 use crate::copy::selection::EVERY_KEY;
-use crate::copy::store::Store;
+use crate::copy::store::{Store, WhenRefused};
 
 const AT_ONCE: usize = 32;
 /// The renewals of one stream share their commits.
@@ -87,7 +87,7 @@ impl<'a> Leases<'a> {
     /// False if the ring has that lease with another time to live.
     async fn grant_or_renew(&self, id: i64, ttl: Duration) -> Result<bool, Status> {
         loop {
-            match self.ring.grant(id, ttl).await {
+            match self.ring.grant(id, ttl, WhenRefused::Wait).await {
                 Ok(_) => return Ok(true),
                 Err(failure) if failure.message().contains("lease already exists") => {}
                 Err(failure) => return Err(failure),

@@ -6,7 +6,7 @@
 
 ## What was found
 
-1. **One cut-off node ends a following import** (promise 59). If etcd's clients take new leases while one node of six has lost its peers, `torc import --from --follow` fails within seconds, although the ring serves. That showed in 4 of 4 runs, and not with keys that have no leases, or when the node was killed or retired. It also ended one import after an outage of four seconds. `Store::grant` gives up at the first refusal, which suits its other caller. The command says that it has failed, so nothing is lost. It was open at `46be7e5a`.
+1. **One cut-off node ends a following import** (promise 59). If etcd's clients take new leases while one node of six has lost its peers, `torc import --from --follow` fails within seconds, although the ring serves. That showed in 4 of 4 runs, and not with keys that have no leases, or when the node was killed or retired. It also ended one import after an outage of four seconds. `Store::grant` gives up at the first refusal, which suits its other caller. The command says that it has failed, so nothing is lost. It was open at `46be7e5a`. It has [been fixed](moving-from-etcd.md#one-cut-off-node-ended-the-import) since.
 2. **Status said that all was well while a gateway refused all its plain clients** (promise 75). Their certificate had been revoked, or its authority replaced, and only its date was reported. That showed in 4 of 4 tries. `5194c808` mends it, and both cases passed afterwards.
 3. **A monitor's status takes a broken link for a silent site.** It errs towards caution, and is [a known issue](../../docs/known-issues.md) now.
 

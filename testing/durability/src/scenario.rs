@@ -17,6 +17,8 @@ const DETECTION: Seconds = 2;
 const HANDOVER: Seconds = 1;
 /// As measured at three sites, rounded up. `journal/decisions/seat-delay.md` has the runs.
 const SEAT_DELAY: Seconds = 3;
+/// How long a copy that is due waits for a light machine, as in the protocol's `placement/thin_seats.rs`.
+const QUEUEING: Seconds = 50;
 /// Copies give way to clients, but never go below this. The model assumes that they always have to.
 const GENTLE_PACE_MIB: u32 = 8;
 /// The share of their pace that copies reach on real nodes, rounded down. `journal/decisions/pace-of-repair.md` has the runs.
@@ -100,7 +102,7 @@ impl Default for Scenario {
             site_outage: 300,
             seat_delay: Some(SEAT_DELAY),
             reboot_grace: tuning.reboot_grace.as_secs() as Seconds,
-            newcomer_grace: tuning.site_grace.as_secs() as Seconds / 2,
+            newcomer_grace: tuning.reboot_grace.as_secs() as Seconds + QUEUEING,
             repair_after: tuning.repair_after.as_secs() as Seconds,
         }
     }

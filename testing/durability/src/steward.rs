@@ -16,8 +16,8 @@ const SMALL: f64 = 0.7;
 const BUSY: f64 = 1.05;
 /// How many others a machine knows of.
 const CONTACTS: usize = 72;
-/// A machine declines further segments while it is copying so many.
-const QUEUED_COPIES: usize = 5;
+/// A machine declines further segments while it is copying so many. One is usually for balance, and gives way.
+const QUEUED_COPIES: usize = 2;
 const NEXT_OFFER: Seconds = 15;
 
 impl Fleet {

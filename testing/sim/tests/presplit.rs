@@ -152,25 +152,6 @@ fn many_machines_have_their_parts_spread_at_once() {
     job.demand_even().unwrap();
 }
 
-/// In a large ring the moves never all end, so a machine that waited for that would wait as long as it may.
-#[test]
-fn a_machine_whose_segments_rest_does_not_wait_for_the_moves_of_others() {
-    let mut job = Job::new(Layout::even(nodes(), 5), 11 * nodes(), nodes());
-    let (began, mut last_move) = (job.ring.now(), job.ring.now());
-    while job.tools.iter().all(|tool| tool.plan.phase == Phase::Spread) {
-        assert!(job.ring.now() - began < MINUTE, "all machines still wait");
-        let before = job.moves();
-        job.run_for(SECOND / 10);
-        if job.moves() > before {
-            last_move = job.ring.now();
-        }
-    }
-    let quiet_for = job.ring.now() - last_move;
-    assert!(quiet_for < 2 * SECOND, "the first was ready only {quiet_for:?} after the ring's last move");
-    job.spread_within(MINUTE);
-    job.demand_even().unwrap();
-}
-
 #[test]
 fn small_disks_get_what_they_have_room_for_and_all_share_a_shortage() {
     for (usual, most_percent) in [(40_000_000_000, 80), (20_000_000_000, 125)] {

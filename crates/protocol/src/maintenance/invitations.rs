@@ -26,8 +26,7 @@ impl Maintenance {
         seat: &Replica,
         news: &[Expected],
     ) -> Reply {
-        let opened = self.reconcilers.get(&seat.range.start).map_or(cx.io.now, |it| it.opened);
-        self.balancer.on_expect(cx, me, seat, opened, news)
+        self.balancer.on_expect(cx, me, seat, news)
     }
 
     /// Starts or renews a handoff, or declines. The invitation's view must have been adopted already.

@@ -132,6 +132,9 @@ impl Balancer {
         if self.moves.is_empty() {
             self.dispersal_rests_until = cx.io.now + cx.io.tuning.probe_interval * REST;
         }
+        if self.moves.iter().any(|planned| planned.bytes_to_come > 0) {
+            self.note_spreading(&cx.io);
+        }
     }
 
     /// Returns nothing if it is not known where the node's seats lie.

@@ -72,6 +72,9 @@ impl Balancer {
             invitation.load
         };
         self.incoming.insert(key, (load, io.now));
+        if !invitation.expected.is_empty() {
+            self.note_spreading(io);
+        }
     }
 
     /// What is left of this `part` of the quota and of the disk, if every seat arrives before any leaves.

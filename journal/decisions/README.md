@@ -49,6 +49,7 @@
 - [Delay and admission](delay-and-admission.md)
 - [Deleting a range took a write for each key](dropping-ranges.md)
 - [Donors who restart at the same moment](turns-to-restart.md)
+- [Durability with measured repairs, and a site that returns](durability-with-measured-repairs.md)
 - [Each recovery leaps by a length of its own](leap-of-random-length.md)
 - [etcd's own tests, run against torc](etcd-suites-run.md)
 - [Every recovery begins a new era](eras.md)
@@ -66,6 +67,7 @@
 - [How soon a seat votes again](seat-delay.md)
 - [Judging runs in which an operator gives writes up](judging-recoveries.md)
 - [Kubernetes](kubernetes.md)
+- [Lanes for a load, and an endpoint that dies](lanes-of-a-load.md)
 - [Large values and wide transactions](large-and-wide.md)
 - [Layers, and the field's words](layers.md)
 - [Leases, locks and named requests](leases.md)
@@ -145,6 +147,7 @@
 - [What the fixes after 363cd6d6 cost](cost-after-363cd6d6.md)
 - [What the simulator found](simulator.md)
 - [When a node or a site vanishes](vanishing-nodes.md)
+- [When a presplit is ready](when-a-presplit-is-ready.md)
 - [Where 0.1.0 falls short](shortfalls.md)
 - [Where speed fell short at 1fdf7a96](misses-of-speed.md)
 - [Which machines hold the tail](hosts-of-the-tail.md)

@@ -214,6 +214,7 @@
 - [A stuck ring that was said to be mending itself](stalled-repairs.md)
 - [A tail that split too often to be repaired](splitting-tail.md)
 - [A tail that stayed down](tail-that-stayed-down.md)
+- [A tail that stayed on a full core](tail-on-a-full-core.md)
 - [A thin copy that was filled at the second try hid writes from pulls](thin-fill-without-index.md)
 - [A transaction of gets at many revisions was never answered](gets-at-many-revisions.md)
 - [A transaction was refused for going over the same rows too often](repetitive-transactions.md)

@@ -128,6 +128,7 @@
 - [The ring's time](ring-time.md)
 - [The runs on 400 nodes at three sites](four-hundred-nodes.md)
 - [The sequencer sees no votes](thin-sequencer.md)
+- [The simulated days before release 0.2.0](simulated-days.md)
 - [The tail behind many gateways](tail-on-many-gateways.md)
 - [The two ends of a call](front-end.md)
 - [The way to peak](peak.md)

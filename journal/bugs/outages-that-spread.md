@@ -55,3 +55,5 @@ A model testing these fixes found two cases that remain. A named write with a fa
 ## Pings that were spared for the tail
 
 [To relieve a slow tail](tail-that-stayed-down.md), a writer put off its ping while a majority of the late segment was still heard. That repeated the mistake above, since deaf members are heard. In seed 35 of the same story the ping went after 313 ms, and the healthy listing missed its deadline. The ping is now put off for that reason only in a hot segment. For a few commits, from `ba9b2b15`, the story was marked as an expected failure, because there had been no time to run the seeds with this fix.
+
+That fix changed the counts of the scene `tail`, which return exactly to their old values without it. An operation there now scans 21.9 rows instead of 15.9, and sends and logs 2 to 3% more bytes. The scene counts one second, and no pings show in it. The further rows are those of the change index and of transactions' records, so that second probably now holds a part of a catch-up. That was not traced.

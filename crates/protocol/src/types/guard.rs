@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use super::api::{Condition, Operand, Operation, Relation, Transaction};
 use super::keys::KeyRange;
-use super::{Condition, Operand, Operation, Relation, Timestamp, Transaction};
+use super::time::Timestamp;
 
 impl Transaction {
     /// The guard comes last, so that the other operations keep their places among the effects.

@@ -56,9 +56,17 @@ impl<'a> Claims<'a> {
         answers.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
+    /// Those of the stopping nodes that have no claim. An earlier answer may rest on the claim of any other.
+    pub async fn unclaimed(&self) -> Result<Vec<&'a Report>> {
+        let look = async |&node: &&'a Report| {
+            anyhow::Ok((!self.tell(node, ClaimOrder::Look).await?).then_some(node))
+        };
+        Ok(try_join_all(self.stopping.iter().map(look)).await?.into_iter().flatten().collect())
+    }
+
     /// A claim that this misses lapses by itself.
-    pub async fn withdraw(&self) {
-        join_all(self.stopping.iter().map(|node| self.tell(node, ClaimOrder::Withdraw))).await;
+    pub async fn withdraw(&self, nodes: &[&Report]) {
+        join_all(nodes.iter().map(|node| self.tell(node, ClaimOrder::Withdraw))).await;
     }
 
     async fn tell(&self, node: &Report, order: ClaimOrder) -> Result<bool> {

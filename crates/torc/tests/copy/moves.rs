@@ -412,6 +412,25 @@ async fn an_import_spares_the_leases_of_one_that_has_finished_or_is_of_other_key
 }
 
 #[tokio::test]
+async fn a_revoked_lease_that_loses_its_other_keys_during_the_second_run_is_revoked_too() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    grant(&mut client, 1, 3600).await;
+    put(&mut client, "a/lock", "", 1).await;
+    let follow = || import(&etcd, &fleet, "--follow --prefix a/ --overwrite --yes");
+    Follower::start(&mut follow(), fleet.folder()).await.end(Signal::SIGKILL).await.unwrap_err();
+    put(&mut ring, "b/lock", "", 1).await;
+    client.lease_revoke(1).await.unwrap();
+
+    let mut second = Follower::start(&mut follow(), fleet.folder()).await;
+    assert!(leases(&mut ring).await.contains(&1));
+    // As an import of that prefix would, which runs at the same time.
+    ring.delete("b/lock", None).await.unwrap();
+    second.end(Signal::SIGINT).await.unwrap();
+    assert_eq!(leases(&mut ring).await, [].into());
+}
+
+#[tokio::test]
 async fn a_run_that_only_adds_keys_revokes_only_the_first_ones_leases_that_have_none() {
     let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
     let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);

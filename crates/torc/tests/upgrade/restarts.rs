@@ -2,10 +2,11 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use tokio::task::JoinSet;
+use torc_node::{ClaimOrder, STOP_CLAIM, STOP_CLAIM_LASTS};
 
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::receipts::Receipts;
@@ -66,6 +67,38 @@ async fn only_a_yes_that_is_meant_keeps_the_neighbours_waiting_even_if_it_came_t
         assert!(refusal.contains("node1") && refusal.contains("about to be stopped"), "{refusal}");
     }
     ask(1, 4, &["--wait-secs=30"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_second_question_that_fails_leaves_the_first_ones_turn() {
+    let fleet = Fleet::found(5).await;
+    let ask = |wait_secs: u32| {
+        let mut question = tokio::process::Command::from(torc());
+        question.args(["safe-to-stop", &format!("--wait-secs={wait_secs}")]);
+        question.arg(format!("--endpoint={}", fleet[0].client)).output()
+    };
+    let has_turn = async || {
+        let url = format!("http://{}{STOP_CLAIM}{}", fleet[0].client, fleet[0].peer);
+        reqwest::Client::new()
+            .post(url)
+            .json(&ClaimOrder::Look)
+            .send()
+            .await
+            .unwrap()
+            .json::<bool>()
+            .await
+            .unwrap()
+    };
+    assert!(ask(300).await.unwrap().status.success());
+    let answered = Instant::now();
+
+    // The question waits a second or more for heartbeats after it has made its claim.
+    let pause = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fleet[1].signal(Signal::SIGSTOP);
+    };
+    tokio::join!(ask(0), pause).0.unwrap();
+    assert!(has_turn().await || answered.elapsed() > STOP_CLAIM_LASTS / 2);
 }
 
 async fn await_complaint(fleet: &Fleet, words: &str) {

@@ -249,6 +249,7 @@
 - [An import failed because its first member hung](import-and-a-hung-member.md)
 - [An import succeeded although its file had shrunk](import-of-a-changing-file.md)
 - [An interrupted `torc recover` left the ring paused](abandoned-recoveries.md)
+- [An open commit stalls members that start on a full disk](open-commit-on-a-full-disk.md)
 - [An orphan's read lock outlasted a restart](read-locks-after-a-restart.md)
 - [An outage of the leases' own rows counted](lease-ages-in-outage.md)
 - [An unfinished proposal waited for the worst moment](unfinished-views.md)

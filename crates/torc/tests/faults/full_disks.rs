@@ -424,6 +424,8 @@ mod as_root {
     async fn the_first_start_of_a_new_release_needs_no_free_block_either() {
         let mut ring = SmallDisks::found(5).await;
         ring.write_batches(2).await;
+        // The next test has a commit that is still under way.
+        ring.fleet.await_rest().await;
         ring.fleet.kill(0..5).await;
         let formats = Vec::from_iter(ring.disks.iter().map(|disk| disk.join("data/FORMAT")));
         for format in &formats {
@@ -440,6 +442,31 @@ mod as_root {
                 (text == format!("torc data format {DISK}\n")).then_some(()).ok_or(text)
             })
             .await;
+        }
+    }
+
+    /// Shows an open bug: a member that starts must store the others' open intents, and this one fits in no kept file.
+    #[tokio::test]
+    #[should_panic(expected = "a member has used its reserve up")]
+    async fn nodes_open_without_a_free_block_although_they_were_killed_during_a_large_commit() {
+        // A round shows nothing if the kill comes too late.
+        for _ in 0..20 {
+            let mut ring = SmallDisks::found(5).await;
+            ring.write_batches(1).await;
+            ring.fleet.await_rest().await;
+            ring.fleet.nodes[3..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+            ring.write_batches(1).await;
+            ring.fleet.kill(0..5).await;
+            for number in 0..5 {
+                // A program that keeps writing gets all of the ballast.
+                fs::remove_file(ring.disks[number].join("data/store/RESERVE")).unwrap();
+                ring.take_every_byte(number);
+                ring.fleet.start(number);
+            }
+            assert_eq!(ring.rows_in(0).await, 16);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let is_stuck = ring.fleet.running().any(|node| node.log().contains("the reserve is used up"));
+            assert!(!is_stuck, "a member has used its reserve up");
         }
     }
 

@@ -43,3 +43,7 @@ Each look asks every node of the ring, so a command that has long been waiting n
 - A restart or reboot without the command takes no turn. Two of those and a crash within seconds stop a range until one of them is back, as the table's last row shows.
 - A stop that comes over a minute after the yes is not protected.
 - It has not run with more than 12 nodes, under a real systemd, or with `needrestart` itself.
+
+## A second question withdrew the first one's turn
+
+A model testing `33e1484b` asked twice about one node, and made the second question fail. That withdrew the claim on which the first yes rested, so a neighbour got a yes five seconds later. A question now withdraws only claims that were not there when it began. `a_second_question_that_fails_leaves_the_first_ones_turn` shows it.

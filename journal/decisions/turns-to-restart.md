@@ -46,4 +46,4 @@ Each look asks every node of the ring, so a command that has long been waiting n
 
 ## A second question withdrew the first one's turn
 
-A model testing `33e1484b` asked twice about one node, and made the second question fail. That withdrew the claim on which the first yes rested, so a neighbour got a yes five seconds later. A question now withdraws only claims that were not there when it began. `a_second_question_that_fails_leaves_the_first_ones_turn` shows it.
+A model testing `33e1484b` asked twice about one node, and made the second question fail. That withdrew the claim on which the first yes rested, so a neighbour got a yes five seconds later. The first fix withdrew only claims that were not there when the question began. A second reader saw that two overlapping questions could still do it, and that a failing question kept renewing the claim of another. Each question now has a claim of its own. `a_second_question_that_fails_leaves_the_first_ones_turn` shows it.

@@ -1,6 +1,7 @@
 //! Whether somebody is about to stop this node. `torc safe-to-stop` keeps that here, where those who want to stop a
 //! neighbour can see it. It is only in memory, so it ends with the restart, and the node itself does not heed it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,12 +15,13 @@ pub const STOP_CLAIM_LASTS: Duration = Duration::from_secs(60);
 #[serde(rename_all = "snake_case")]
 pub enum ClaimOrder {
     Look,
-    Make,
-    Withdraw,
+    /// Each question has a number of its own, so that one which fails leaves the claims of others alone.
+    Make(u64),
+    Withdraw(u64),
 }
 
 #[derive(Default)]
-pub struct StopClaim(Mutex<Option<Instant>>);
+pub struct StopClaim(Mutex<BTreeMap<u64, Instant>>);
 
 impl StopClaim {
     /// Returns whether there is a claim afterwards.
@@ -27,10 +29,11 @@ impl StopClaim {
         let mut made_at = self.0.lock();
         match order {
             ClaimOrder::Look => {}
-            ClaimOrder::Make => *made_at = Some(Instant::now()),
-            ClaimOrder::Withdraw => *made_at = None,
+            ClaimOrder::Make(question) => _ = made_at.insert(question, Instant::now()),
+            ClaimOrder::Withdraw(question) => _ = made_at.remove(&question),
         }
-        made_at.is_some_and(|at| at.elapsed() < STOP_CLAIM_LASTS)
+        made_at.retain(|_, at| at.elapsed() < STOP_CLAIM_LASTS);
+        !made_at.is_empty()
     }
 }
 
@@ -38,10 +41,18 @@ impl StopClaim {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_question_withdraws_only_its_own_claim() {
+        use ClaimOrder::{Make, Withdraw};
+        let claim = StopClaim::default();
+        let orders = [Make(1), Make(2), Withdraw(2), Withdraw(1)];
+        assert_eq!(orders.map(|order| claim.obey(order)), [true, true, true, false]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_claim_lapses_if_the_node_is_not_stopped() {
         let claim = StopClaim::default();
-        claim.obey(ClaimOrder::Make);
+        claim.obey(ClaimOrder::Make(1));
         tokio::time::sleep(STOP_CLAIM_LASTS / 2).await;
         assert!(claim.obey(ClaimOrder::Look));
         tokio::time::sleep(STOP_CLAIM_LASTS / 2).await;

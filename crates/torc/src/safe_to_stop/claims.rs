@@ -21,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Claims<'a> {
     caller: &'a Caller,
     topology: &'a Topology,
+    question: u64,
     stopping: Vec<&'a Report>,
     /// The other members of their segments.
     neighbours: Vec<&'a Report>,
@@ -33,7 +34,7 @@ impl<'a> Claims<'a> {
             groups.filter(|group| group.clone().any(|id| stopping.contains(&id))).flatten().collect();
         let nodes = topology.nodes.iter().filter(|node| concerned.contains(&node.peer.id));
         let (stopping, neighbours) = nodes.partition(|node| stopping.contains(&node.peer.id));
-        Self { caller, topology, stopping, neighbours }
+        Self { caller, topology, question: fastrand::u64(..), stopping, neighbours }
     }
 
     pub async fn ensure_no_rival(&self) -> Result<()> {
@@ -52,21 +53,14 @@ impl<'a> Claims<'a> {
     }
 
     pub async fn make(&self) -> Result<()> {
-        let answers = join_all(self.stopping.iter().map(|node| self.tell(node, ClaimOrder::Make))).await;
+        let answers =
+            join_all(self.stopping.iter().map(|node| self.tell(node, ClaimOrder::Make(self.question)))).await;
         answers.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
-    /// Those of the stopping nodes that have no claim. An earlier answer may rest on the claim of any other.
-    pub async fn unclaimed(&self) -> Result<Vec<&'a Report>> {
-        let look = async |&node: &&'a Report| {
-            anyhow::Ok((!self.tell(node, ClaimOrder::Look).await?).then_some(node))
-        };
-        Ok(try_join_all(self.stopping.iter().map(look)).await?.into_iter().flatten().collect())
-    }
-
     /// A claim that this misses lapses by itself.
-    pub async fn withdraw(&self, nodes: &[&Report]) {
-        join_all(nodes.iter().map(|node| self.tell(node, ClaimOrder::Withdraw))).await;
+    pub async fn withdraw(&self) {
+        join_all(self.stopping.iter().map(|node| self.tell(node, ClaimOrder::Withdraw(self.question)))).await;
     }
 
     async fn tell(&self, node: &Report, order: ClaimOrder) -> Result<bool> {

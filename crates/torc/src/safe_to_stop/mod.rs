@@ -97,7 +97,6 @@ async fn check(caller: &Caller, args: &Args) -> Result<()> {
     if args.dry_run {
         return await_heartbeats(asked, look).await;
     }
-    let unclaimed = claims.unclaimed().await?;
     let take_turn = async {
         claims.make().await?;
         claims.ensure_no_rival().await?;
@@ -108,7 +107,7 @@ async fn check(caller: &Caller, args: &Args) -> Result<()> {
     };
     let outcome = take_turn.await;
     if outcome.is_err() {
-        claims.withdraw(&unclaimed).await;
+        claims.withdraw().await;
     }
     outcome
 }

@@ -455,7 +455,7 @@ mod as_root {
             ring.write_batches(1).await;
             ring.fleet.await_rest().await;
             ring.fleet.nodes[3..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
-            ring.write_batches(1).await;
+            ring.write_batches(2).await;
             ring.fleet.kill(0..5).await;
             for number in 0..5 {
                 // A program that keeps writing gets all of the ballast.
@@ -463,9 +463,13 @@ mod as_root {
                 ring.take_every_byte(number);
                 ring.fleet.start(number);
             }
-            assert_eq!(ring.rows_in(0).await, 16);
-            tokio::time::sleep(Duration::from_secs(5)).await;
+            tokio::time::sleep(Duration::from_secs(10)).await;
             let is_stuck = ring.fleet.running().any(|node| node.log().contains("the reserve is used up"));
+            if is_stuck {
+                ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
+            }
+            ring.delete(key(0, 0), Bytes::new()).await;
+            assert_eq!((ring.rows_in(0).await, ring.rows_in(1).await), (15, 16));
             assert!(!is_stuck, "a member has used its reserve up");
         }
     }

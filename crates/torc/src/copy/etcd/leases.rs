@@ -39,8 +39,6 @@ pub struct Leases<'a> {
     wanted: KeyRange,
     markers: Markers,
     copied: RefCell<BTreeMap<i64, Lease>>,
-    /// Those that were not revoked because they had keys outside the wanted range.
-    spared: RefCell<BTreeSet<i64>>,
     /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
     pub has_lost: watch::Sender<bool>,
 }
@@ -52,15 +50,7 @@ fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
 impl<'a> Leases<'a> {
     pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange) -> Self {
         let markers = Markers::of(&wanted);
-        Self {
-            etcd,
-            ring,
-            wanted,
-            markers,
-            copied: RefCell::default(),
-            spared: RefCell::default(),
-            has_lost: watch::Sender::default(),
-        }
+        Self { etcd, ring, wanted, markers, copied: RefCell::default(), has_lost: watch::Sender::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -175,19 +165,10 @@ impl<'a> Leases<'a> {
     async fn revoke(&self, id: i64) -> Result<()> {
         let is_in_use =
             self.wanted != EVERY_KEY && !self.keys_of(id).await?.iter().all(|key| self.wanted.contains(key));
-        if is_in_use {
-            self.spared.borrow_mut().insert(id);
-        } else {
+        if !is_in_use {
             self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
         }
         self.unmark(id).await
-    }
-
-    /// An import of other keys may have spared the same leases for this one's keys, and deleted its own since.
-    pub async fn revoke_spared(&self) -> Result<()> {
-        let mut spared = self.spared.take();
-        spared.retain(|&id| !self.has(id));
-        self.revoke_all(self.without_keys(spared).await?).await
     }
 
     /// Revokes the copies of those that have ended in etcd. It must not run beside writes that attach keys.

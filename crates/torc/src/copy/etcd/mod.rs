@@ -279,7 +279,6 @@ impl Import<'_> {
     /// Makes the leases like etcd's.
     async fn finish(&self) -> Result<()> {
         self.leases.prune().await?;
-        self.leases.revoke_spared().await?;
         // A lease without keys belongs to no range.
         if self.copies_leases() && self.wanted == EVERY_KEY {
             let all = self.etcd.leases().await;

@@ -82,3 +82,27 @@ The earlier reviews' scripts passed three times each. Three were adapted: a wipe
 ## What this does not show
 
 The load was light, at 50 to 120 calls a second on about 200 contended keys, so narrow races had few chances. The rings had about a dozen nodes at most, and none was upgraded. `torc retire --cancel` was never drawn, and the authority was replaced only without load.
+
+## The check repeated after the last fixes
+
+A second model, which had written none of the code either, repeated the check at `33e1484b` on five very crowded cores. It tested no later commit. **No acknowledged write was lost, and no answer about keys was wrong.** It found three smaller faults:
+
+1. **A second `torc safe-to-stop` for the same node, if it failed, withdrew the first one's turn** (promise 76). A neighbour then got a yes within the minute, in 3 of 3 tries. `188c9cbb` is meant to mend that.
+2. **Two killed imports of different prefixes, repeated at the same time, leave a revoked lease that they share.** Each spares it for the other's keys. That showed in 3 of 3 tries, and in none of 3 in which they ran in turn. The lease has no keys, and expires. It is [a known issue](../../docs/known-issues.md) now.
+3. **An import that is killed and repeated at once can leave one revoked lease that is not shared.** That showed in 5 of 65 rounds of four kills, and was not traced. A grant that was under way at the kill may arrive late, but 16 tries that aimed at this found nothing.
+
+| what was tried | result |
+|---|---|
+| Five recorded runs with 112 faults, which now include hanging syncs | All 81,044 ordered calls were right. |
+| `unchanged_since` in those runs | 2,749 writes ran and 4,406 were refused as outdated. None ran after a key that it named had changed. |
+| 852 random guarded transactions, some nested or named | The 119 that had to be refused were. The others answered like unguarded twins. |
+| 31 runs of `torc retire --cancel` under load, some beside a dead, paused or cut-off node | All 42 nodes that were said to stay did so. Two disks were destroyed after 14 of the runs. |
+| Eight imports and restores in lanes, while endpoints died, paused or lost their answers, and a client deleted keys | No key was lost, written twice or brought back. |
+| Syncs that hung at one to three of five nodes under large writes, and then a power cut | All 1,509 acknowledged writes were kept. With one or two hung disks, every node served. |
+| Five donors who kept asking `torc safe-to-stop` | None of 27 turns overlapped. |
+| Following imports under faults | All 16 that succeeded were exact, and three more outlasted cut-off nodes. One ended with "a second signal", just as the test's shell ended, which sends paused processes a hangup. 711 tries without that passed. |
+| The earlier reviews' scripts, with the counter recipe and the expiry of invitations | Each passed three times. Runs whose folders had been deleted from outside were void, and were repeated. |
+
+**The three adapted scripts were a little milder than their originals.** One let its control pass without an answer. One took any refusal for a full lease, and did not compare the count of keys with what had been acknowledged. One excused a wholly lost transaction if it lay in the window. Copies without those gaps passed three times each. No script bounds the window, which held from 16% to all of a run's transactions.
+
+**The tests that changed since `aec575ef` are as strict as before, or stricter,** by reading. The three that `35cf4c4f` brings back are expected failures, so the ring still does not meet their original bounds.

@@ -56,3 +56,9 @@ The machine was heavily overloaded.
 
 - Two of 24 runs ended with a range that had no majority. In each, folders had been emptied or deleted, and two nodes had stopped on SIGTERM without a handover and kept their folders. The script did not start those again, as the manual asks.
   Status named them. It was not tried whether that would have brought the range back. In one of these runs the checker also could not match two refusals of atomic operations to a state.
+
+## From the checks before 0.2.0
+
+- A killed `torc import --from`, repeated at once, left one revoked lease without keys in 5 of 65 rounds (`33e1484b`). The guess was that a grant which is in flight at the kill lands after the next run has listed the leases. Sixteen tries that were aimed at that did not show it, and nor did 21 rounds with a tracer.
+- In a ring without a spare, a member that sends but hears nothing held up the collection of tombstones for at least 150 s in the simulator.
+- Behind a gateway for plain clients, the bulk commands first try `GET /node` without TLS at every node of a ring that has TLS. Each node logs a warning. A capture showed no key or value in those packets.

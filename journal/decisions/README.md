@@ -117,6 +117,7 @@
 - [The coordinators of a gateway](coordinators-of-a-gateway.md)
 - [The cost of an operation](cost-of-an-operation.md)
 - [The cost of eras, parity and admission by delay](cost-of-eras-and-admission.md)
+- [The figures of release 0.2.0](figures-of-0.2.0.md)
 - [The harder days in the simulator](harder-days.md)
 - [The hello names the ring and its eras](eras-in-the-hello.md)
 - [The hot listing](hot-listing.md)

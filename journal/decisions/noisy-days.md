@@ -67,7 +67,7 @@ The floor shows that some targets are out of reach under this noise without a de
 
 ## Before and after
 
-The same bench played `5a8072a8` and `1ed9bb8f` in turn, on 32 cores that ran nothing else. Both were release builds with thin LTO, and each loaded its own ring from the same seed. The day was the default one with 24 nodes, for 116 s. [The manual](../../docs/performance.md#the-ordinary-day-on-the-test-bench) has the later commit's operations.
+The same bench played `5a8072a8` and `1ed9bb8f` in turn, on 32 cores that ran nothing else. Both were release builds with thin LTO, and each loaded its own ring from the same seed. The day was the default one with 24 nodes, for 116 s. [A later entry](figures-of-0.2.0.md#figures-that-left-the-manual) has the later commit's operations.
 
 | | 5a8072a8 | 1ed9bb8f |
 |---|--:|--:|

@@ -76,6 +76,12 @@ mod as_root {
             fill_up(&self.disks[number]);
         }
 
+        fn take_every_byte_unnoticed(&self, number: usize) {
+            self.fleet[number].signal(Signal::SIGSTOP);
+            self.take_every_byte(number);
+            self.fleet[number].signal(Signal::SIGCONT);
+        }
+
         /// Until the result is called, or dropped.
         fn keep_taking_every_byte(&self) -> impl FnOnce() + use<> {
             let (disks, (goes_on, orders)) = (self.disks.clone(), mpsc::channel::<()>());
@@ -307,7 +313,9 @@ mod as_root {
     async fn nodes_serve_and_open_when_another_program_has_used_their_quotas_up_on_btrfs() {
         let mut ring = SmallDisks::found_under_quotas(5).await;
         ring.write_batches(8).await;
-        (0..5).for_each(|number| ring.take_every_byte(number));
+        // A program that still writes when a node frees its ballast gets that too, which is the open bug below.
+        (0..5).for_each(|number| ring.take_every_byte_unnoticed(number));
+        let mut starts_without_room = 0;
         for round in 0..3 {
             // A checkpoint frees the WAL's room, which may be enough for more writes. Those must not hide a loss.
             eventually(async || {
@@ -317,11 +325,21 @@ mod as_root {
             })
             .await;
             ring.delete(key(round, 0), key(round + 1, 0)).await;
-            ring.restart_all().await;
+            for number in 0..5 {
+                ring.fleet[number].stop(Signal::SIGKILL).await;
+                // So does one that takes the room which a node had lent to some work when it was killed.
+                let ballast = fs::metadata(ring.disks[number].join("data/store/RESERVE"));
+                if ballast.is_ok_and(|file| file.len() >= 1 << 20) {
+                    ring.take_every_byte(number);
+                    starts_without_room += 1;
+                }
+                ring.fleet.start(number);
+            }
             for batch in 0..8 {
                 assert_eq!(ring.rows_in(batch).await, if batch <= round { 0 } else { 16 }, "batch {batch}");
             }
         }
+        assert!(starts_without_room > 0, "no node has kept its ballast");
         ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
         eventually(async || ring.call(&put("more", "value")).await).await;
         ring.fleet.await_whole().await;
@@ -351,6 +369,18 @@ mod as_root {
         starts_under_a_quota_after(|ring| {
             (0..5).for_each(|number| ring.take_every_byte(number));
             ring.set_quotas("1M")
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the nodes cannot start")]
+    async fn nodes_open_although_the_room_that_they_had_lent_was_taken_on_btrfs() {
+        starts_under_a_quota_after(|ring| {
+            for (node, disk) in ring.fleet.nodes.iter().zip(&ring.disks) {
+                node.signal(Signal::SIGSTOP);
+                fs::remove_file(disk.join("data/store/RESERVE")).unwrap();
+            }
         })
         .await;
     }
@@ -481,12 +511,7 @@ mod as_root {
 
     #[tokio::test]
     async fn nor_does_one_that_has_filled_before_its_node_could_react() {
-        one_disk_fills(|ring, full| {
-            ring.fleet[full].signal(Signal::SIGSTOP);
-            ring.take_every_byte(full);
-            ring.fleet[full].signal(Signal::SIGCONT);
-        })
-        .await;
+        one_disk_fills(SmallDisks::take_every_byte_unnoticed).await;
     }
 
     async fn one_disk_fills(fill: impl FnOnce(&SmallDisks, usize)) {

@@ -315,7 +315,7 @@ mod as_root {
         ring.write_batches(8).await;
         // A program that still writes when a node frees its ballast gets that too, which is the open bug below.
         (0..5).for_each(|number| ring.take_every_byte_unnoticed(number));
-        let mut starts_without_room = 0;
+        let mut starts_without_room = [0; 3];
         for round in 0..3 {
             // A checkpoint frees the WAL's room, which may be enough for more writes. Those must not hide a loss.
             eventually(async || {
@@ -331,7 +331,7 @@ mod as_root {
                 let ballast = fs::metadata(ring.disks[number].join("data/store/RESERVE"));
                 if ballast.is_ok_and(|file| file.len() >= 1 << 20) {
                     ring.take_every_byte(number);
-                    starts_without_room += 1;
+                    starts_without_room[round] += 1;
                 }
                 ring.fleet.start(number);
             }
@@ -339,7 +339,7 @@ mod as_root {
                 assert_eq!(ring.rows_in(batch).await, if batch <= round { 0 } else { 16 }, "batch {batch}");
             }
         }
-        assert!(starts_without_room > 0, "no node has kept its ballast");
+        assert!(starts_without_room.iter().any(|&nodes| nodes >= 3), "no majority has kept its ballast");
         ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
         eventually(async || ring.call(&put("more", "value")).await).await;
         ring.fleet.await_whole().await;
@@ -379,7 +379,7 @@ mod as_root {
         starts_under_a_quota_after(|ring| {
             for (node, disk) in ring.fleet.nodes.iter().zip(&ring.disks) {
                 node.signal(Signal::SIGSTOP);
-                fs::remove_file(disk.join("data/store/RESERVE")).unwrap();
+                _ = fs::remove_file(disk.join("data/store/RESERVE"));
             }
         })
         .await;

@@ -99,3 +99,20 @@ These are the medians of `scripts/calls` at `1c826189`: one client's wait in ms,
 | grant, put, revoke and get | 6.1; 1,590 | 8.8; 1,310 | 10.4; 1,490 |
 | lock and unlock | 3.5; 3,410 | 6.2; 1,660 | 6.6; 2,240 |
 | the same through the Lock service | 3.5; 3,480 | 6.6; 1,430 | 7.2; 1,910 |
+
+## Did the tail's new rule cost anything?
+
+One run of `545febbd` had 99.81% at peak, and three of `b80fa9b8` had 93 to 98% on another machine. `5347b1d8`, which lets busy hosts shed seats at once, lies between them. So it ran in turn with its parent, by `SETTLE=12 DURATION=15 scripts/cost 25 60000 85000`, on a third machine. Every audit was clean.
+
+| run | commit | on time at 60,000, % | µs | on time at 85,000, % | µs | wait for the host's CPUs, s |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | parent | 99.997 | 347 | 98.564 | 282 | 8.2 |
+| 2 | `5347b1d8` | 99.907 | 358 | 99.178 | 273 | 18.3 |
+| 3 | parent | 99.670 | 353 | 95.907 | 280 | 27.6 |
+| 4 | `5347b1d8` | 99.595 | 351 | 98.703 | 266 | 23.7 |
+| 5 | parent | 99.801 | 345 | 99.537 | 265 | 11.0 |
+| 6 | `5347b1d8` | 99.830 | 340 | 99.991 | 255 | 1.0 |
+| 7 | parent | 99.999 | 337 | 99.999 | 257 | 2.9 |
+| 8 | `5347b1d8` | 99.996 | 340 | 99.983 | 263 | 5.9 |
+
+The runs show neither a loss nor a gain. The three that met the target are those that waited least for the host, which was not tested as a cause.

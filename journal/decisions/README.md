@@ -141,6 +141,7 @@
 - [Views, restarts and the ring](views-and-restarts.md)
 - [Votes straight to the managers](direct-votes.md)
 - [Watches](watches.md)
+- [What 0.2.0 was checked by](what-0.2.0-was-checked-by.md)
 - [What 100,000 seeds could not see](blind-spots.md)
 - [What 400 nodes changed](fleet.md)
 - [What others still hear is not dead](broken-links.md)

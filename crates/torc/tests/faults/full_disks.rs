@@ -316,7 +316,7 @@ mod as_root {
         // A program that still writes when a node frees its ballast gets that too, which is the open bug below.
         (0..5).for_each(|number| ring.take_every_byte_unnoticed(number));
         let mut starts_without_room = [0; 3];
-        for round in 0..3 {
+        for (round, filled) in starts_without_room.iter_mut().enumerate() {
             // A checkpoint frees the WAL's room, which may be enough for more writes. Those must not hide a loss.
             eventually(async || {
                 ring.fill_from(8, 16 << 10).await;
@@ -331,7 +331,7 @@ mod as_root {
                 let ballast = fs::metadata(ring.disks[number].join("data/store/RESERVE"));
                 if ballast.is_ok_and(|file| file.len() >= 1 << 20) {
                     ring.take_every_byte(number);
-                    starts_without_room[round] += 1;
+                    *filled += 1;
                 }
                 ring.fleet.start(number);
             }

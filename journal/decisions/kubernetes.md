@@ -53,4 +53,4 @@ The first attempts sent JSON, and then protobuf from eight writers, and each fil
 
 Without `--fill-gb`, the script times creations, lists and watch events on five nodes and on five members of etcd in turn. An event is timed from the moment at which its creation was sent, because with etcd it can arrive before the creation's answer. The lists come first, so that the faster store does not hold more objects for them.
 
-Both stores passed the script's checks in a rehearsal. Its times are not given, since the machine was crowded.
+Both stores passed the script's checks in a rehearsal. [The times on a quiet machine](../../docs/performance.md#kubernetes-beside-etcd) show watch events 25 ms later than etcd's, although a watch of one key is as prompt as a put. That was not traced.

@@ -14,6 +14,6 @@ pub use history::{
     Answer, Compare, Creation, Entry, Event, Key, Notice, Operand, Operation, Outcome, Page, Read, Relation,
     Request, Response, Revision, Span, Step, Time, Value, Watch,
 };
-pub use judge::{check, check_with_watches};
+pub use judge::{check, check_with_watches, may_be_refused_as_changed};
 pub use violation::{Anomaly, Violation};
 pub use workload::{Kind, Workload};

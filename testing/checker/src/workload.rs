@@ -213,7 +213,7 @@ impl Workload {
             compares: vec![Compare { span: Span::key(&key), relation: Relation::Equal, operand }],
             success: vec![self.put(key), self.append(), read_back.clone()],
             failure: vec![read_back],
-            unchanged_since: None,
+            ..Request::default()
         }
     }
 
@@ -237,7 +237,7 @@ impl Workload {
     fn mixed(&mut self) -> Request {
         let compares: Vec<_> = (0..self.rng.random_range(0..=2)).map(|_| self.compare()).collect();
         let failure = if compares.is_empty() { Vec::new() } else { self.branch() };
-        Request { compares, success: self.branch(), failure, unchanged_since: None }
+        Request { compares, success: self.branch(), failure, ..Request::default() }
     }
 
     /// Draws distinct cells, since a branch may write a key only once.

@@ -102,11 +102,10 @@ impl Clients {
                 read.revision = Some(POSSIBLY_STALE);
             }
             if let Some(dice) = &mut self.guards
-                && kind != Kind::Drop
                 && request.may_write()
                 && dice.chance(0.3)
             {
-                request.unchanged_since = earlier_revision(dice, world);
+                add_guards(dice, world, &mut request);
             }
             self.last_asked[client] = kind;
             world.submit(via, client, request, timeout);
@@ -169,8 +168,27 @@ impl Clients {
     }
 }
 
-/// The revision of some answer: mostly a recent one, and sometimes one from before the history that is kept.
-fn earlier_revision(dice: &mut Dice, world: &World) -> Option<Revision> {
-    let answers = world.ended_calls().iter().rev().filter_map(Operation::response);
-    answers.take(dice.magnitude(1.0, 600.0) as usize).last().map(|response| response.revision)
+/// Guards the whole request, some of its steps, or both. A drop and a bulk file cannot be nested.
+fn add_guards(dice: &mut Dice, world: &World, request: &mut Request) {
+    let may_nest = request.as_load().is_none() && !matches!(request.lone_step(), Some(Step::Drop { .. }));
+    if may_nest && dice.chance(0.4) {
+        for place in 0..request.success.len() {
+            let since = any_revision(dice, world).filter(|_| dice.chance(0.6));
+            request.nested_guards.extend(since.map(|since| (place, since)));
+        }
+    }
+    if request.nested_guards.is_empty() || dice.chance(0.3) {
+        request.unchanged_since = any_revision(dice, world);
+    }
+}
+
+/// Mostly the revision of a recent answer. It may also be from before the history that is kept, a little ahead, or no guard at all.
+fn any_revision(dice: &mut Dice, world: &World) -> Option<Revision> {
+    let mut revisions =
+        world.ended_calls().iter().rev().filter_map(Operation::response).map(|it| it.revision);
+    match dice.among(0..=9) {
+        0 => Some(Revision::MAX),
+        1 => revisions.next().map(|latest| latest + dice.magnitude(1.0, 4e6) as Revision),
+        _ => revisions.take(dice.magnitude(1.0, 600.0) as usize).last(),
+    }
 }

@@ -19,31 +19,31 @@ use super::state::Replica;
 use crate::io::Io;
 use crate::types::keys::successor;
 use crate::types::{Bug, Direction, End, Heads, Key, KeyRange, Store, Timestamp, Tuning};
-use crate::wire::{Observation, Prepare, Row, TxnPart, Version};
+use crate::wire::{Observation, Prepare, Reply, Row, TxnPart, Version};
 
 /// One step passes the deleted rows of this many pages, and as many that were read.
 const PAGES_PER_STEP: usize = 2;
 
 impl Participant {
-    /// Gives a read that no longer holds, if there is one. Pending if it has only moved `validated` on.
-    pub(super) fn validate<'a>(
+    /// Gives the objection to a read that no longer holds, if there is one. Pending if it has only moved `validated` on.
+    pub(super) fn validate(
         &mut self,
         io: &Io,
         replica: &Replica,
-        prepare: &'a Prepare,
+        prepare: &Prepare,
         validated: &mut Validated,
-    ) -> Poll<Option<&'a Observation>> {
+    ) -> Poll<Option<Reply>> {
         let reads = if prepare.is_blind { &[] } else { &prepare.part.reads[..] };
         let present = self.range_tombstones.mask(io.disk.store(), Timestamp::MAX);
         let mut step = Step::new(&io.tuning);
         for (index, range) in validated.clone().rest(reads) {
             let (read, mut is_all_seen, mut still_alive) = (&reads[index], true, 0);
             let since = prepare.guard_of(read).unwrap_or(Timestamp::MAX);
-            let range = step.shorten(range, read);
+            let (range, mut breaks_guard) = (step.shorten(range, read), false);
             self.tombstone_runs.scan(&Heads(&present), &range, Direction::Ascending, since, |key, record| {
                 let here = parse(record).0;
                 if here.at > since && (here.is_live() || !io.planted(Bug::GuardIgnoresTombstones)) {
-                    is_all_seen = false;
+                    breaks_guard = true;
                     return ControlFlow::Break(());
                 }
                 if !here.is_live() {
@@ -56,6 +56,13 @@ impl Participant {
                 if is_all_seen { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
             let walked = KeyRange { end: step.ended_before.clone().map_or(range.end, End::Before), ..range };
+            if breaks_guard
+                || since < Timestamp::MAX
+                    && self.may_have_lost_keys(replica, &walked, since)
+                    && !io.planted(Bug::GuardIgnoresCollection)
+            {
+                return Poll::Ready(Some(Reply::HistoryCollected));
+            }
             let mut seen_alive =
                 walked.slice_of(&read.rows, |row| &row.key).iter().filter(|row| row.version.is_live());
             let is_superseded = |Row { key, version, .. }: &Row| {
@@ -69,12 +76,9 @@ impl Participant {
                 !is_all_seen || still_alive < seen_alive.clone().count() && seen_alive.any(is_superseded);
             // A key that was read alive and is simply not here may have been deleted since, and its tombstone collected.
             if has_changed
-                || since < Timestamp::MAX
-                    && self.may_have_lost_keys(replica, &walked, since)
-                    && !io.planted(Bug::GuardIgnoresCollection)
                 || validated.oldest_missing.is_some_and(|at| at <= replica.watermarks.tombstone_gc_ts)
             {
-                return Poll::Ready(Some(read));
+                return Poll::Ready(Some(Reply::Conflict(read.range.only_key().cloned())));
             }
             if let Some(from) = step.ended_before {
                 (validated.read, validated.from) = (index, from);

@@ -150,8 +150,14 @@ fn counter_beside_subkeys(
     view.ancestry.given_up_at = Timestamp(given_up_at);
     views.learn(&view.into());
     loop {
-        let evaluation =
-            evaluate_without(&transaction, &facts, &[], Some(&views), Timestamp::ZERO, Default::default());
+        let evaluation = evaluate_without(
+            &transaction,
+            &facts,
+            &Default::default(),
+            Some(&views),
+            Timestamp::ZERO,
+            Default::default(),
+        );
         let Some(need) = evaluation.missing.first().cloned() else {
             return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
         };

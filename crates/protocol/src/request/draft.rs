@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::types::guard::Guard;
 use crate::types::{Direction, End, Key, KeyRange};
 use crate::wire::{RangeWrite, Row};
 
@@ -25,6 +26,8 @@ pub(super) struct Draft {
     spans: BTreeMap<Key, DraftSpan>,
     /// No other operation touches these.
     pub ranges: Vec<RangeWrite>,
+    /// What must be unchanged for all this to be committed. It includes the range of each drop.
+    pub guards: BTreeSet<Guard>,
 }
 
 impl Draft {

@@ -34,6 +34,10 @@ pub const HOLD_LASTS: Duration = Duration::from_secs(300);
 pub const BACKLOG_REMEMBERED: Duration = Duration::from_secs(60);
 /// A timestamp further ahead than this cannot have been handed out.
 pub(crate) const FURTHEST_AHEAD: Duration = Duration::from_secs(5);
+/// As the revision of a guard or a drop, this means whatever has been written.
+pub const UNGUARDED: Timestamp = Timestamp(i64::MAX as u64);
+/// In key order, what a transaction reads may change so often between different guards, or none. Each time costs a prepare.
+pub const MAX_GUARD_CHANGES: usize = 256;
 /// The least that the ring's time leaps when an operator gives up writes. The nodes that had them would have to run for so long
 /// to give out a revision that their successors accept. Revisions stay below 2^53 for some 150 such leaps.
 pub const LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -252,7 +256,7 @@ pub enum Operation {
         label: Value,
         transaction: Transaction,
     },
-    /// Has the commit refused if a client's key that the transaction compares, reads or writes may have been written or deleted after this timestamp.
+    /// Has the commit refused if this branch changes a client's key, and one that its transaction names may have been written or deleted after this timestamp.
     /// Unlike a condition that a key is absent, that can never become true again. [`Transaction::guarded`] adds it.
     UnchangedSince(Timestamp),
 }

@@ -40,6 +40,9 @@ impl Display for Request {
         if let Some(since) = self.unchanged_since {
             write!(f, "unchanged since {since}, ")?;
         }
+        for (place, since) in &self.nested_guards {
+            write!(f, "step {place} unchanged since {since}, ")?;
+        }
         if self.compares.is_empty() {
             List(&self.success).fmt(f)
         } else {

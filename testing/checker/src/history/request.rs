@@ -1,6 +1,7 @@
 //! What a client can ask for.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ pub struct Request {
     /// `success` may write only if no key that the request names has changed after this.
     #[serde(default)]
     pub unchanged_since: Option<Revision>,
+    /// The steps of `success` at these places are each nested in a transaction that has this `unchanged_since`.
+    #[serde(default)]
+    pub nested_guards: BTreeMap<usize, Revision>,
 }
 
 impl Request {
@@ -56,10 +60,6 @@ impl Request {
         }
     }
 
-    pub fn puts_on_success(&self) -> bool {
-        self.success.iter().any(|step| matches!(step, Step::Put { .. }))
-    }
-
     pub fn may_write(&self) -> bool {
         self.success.iter().chain(&self.failure).any(Step::is_write)
     }
@@ -88,6 +88,13 @@ pub enum Step {
 impl Step {
     pub fn is_write(&self) -> bool {
         !matches!(self, Self::Read(_))
+    }
+
+    pub fn span(&self) -> Span {
+        match self {
+            Self::Put { key, .. } => Span::key(key),
+            Self::Read(Read { span, .. }) | Self::Delete(span) | Self::Drop { span, .. } => span.clone(),
+        }
     }
 }
 
@@ -133,6 +140,10 @@ impl Span {
 
     pub fn contains(&self, key: &str) -> bool {
         self.start.as_str() <= key && key < self.end.as_str()
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.start < other.end && other.start < self.end
     }
 
     pub fn covers(&self, other: &Self) -> bool {

@@ -24,6 +24,8 @@ mod timeline;
 mod view;
 mod watches;
 
+pub use guards::may_be_refused_as_changed;
+
 use crate::history::{Operation, Outcome, Time, Watch};
 use crate::violation::{Anomaly, Violation};
 

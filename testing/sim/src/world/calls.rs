@@ -194,6 +194,14 @@ impl World {
             if refusal == Some(Refusal::Collected) {
                 ring_time.check_compacted(self.now, self.spec.tuning.history, &operation);
             }
+            if refusal == Some(Refusal::RangeChanged) {
+                let history = self.calls.ended.iter().chain(self.calls.open.values());
+                let is_kept = |span: &_, since| {
+                    ring_time.keeps_deletions(self.now, self.spec.tuning.history, span, since)
+                };
+                let is_due = torc_checker::may_be_refused_as_changed(&operation, history, is_kept);
+                assert!(is_due, "refused although nothing guarded has changed: {operation}");
+            }
         }
         self.calls.place_in_ended.insert(call, self.calls.ended.len());
         self.calls.ended.push(operation);

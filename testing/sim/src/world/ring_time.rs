@@ -140,6 +140,13 @@ impl RingTime {
         );
     }
 
+    /// Whether the replicas can still tell what has been deleted in `span` since `revision`.
+    pub fn keeps_deletions(&self, now: Duration, history: Duration, span: &Span, revision: Revision) -> bool {
+        let since = Timestamp(revision.cast_unsigned());
+        since >= self.origin + now + self.explained_lead() - history
+            && self.gaps_in(span).all(|gap| since >= gap.end)
+    }
+
     fn gaps_in(&self, span: &Span) -> impl Iterator<Item = &Range<Timestamp>> {
         self.given_up.iter().filter(|(range, _)| range.overlaps(&translate::range(span))).map(|(_, gap)| gap)
     }

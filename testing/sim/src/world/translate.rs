@@ -1,9 +1,9 @@
 //! Between the checker's terms and the protocol's. A write that asks for what it replaces becomes a
 //! read and then the write.
 
-use torc_checker::{self as checker, Request, Response, Span, Step};
+use torc_checker::{self as checker, Request, Response, Revision, Span, Step};
 use torc_protocol::api::{
-    Answer, Condition, Detail, Effect, Entry, Operand, Operation, Page, Read, Relation, Transaction,
+    Answer, Condition, Detail, Effect, Entry, Operand, Operation, Outcome, Page, Read, Relation, Transaction,
 };
 use torc_protocol::bulk_file::BulkWriter;
 use torc_protocol::changes::KeyChange;
@@ -15,10 +15,24 @@ use torc_protocol::time::Timestamp;
 pub const POSSIBLY_STALE: i64 = Read::POSSIBLY_STALE.0.cast_signed();
 
 pub fn transaction(request: &Request) -> Transaction {
-    match request.unchanged_since {
-        Some(since) => unguarded(request).guarded(Timestamp(since.cast_unsigned())),
-        None => unguarded(request),
+    guarded(unguarded(request), request.unchanged_since.unwrap_or(Revision::MAX))
+}
+
+fn guarded(transaction: Transaction, since: Revision) -> Transaction {
+    transaction.guarded(Timestamp(since.cast_unsigned()))
+}
+
+/// The effects of the steps, without those of guards and nesting.
+fn effects_of_steps(mut outcome: Outcome, guard: Option<Revision>, nested: &[Revision]) -> Vec<Effect> {
+    if outcome.conditions_held && guard.is_some_and(|since| since < Revision::MAX) {
+        outcome.effects.pop();
     }
+    let mut nested = nested.iter().copied();
+    let flatten = |effect| match effect {
+        Effect::Nested(outcome) => effects_of_steps(outcome, nested.next(), &[]),
+        effect => vec![effect],
+    };
+    outcome.effects.into_iter().flat_map(flatten).collect()
 }
 
 fn unguarded(request: &Request) -> Transaction {
@@ -29,27 +43,34 @@ fn unguarded(request: &Request) -> Transaction {
         }
         return Operation::Load(writer.cut().expect("a load has entries")).into();
     }
+    let nest = |(place, step)| match request.nested_guards.get(&place) {
+        Some(&since) => {
+            vec![Operation::Nested(guarded(
+                Transaction { then: operations(step), ..Transaction::default() },
+                since,
+            ))]
+        }
+        None => operations(step),
+    };
     Transaction {
         conditions: request.compares.iter().map(condition).collect(),
-        then: request.success.iter().flat_map(operations).collect(),
+        then: request.success.iter().enumerate().flat_map(nest).collect(),
         otherwise: request.failure.iter().flat_map(operations).collect(),
     }
 }
 
 /// Panics if the answer does not have the shape of the request.
-pub fn response(request: &Request, Answer { timestamp, mut outcome }: Answer) -> Response {
-    if request.unchanged_since.is_some() && outcome.conditions_held {
-        outcome.effects.pop();
-    }
-    let steps = request.branch(outcome.conditions_held);
+pub fn response(request: &Request, Answer { timestamp, outcome }: Answer) -> Response {
+    let succeeded = outcome.conditions_held;
+    let steps = request.branch(succeeded);
+    let nested = Vec::from_iter(request.nested_guards.values().copied());
+    let effects = effects_of_steps(outcome, request.unchanged_since, &nested);
     // The one effect of a load stands for each of its puts.
-    let count = if request.as_load().is_some() { steps.len() } else { outcome.effects.len() };
-    let mut effects = outcome.effects.into_iter().cycle().take(count);
+    let count = if request.as_load().is_some() { steps.len() } else { effects.len() };
+    let mut effects = effects.into_iter().cycle().take(count);
     let answers: Option<_> = steps.iter().map(|step| answer(step, &mut effects)).collect();
     match (answers, effects.next()) {
-        (Some(answers), None) => {
-            Response { revision: timestamp.0 as i64, succeeded: outcome.conditions_held, answers }
-        }
+        (Some(answers), None) => Response { revision: timestamp.0 as i64, succeeded, answers },
         _ => panic!("the effects in an answer do not match the steps of {request}"),
     }
 }

@@ -1,6 +1,6 @@
 //! Shortcuts in checking that a transaction's keys are unchanged since a revision.
 
-use torc_checker::{Read, Request, Span, Step};
+use torc_checker::{Outcome, Read, Request, Span, Step};
 use torc_protocol::RequestKind;
 use torc_sim::MachineId;
 use torc_sim::script::drop_of;
@@ -73,5 +73,57 @@ fn a_revision_from_the_future_is_refused_as_a_guard() {
         for request in [Request { unchanged_since: Some(since), ..put }, drop] {
             assert_eq!(stage.ask(a, request.clone()).is_some(), is_taken, "{request}");
         }
+    }
+}
+
+#[test]
+fn a_guard_covers_the_range_that_its_transaction_drops() {
+    let (mut stage, [a, ..], _) = Casting::new(0, None).trio(|_| {});
+    let old = guarded_put(&mut stage, a).unchanged_since;
+    stage.put(a, "m1");
+    let present = guarded_put(&mut stage, a).unchanged_since;
+    let cases = [
+        (old, Some(i64::MAX), false),
+        (old, present, false),
+        (present, old, false),
+        (present, present, true),
+    ];
+    for (unchanged_since, own, is_unchanged) in cases {
+        let drop = Step::Drop { span: Span::new("m", "n"), since: own.unwrap() };
+        let request = Request { unchanged_since, ..Request::of([drop]) };
+        assert_eq!(stage.ask(a, request.clone()).is_some(), is_unchanged, "{request}");
+    }
+}
+
+/// The keys lie in one segment. The last has come and gone, which leaves nothing for a read to find.
+#[test]
+fn a_nested_guard_covers_its_own_keys_and_no_others() {
+    let (mut stage, [a, ..], _) = Casting::new(0, None).trio(|_| {});
+    for outdated in [None, Some(0), Some(2)] {
+        let present = |stage: &mut Stage| guarded_put(stage, a).unchanged_since.unwrap();
+        let mut revisions = vec![present(&mut stage)];
+        for key in ["k1", "k2", "k3"] {
+            stage.put(a, key);
+            stage.delete(a, "k3");
+            revisions.push(present(&mut stage));
+        }
+        let guard = |place| (place, revisions[place + usize::from(outdated != Some(place))]);
+        let puts = Request::of(["k1", "k2", "k3"].map(|key| stage.write(key)));
+        let request = Request { nested_guards: [0, 2].map(guard).into(), ..puts };
+        assert_eq!(stage.ask(a, request.clone()).is_some(), outdated.is_none(), "{request}");
+    }
+}
+
+#[test]
+fn writers_that_collide_below_their_guards_are_not_refused() {
+    let (mut stage, nodes, _) = Casting::new(0, None).trio(|_| {});
+    let ahead = guarded_put(&mut stage, nodes[0]).unchanged_since.unwrap() + 4_000_000;
+    for since in [ahead, i64::MAX] {
+        let calls = nodes.map(|via| {
+            let put = Request { unchanged_since: Some(since), ..Request::of([stage.write("k")]) };
+            stage.submit(via, 0, put, 5 * SECOND)
+        });
+        calls.into_iter().for_each(|call| stage.finish(call));
+        assert!(calls.iter().all(|&call| matches!(stage.outcome(call), Some(Outcome::Answered(_)))));
     }
 }

@@ -112,7 +112,7 @@ impl Batch {
             && !evaluate_without(
                 &writer.request.transaction,
                 &facts,
-                &[],
+                &Default::default(),
                 Some(views),
                 Timestamp::ZERO,
                 Default::default(),

@@ -59,8 +59,19 @@ enum Reach {
     PastCache,
 }
 
+/// What a damaged engine is opened for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SalvageStep {
+    Read,
+    ReplaceTables,
+    /// No damaged table may be left.
+    Write,
+}
+
 pub struct TableFile {
     pub path: PathBuf,
+    /// As the manifest has it.
+    pub bytes: u64,
     /// The engine's own records are in no table.
     pub table: Option<Table>,
     /// Its first and last keys.
@@ -94,13 +105,15 @@ impl Engine {
         Ok(Self { overlay, value_files, warmer, lost, ..Self::open(self.path(), sizes)? })
     }
 
-    pub fn open_damaged(path: &Path, is_read_only: bool) -> Result<Self, Error> {
-        let (options, families) = (options::damaged_database()?, options::damaged_column_families());
-        let db = match is_read_only {
-            true => DB::open_cf_descriptors_read_only(&options, path, families, false)?,
-            false => DB::open_cf_descriptors(&options, path, families)?,
+    pub fn open_damaged(path: &Path, step: SalvageStep) -> Result<Self, Error> {
+        let (mut options, families) = (options::damaged_database()?, options::damaged_column_families());
+        // Without these checks RocksDB neither reports nor repeats a flush that has failed, and its caller waits for ever.
+        options.set_paranoid_checks(step == SalvageStep::Write);
+        let db = match step {
+            SalvageStep::Read => DB::open_cf_descriptors_read_only(&options, path, families, false)?,
+            _ => DB::open_cf_descriptors(&options, path, families)?,
         };
-        Ok(Self::around(db, Cache::new_lru_cache(0), 0, !is_read_only))
+        Ok(Self::around(db, Cache::new_lru_cache(0), 0, step == SalvageStep::Write))
     }
 
     fn around(db: DB, block_cache: Cache, warmed_at_once: u64, is_writable: bool) -> Self {
@@ -123,6 +136,7 @@ impl Engine {
     pub fn table_files(&self) -> Result<Vec<TableFile>, Error> {
         let describe = |file: LiveFile| TableFile {
             path: self.db.path().join(file.name.trim_start_matches('/')),
+            bytes: file.size as u64,
             table: Table::VARIANTS
                 .iter()
                 .copied()

@@ -17,6 +17,7 @@ mod export;
 mod folder;
 mod idle;
 mod large_reads;
+mod leftovers;
 mod loader;
 mod logged;
 mod lost;

@@ -85,8 +85,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     options.set_max_file_opening_threads(1);
     options.set_table_cache_num_shard_bits(2);
 
-    options.set_log_level(LogLevel::Warn);
-    options.set_max_log_file_size(MIB);
+    // With a limit on the size of its log, RocksDB would not open if it cannot delete an old one. So it logs little.
+    options.set_log_level(LogLevel::Error);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
@@ -102,10 +102,9 @@ pub fn database_with_direct_reads(sizes: Sizes) -> Result<Options, rocksdb::Erro
     Ok(options)
 }
 
-/// Opens although some files are damaged or missing. Only the reads that need those fail.
+/// Reads few files as it opens. With its paranoid checks turned off, only the reads that need a damaged or missing one fail.
 pub fn damaged_database() -> Result<Options, rocksdb::Error> {
     let mut options = database()?;
-    options.set_paranoid_checks(false);
     options.set_max_open_files(256);
     options.set_skip_stats_update_on_db_open(true);
     Ok(options)

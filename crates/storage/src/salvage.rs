@@ -11,7 +11,7 @@ use strum::VariantArray;
 use torc_protocol::store::{LostRows, Table};
 use torc_wal::Lsn;
 
-use crate::engine::{Engine, stored};
+use crate::engine::{Engine, SalvageStep, TableFile, stored};
 use crate::folder::Folder;
 use crate::open_error::OpenError;
 use crate::parity::{self, Check, Finding};
@@ -31,9 +31,9 @@ pub fn salvage(folder: &Folder, reserve: &Reserve, complaint: &str) -> Result<()
     let store = folder.store();
     let _room = reserve.lend(ENGINE_OVERHEAD)?;
     if store.join(SALVAGED).try_exists()? {
-        replace_tables(&mut Engine::open_damaged(&store, false)?, &store)?;
+        replace_tables(&store)?;
     }
-    let engine = Engine::open_damaged(&store, true)?;
+    let engine = Engine::open_damaged(&store, SalvageStep::Read)?;
     let mut survey = Survey::begin(&engine, complaint)?;
     Table::VARIANTS.iter().try_for_each(|&table| survey.go_through(table))?;
     let Survey { lost, lost_values, ledger, damaged_tables, suspects, .. } = survey;
@@ -51,8 +51,8 @@ pub fn salvage(folder: &Folder, reserve: &Reserve, complaint: &str) -> Result<()
         written?;
     }
     drop(engine);
-    let mut engine = Engine::open_damaged(&store, false)?;
-    replace_tables(&mut engine, &store)?;
+    replace_tables(&store)?;
+    let engine = Engine::open_damaged(&store, SalvageStep::Write)?;
     for (file, size) in ledger.sizes().filter(|(file, _)| suspects.contains(file)) {
         engine.value_files.accept_as_it_is(file, size)?;
     }
@@ -82,9 +82,12 @@ impl<'a> Survey<'a> {
         let files = ledger.sizes().map(|(file, _)| file);
         let suspects = files.filter(|&file| is_suspect(&engine.value_files.path(file))).collect();
         ledger.forget_pointers();
-        let is_damaged =
-            |file: &Path| parity::is_named_in(complaint, file) || Check::whole(file) == Finding::Damaged;
-        let files = engine.table_files()?.into_iter().filter(|file| is_damaged(&file.path));
+        let is_damaged = |TableFile { path, bytes, .. }: &TableFile| {
+            parity::is_named_in(complaint, path)
+                || Check::whole(path) == Finding::Damaged
+                || fs::metadata(path).is_ok_and(|file| file.len() != *bytes)
+        };
+        let files = engine.table_files()?.into_iter().filter(is_damaged);
         let damaged_tables = files.filter_map(|file| file.table).collect();
         Ok(Self { engine, suspects, lost: Vec::new(), lost_values: Vec::new(), ledger, damaged_tables })
     }
@@ -237,7 +240,8 @@ fn write_sound_rows(engine: &Engine, table: Table, store: &Path) -> Result<(), O
     Ok(File::open(store)?.sync_all()?)
 }
 
-fn replace_tables(engine: &mut Engine, store: &Path) -> Result<(), OpenError> {
+fn replace_tables(store: &Path) -> Result<(), OpenError> {
+    let mut engine = Engine::open_damaged(store, SalvageStep::ReplaceTables)?;
     for &table in Table::VARIANTS {
         let salvaged = store.join(SALVAGED).join(<&str>::from(table));
         if !salvaged.try_exists()? {

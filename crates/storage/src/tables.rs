@@ -17,6 +17,7 @@ use crate::bad_sectors;
 use crate::checkpoint::Checkpoint;
 use crate::engine::Engine;
 use crate::folder::{DROPPED_NOTE, Folder};
+use crate::leftovers;
 use crate::open_error::OpenError;
 use crate::options::Sizes;
 use crate::parity::{self, Finding};
@@ -258,7 +259,12 @@ impl Tables {
                     return Err(io::Error::from(io::ErrorKind::StorageFull).into());
                 }
                 self.is_purging.store(dropped_bytes > self.sizes.wal_file as u64, Ordering::Relaxed);
-                let outcome = self.mending(|| checkpoint.run(&self.engine(), emptying, file.rests));
+                // What has made RocksDB refuse writes is left to the next start, which needs to hear of the first error.
+                let run = || match checkpoint.run(&self.engine(), emptying, file.rests) {
+                    Err(error) if self.engine().is_writable() => Err(error),
+                    last => Ok(last),
+                };
+                let outcome = self.mending(run).flatten();
                 self.is_purging.store(false, Ordering::Relaxed);
                 match outcome {
                     // The next try gets the room back that this one's files have taken.
@@ -306,13 +312,12 @@ impl Tables {
         let empty_ends = self.mending(|| Ok(self.engine().empty_ends()?))?;
         *self.empty_ends.lock() = (contents.end(), empty_ends);
         self.checkpointed.store(contents.end(), Ordering::Release);
-        let path = files::path(&store, contents.start());
         // No other program can take the room of a file that is kept.
         if *is_busy || self.room().is_short() {
-            Ok(files::keep_as_spare(&store, &path)?)
-        } else {
-            Ok(fs::remove_file(path)?)
+            _ = files::keep_as_spare(&store, &files::path(&store, contents.start()));
         }
+        leftovers::discard_wal(&store, contents.end());
+        Ok(())
     }
 
     pub fn or_stop<T>(&self, action: &str, result: Result<T, impl Into<OpenError>>) -> T {

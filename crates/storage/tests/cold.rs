@@ -80,7 +80,7 @@ fn a_crawl_leaves_the_rows_and_pages_in_memory_that_others_use() {
         let stop = &mut |_: &[u8], _: &[u8]| ControlFlow::Break(());
         store.try_scan(TABLE, &key(*row), None, Direction::Ascending, stop).is_ok()
     };
-    assert_eq!((0..USED).filter(is_cached).count(), USED.into());
+    assert_eq!((0..USED).filter(is_cached).count(), usize::from(USED));
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn copies_in_and_out_leave_the_hot_rows_in_memory() {
     let put = |number| Change::Put { table: TABLE, key: key(number), value: vec![7; 4000].into() };
     store.write((0..HOT).map(put).collect());
     let hot_rows = |store: &DiskStore| (0..HOT).filter(|&it| store.try_get(TABLE, &key(it)).is_ok()).count();
-    assert_eq!(hot_rows(&store), HOT.into());
+    assert_eq!(hot_rows(&store), usize::from(HOT));
 
     let chunks = (1000..15_000).step_by(100);
     for first in chunks.clone() {
@@ -103,14 +103,14 @@ fn copies_in_and_out_leave_the_hot_rows_in_memory() {
         store.mark_cold(&key(first), &key(first + 99));
         store.syncer().sync();
     }
-    assert_eq!(hot_rows(&store), HOT.into());
+    assert_eq!(hot_rows(&store), usize::from(HOT));
 
     for first in chunks {
         let (start, end) = (key(first), key(first + 100));
         load_for_export(&mut store, &start, Some(&end), |_| ());
         assert_eq!(export(&store, &start, Some(&end), usize::MAX).len(), 100);
     }
-    assert_eq!(hot_rows(&store), HOT.into());
+    assert_eq!(hot_rows(&store), usize::from(HOT));
     // The last few checkpoints may end just after a load.
     assert!(store.blocking_reads().load(Relaxed) < 20);
 }

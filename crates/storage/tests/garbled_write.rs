@@ -37,7 +37,7 @@ fn batches_held(store: &DiskStore) -> usize {
 }
 
 fn garble_each_write_to(files: &str) {
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         let mut store = open(&path);
         for batch in EARLIER..VALUE_BYTES.len() {
             write_and_sync(&mut store, batch);
@@ -92,7 +92,7 @@ fn nor_does_one_to_a_numbered_file() {
 /// RocksDB appends to its manifest while it creates the tables, so this store may be set aside. It held nothing.
 #[test]
 fn a_garbled_write_during_the_first_start_does_not_prevent_the_second() {
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         open(&path);
         return;
     }

@@ -188,7 +188,7 @@ fn a_power_cut_in_the_wal_or_a_checkpoint_loses_no_retired_value() {
             Change::DeleteRange { table: Table::Current, start: vec![second], end },
         ]
     };
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         let sizes = Sizes { cache: 0, wal_file: 1 << 10 };
         let mut store = DiskStore::open_with(Folder::claim(&path).unwrap(), sizes).unwrap();
         for number in 0..BATCHES {

@@ -25,12 +25,12 @@ fn open(path: &Path, cache: usize, wal_file: usize) -> DiskStore {
     DiskStore::open_with(Folder::claim(path).unwrap(), Sizes { cache, wal_file }).unwrap()
 }
 
-fn key(number: u16) -> Vec<u8> {
+pub fn key(number: u16) -> Vec<u8> {
     [&b"k"[..], &number.to_be_bytes()].concat()
 }
 
 /// The file has one more key at each end, which must be left out. Some 400 keys are worth a table file.
-fn ingestion_of(numbers: Range<u16>, at: u64) -> Ingestion {
+pub fn ingestion_of(numbers: Range<u16>, at: u64) -> Ingestion {
     let mut writer = BulkWriter::new(Packing::Never);
     for number in numbers.start - 1..=numbers.end {
         let value = noise(at + u64::from(number), [0, 900, 1500][usize::from(number % 3)]);
@@ -42,7 +42,7 @@ fn ingestion_of(numbers: Range<u16>, at: u64) -> Ingestion {
 }
 
 /// Empties the file's spans first, and passes it through an intent.
-fn replacing(ingestion: Ingestion, has_source: bool) -> Vec<Change> {
+pub fn replacing(ingestion: Ingestion, has_source: bool) -> Vec<Change> {
     let (range, file) = (&ingestion.commit.range, ingestion.file.bytes());
     let ((start, end), (table, key)) = (ingestion.span_of_changes(), (Table::Intents, vec![1]));
     let source = has_source.then(|| Source { table, key: key.clone(), bytes: 0..file.len() });
@@ -80,7 +80,7 @@ fn first_rows(limit: usize, scan: impl FnOnce(Visitor)) -> Vec<(Vec<u8>, Vec<u8>
     rows
 }
 
-fn everything(store: &dyn Store) -> [Vec<(Vec<u8>, Vec<u8>)>; 3] {
+pub fn everything(store: &dyn Store) -> [Vec<(Vec<u8>, Vec<u8>)>; 3] {
     TABLES.map(|table| {
         first_rows(usize::MAX, |visit| store.scan(table, &[], None, Direction::Ascending, visit))
     })
@@ -175,7 +175,7 @@ fn no_load_that_runs_during_an_ingestion_hides_a_file() {
 /// The checkpoint has a wipe, a bulk file, and changes to its rows. If it is cut short, it is repeated from the WAL.
 fn cut_the_power_in_an_ingestion(files: &str) {
     let open = |path: &Path| open(path, 0, 64 << 20);
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         return drop(open(&path));
     }
     let mut batch = replacing(ingestion_of(1..400, 1), true);

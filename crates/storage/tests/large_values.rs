@@ -56,7 +56,7 @@ fn rows(store: &DiskStore, table: Table) -> Vec<(Vec<u8>, Bytes)> {
 fn filled(count: u16) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     open(dir.path()).write((0..count).map(|key| put(key, key.into())).collect());
-    assert_eq!(room_after_restart(dir.path()), count.into());
+    assert_eq!(room_after_restart(dir.path()), usize::from(count));
     dir
 }
 
@@ -172,7 +172,7 @@ fn no_file_goes_from_under_a_load() {
         for _ in 0..4 {
             scope.spawn(|| {
                 while !is_done.load(Relaxed) {
-                    assert_eq!(loader.load(all.clone(), 100).rows.len(), KEYS.into());
+                    assert_eq!(loader.load(all.clone(), 100).rows.len(), usize::from(KEYS));
                 }
             });
         }
@@ -220,7 +220,7 @@ fn versions(store: &DiskStore) -> Versions {
 
 #[test]
 fn a_power_cut_during_any_write_of_a_checkpoint_loses_no_value() {
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         open(&path);
         return;
     }
@@ -236,7 +236,7 @@ fn a_power_cut_during_any_write_of_a_checkpoint_loses_no_value() {
 /// Unlike a restart, a running store flushes what has expired by itself, and removes files after each flush.
 #[test]
 fn nor_does_one_during_the_checkpoint_of_a_running_store() {
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         let mut store = open(&path);
         move_values(&mut store);
         store.syncer().sync();

@@ -2,11 +2,13 @@
 
 mod assumptions;
 mod bad_sectors;
+mod child;
 mod cold;
 mod crash;
 mod damage;
 mod deleted_rows;
 mod export;
+mod failed_calls;
 mod garbled_write;
 mod heads;
 mod ingestion;

@@ -95,7 +95,7 @@ fn a_value_is_logged_once() {
 fn a_checkpoint_can_be_taken_up_after_any_of_its_steps() {
     /// Opening RocksDB and the checkpoint each write a whole manifest, record by record.
     const STEPS: usize = 6;
-    if let Some(path) = crate::power_cut::child_folder() {
+    if let Some(path) = crate::child::child_folder() {
         open(&path);
         return;
     }

@@ -152,14 +152,16 @@ impl<'a> Draft<'a> {
     }
 
     /// The values are durable before any row points to them, and a file goes only once no durable row points into it.
+    /// After an error the engine is either unchanged, or takes no more writes.
     pub fn commit(mut self, checkpointed: Lsn) -> Result<(), OpenError> {
         self.new_values.finish()?;
-        let unused = self.ledger.take_unused();
+        self.ledger.forget_unused();
         self.files.ingest_with(|| {
             self.engine.write(self.batch, &self.ledger, checkpointed)?;
             self.engine.flush()
         })?;
-        Ok(self.engine.value_files.remove(&unused)?)
+        self.engine.value_files.discard_unlisted(&self.ledger);
+        Ok(())
     }
 
     /// Looks up the rows that are overwritten or deleted, unless it is known that they have no pointers.

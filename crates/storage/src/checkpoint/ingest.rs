@@ -11,6 +11,7 @@ use torc_protocol::keys::Direction;
 use torc_protocol::store::Table;
 
 use crate::engine::Engine;
+use crate::leftovers;
 use crate::open_error::OpenError;
 use crate::salvage::remove_folder;
 use crate::span::Span;
@@ -86,7 +87,8 @@ impl<'a> TableFiles<'a> {
         let Some((_, mut last)) = self.writer else { return Ok(flush()?) };
         last.finish()?;
         self.engine.ingest(self.paths, flush)?;
-        Ok(remove_folder(&self.engine.path().join(SCRATCH))?)
+        leftovers::discard(&self.engine.path().join(SCRATCH));
+        Ok(())
     }
 
     fn index_of(&self, key: &[u8]) -> Option<usize> {

@@ -7,6 +7,8 @@ mod changes;
 mod draft;
 pub mod ingest;
 
+use std::io;
+
 use torc_protocol::store::Table;
 use torc_wal::Lsn;
 
@@ -34,6 +36,7 @@ const CHANGES_AT_ONCE: usize = 32 << 20;
 pub struct Checkpoint<'a> {
     changes: Vec<TableChanges<'a>>,
     has_long_change_index: bool,
+    start: Lsn,
     end: Lsn,
 }
 
@@ -42,7 +45,8 @@ impl<'a> Checkpoint<'a> {
     pub fn of(logged: &'a Logged) -> Self {
         let loaded = logged.layers.iter().flat_map(|[_, changes]| changes.rows_in(&changes.span));
         let has_long_change_index = loaded.map(|(key, _)| key.len()).sum::<usize>() > CHANGES_AT_ONCE;
-        Self { changes: TableChanges::of(logged), has_long_change_index, end: logged.contents.end() }
+        let (start, end) = (logged.contents.start(), logged.contents.end());
+        Self { changes: TableChanges::of(logged), has_long_change_index, start, end }
     }
 
     /// The room that the newest versions in its deleted ranges take.
@@ -58,12 +62,14 @@ impl<'a> Checkpoint<'a> {
         (bytes + bytes / 16) as u64
     }
 
+    /// It may be run again after an error, as long as the engine takes writes.
     pub fn run(&self, engine: &Engine, emptying: Emptying, rests: Rests) -> Result<(), OpenError> {
-        // After a failed flush the engine has the batch in memory, and it must not be applied twice.
+        // It has had no room to open. Or a flush has failed, and it has that batch in memory.
         if !engine.is_writable() {
-            return Err(OpenError::Damaged("RocksDB has met damage, and takes no more writes".into()));
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
-        let start = engine.checkpointed()?;
+        let start = self.start;
+        assert_eq!(engine.checkpointed()?, start, "each file of the WAL is checkpointed once, and in order");
         let options = options::for_table_file(Table::Current);
         let files_in = |spans| TableFiles::new(engine, &options, spans);
         // In a table that is ordered by time these lie far below the new rows, and one file for both would overlap all between.

@@ -21,8 +21,8 @@ use torc_wal::{Lsn, side_by_side};
 use super::ledger::Ledger;
 use super::pointer::{Digest, Pointer};
 use crate::open_error::OpenError;
-use crate::parity;
 use crate::rest::Rests;
+use crate::{leftovers, parity};
 
 const HEADER_BYTES: usize = 2 * size_of::<u32>();
 /// To read so many bytes in vain costs a disk less than another operation.
@@ -105,30 +105,23 @@ impl ValueFiles {
         ValueWriter { path, id: file, rests, file: None, buffer: Vec::new(), written: 0, synced: 0 }
     }
 
-    /// Waits for those who are reading, but holds nobody up who begins later. They cannot find these files.
-    pub fn remove(&self, files: &[Lsn]) -> io::Result<()> {
-        if !files.is_empty() {
+    /// The ledger must be durable, and no file may be being written. This waits for those who are reading, but holds nobody up
+    /// who begins later. They cannot find these files.
+    pub fn discard_unlisted(&self, ledger: &Ledger) {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let files = entries.filter_map(|entry| file_in_name(entry.file_name().to_str()?));
+        let unlisted = Vec::from_iter(files.filter(|&file| !ledger.lists(file)));
+        if !unlisted.is_empty() {
             let earlier_readers = mem::take(&mut *self.readers.lock());
             drop(earlier_readers.write());
         }
-        files.iter().try_for_each(|&file| fs::remove_file(self.path(file)))
+        unlisted.into_iter().for_each(|file| leftovers::discard(&self.path(file)));
     }
 
     pub fn check(&self, ledger: &Ledger) -> Result<(), OpenError> {
         for (file, size) in ledger.sizes() {
             if fs::metadata(self.path(file)).map_err(|error| self.explain(file, error))?.len() != size {
                 return Err(self.damage(file));
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes the files that a crash has left behind.
-    pub fn remove_unlisted(&self, ledger: &Ledger) -> io::Result<()> {
-        for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            if entry.file_name().to_str().and_then(file_in_name).is_some_and(|file| !ledger.lists(file)) {
-                fs::remove_file(entry.path())?;
             }
         }
         Ok(())

@@ -140,7 +140,7 @@ impl Ledger {
         self.0.entry(file).and_modify(|usage| usage.current = 0);
     }
 
-    pub fn take_unused(&mut self) -> Vec<Lsn> {
-        self.0.extract_if(.., |_, usage| usage.held == 0).map(|(file, _)| file).collect()
+    pub fn forget_unused(&mut self) {
+        self.0.retain(|_, usage| usage.held > 0);
     }
 }

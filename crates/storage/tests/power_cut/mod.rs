@@ -2,20 +2,13 @@
 //!
 //! The writes are caught at the system call, so this knows nothing of how any file is laid out.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, fs, thread};
+use std::path::Path;
+use std::thread;
 
-use tempfile::TempDir;
+use crate::child::{child_in, copy_of, library};
 
-const WORK_IN: &str = "TORC_TEST_WORK_IN";
 const EXIT_GARBLED: i32 = 77;
 const EXIT_NO_SUCH_BLOCK: i32 = 78;
-
-/// The data folder to work in, if this process is such a child.
-pub fn child_folder() -> Option<PathBuf> {
-    env::var_os(WORK_IN).map(PathBuf::from)
-}
 
 /// Runs the calling test again as a child, each time in a fresh copy of `original`. For every write to a path that
 /// contains `files`, one run garbles all its blocks and further runs garble each alone. After each, `check` is given the
@@ -30,17 +23,11 @@ pub fn during_each_whole_write(original: &Path, files: &str, check: impl Fn(&Pat
 }
 
 fn garble(original: &Path, files: &str, blocks_alone: usize, check: impl Fn(&Path, &str)) -> usize {
-    let build = TempDir::new().unwrap();
-    let library = build.path().join("garble.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/power_cut/garble.c");
-    let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(compiled.unwrap().success());
-
+    let library = library("power_cut/garble.c");
     let was_garbled = |write: usize, block: Option<usize>| {
         let copy = copy_of(original);
-        let mut child = Command::new(env::current_exe().unwrap());
-        child.args(["--nocapture", "--exact", thread::current().name().unwrap()]);
-        child.env(WORK_IN, copy.path()).env("LD_PRELOAD", &library);
+        let mut child = child_in(copy.path(), &thread::current());
+        child.env("LD_PRELOAD", &library);
         child.env("GARBLE_FILES", files).env("GARBLE_WRITE", write.to_string());
         if let Some(block) = block {
             child.env("GARBLE_BLOCK", block.to_string());
@@ -65,16 +52,4 @@ fn garble(original: &Path, files: &str, blocks_alone: usize, check: impl Fn(&Pat
         write += 1;
     }
     write
-}
-
-fn copy_of(original: &Path) -> TempDir {
-    // Hundreds of stores are opened, and their syncs prove nothing here.
-    let copy = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-    fs::copy(original.join("FORMAT"), copy.path().join("FORMAT")).unwrap();
-    fs::create_dir(copy.path().join("store")).unwrap();
-    for file in fs::read_dir(original.join("store")).unwrap() {
-        let file = file.unwrap();
-        fs::copy(file.path(), copy.path().join("store").join(file.file_name())).unwrap();
-    }
-    copy
 }

@@ -13,6 +13,34 @@ use crate::{Error, Numbered, Row, pb, prefix};
 const AFTER_ATOMIC: &str =
     "a transaction cannot read, put or delete what its add, append or next has changed";
 
+pub enum Atomic {
+    Add(i64),
+    Append(Vec<u8>),
+    Next(Vec<u8>, Numbered),
+}
+
+impl Atomic {
+    /// The answer has the whole value for each operation, so many on one key would make it too large.
+    fn absorbs(&mut self, later: &Self) -> bool {
+        match (self, later) {
+            (Self::Add(sum), Self::Add(amount)) if let Some(both) = sum.checked_add(*amount) => *sum = both,
+            (Self::Append(tail), Self::Append(more)) => tail.extend(more),
+            _ => return false,
+        }
+        true
+    }
+
+    fn as_put(&self, key: &[u8]) -> pb::PutRequest {
+        let (name, put) = match self {
+            Self::Add(amount) => ("add", put(key, amount.to_string().as_bytes())),
+            Self::Append(tail) => ("append", put(key, tail)),
+            Self::Next(value, _) => ("next", put(key, value)),
+        };
+        let lease = name.bytes().fold(0, |code, letter| code << 8 | i64::from(letter));
+        pb::PutRequest { lease, ignore_lease: true, ..put }
+    }
+}
+
 pub struct Attempt {
     snapshot: Snapshot,
     deadline: Instant,
@@ -20,7 +48,9 @@ pub struct Attempt {
     /// They take effect in the order of these three. `None` deletes a key.
     deleted: Vec<Span>,
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    atomics: Vec<(pb::PutRequest, Option<Numbered>)>,
+    atomics: Vec<(Vec<u8>, Atomic)>,
+    /// Where each key's last one is among them.
+    last_atomics: BTreeMap<Vec<u8>, usize>,
     /// What the atomic operations change, which is known only after the commit.
     unknown: BTreeSet<Span>,
     /// Writes give no errors of their own, so the commit does.
@@ -29,17 +59,29 @@ pub struct Attempt {
 
 impl Attempt {
     pub fn new(snapshot: Snapshot, deadline: Instant) -> Self {
-        let (reads, deleted, writes, atomics, unknown) = Default::default();
-        Self { snapshot, deadline, reads, deleted, writes, atomics, unknown, has_written_unknown: false }
+        let (reads, deleted, writes, atomics, last_atomics, unknown) = Default::default();
+        Self {
+            snapshot,
+            deadline,
+            reads,
+            deleted,
+            writes,
+            atomics,
+            last_atomics,
+            unknown,
+            has_written_unknown: false,
+        }
     }
 
-    pub fn atomic(&mut self, name: &str, key: &[u8], operand: &[u8], entry: Option<Numbered>) {
-        let lease = name.bytes().fold(0, |code, letter| code << 8 | i64::from(letter));
-        if entry.is_some() {
+    pub fn atomic(&mut self, key: &[u8], change: Atomic) {
+        if let Atomic::Next(..) = change {
             self.unknown.insert(Span::between(prefix([key, b"/"].concat())));
         }
-        self.atomics.push((pb::PutRequest { lease, ignore_lease: true, ..put(key, operand) }, entry));
         self.unknown.insert(Span::of(key));
+        if !self.last_atomics.get(key).is_some_and(|&last| self.atomics[last].1.absorbs(&change)) {
+            self.last_atomics.insert(key.into(), self.atomics.len());
+            self.atomics.push((key.into(), change));
+        }
     }
 
     pub fn write(&mut self, key: &[u8], value: Option<Vec<u8>>) {
@@ -117,7 +159,7 @@ impl Attempt {
             Some(value) => Request::RequestPut(put(key, value)),
             None => delete(&Span::of(key)),
         });
-        let atomics = self.atomics.iter().map(|(put, _)| Request::RequestPut(put.clone()));
+        let atomics = self.atomics.iter().map(|(key, change)| Request::RequestPut(change.as_put(key)));
         let all = spans.iter().filter(|span| !span.is_empty()).map(delete).chain(writes).chain(atomics);
         all.map(|request| pb::RequestOp { request: Some(request) }).collect()
     }
@@ -137,12 +179,12 @@ impl Attempt {
         }
         let request =
             pb::TxnRequest { compare: self.snapshot.compares(&self.reads), success, ..Default::default() };
-        let answer = connection.commit(&request, self.deadline).await?;
-        if !answer.succeeded {
+        let answer = connection.commit(request, self.snapshot.ring, self.deadline).await?;
+        let Some(answer) = answer.filter(|answer| answer.succeeded) else {
             return Ok(Ending::Again(Snapshot::new(connection)));
-        }
-        for ((_, entry), reply) in self.atomics.iter().rev().zip(answer.responses.into_iter().rev()) {
-            if let (Some(entry), Some(Response::ResponsePut(put))) = (entry, reply.response) {
+        };
+        for ((_, change), reply) in self.atomics.iter().rev().zip(answer.responses.into_iter().rev()) {
+            if let (Atomic::Next(_, entry), Some(Response::ResponsePut(put))) = (change, reply.response) {
                 entry.0.get_or_init(|| put.prev_kv.unwrap_or_default().key);
             }
         }

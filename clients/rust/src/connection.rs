@@ -1,27 +1,22 @@
-//! Calls of torc's gRPC API, which are repeated until they are answered.
+//! Calls that are repeated, at one endpoint after another, until they are answered.
 
-use std::iter::successors;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use prost::Message;
-use tokio::time::{Instant, sleep, timeout};
-use tonic::client::Grpc;
-use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Request, Status};
-use tonic_prost::ProstCodec;
+use futures_util::future::select_ok;
+use tokio::time::{Instant, sleep, timeout_at};
+use tonic::{Code, Request};
 
+use crate::endpoint::{Call, Endpoint, Failure};
+use crate::span::{FIRST, Span};
 use crate::{Error, pb};
 
-pub const RANGE: &str = "/etcdserverpb.KV/Range";
-pub const TXN: &str = "/etcdserverpb.KV/Txn";
-const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
-
-/// After this a call goes to the next endpoint, with twice the time.
+/// After this a call is made again, with twice the time.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+/// How many other endpoints are asked at once whether they serve, after one has been silent.
+const PROBES: usize = 8;
 /// A lease is not renewed. It names new commits for this long, and then lasts long enough for the last of them.
 const LEASE_IN_USE: Duration = Duration::from_secs(300);
 const LEASE_SLACK: Duration = Duration::from_secs(60);
@@ -49,75 +44,58 @@ impl Backoff {
     }
 }
 
-/// Of one attempt.
-struct Failure {
-    message: String,
-    /// Set if a node has answered.
-    code: Option<Code>,
-}
+/// Revisions and leases mean something only to the ring that gave them out. Zero if no node has said which that is.
+#[derive(Clone, Copy, Default)]
+pub struct Ring(u64);
 
-impl Failure {
-    /// Only a node gives advice. Whatever else has answered knows nothing of the outcome.
-    fn of(status: &Status, endpoint: &str) -> Self {
-        match status.metadata().get("torc-advice").and_then(|advice| advice.to_str().ok()) {
-            Some(advice) => {
-                Self { message: format!("{} ({advice})", status.message()), code: Some(status.code()) }
-            }
-            None => {
-                let cause = successors(std::error::Error::source(status), |error| error.source()).last();
-                let cause = cause.map_or(status.message().into(), ToString::to_string);
-                Self { message: format!("{endpoint}: {cause}"), code: None }
-            }
-        }
+impl Ring {
+    pub fn of(header: Option<pb::ResponseHeader>) -> Self {
+        Self(header.unwrap_or_default().cluster_id)
     }
 
-    fn may_have_run(&self) -> bool {
-        self.code
-            .is_none_or(|code| code == Code::Unavailable && !self.message.contains("nothing was changed"))
-    }
-
-    fn may_pass(&self) -> bool {
-        match self.code {
-            None | Some(Code::Unavailable | Code::Aborted) => true,
-            Some(code) => code == Code::ResourceExhausted && self.message.contains("too many requests"),
-        }
+    pub fn is_not(self, other: Self) -> bool {
+        self.0 != other.0 && self.0 != 0 && other.0 != 0
     }
 }
 
 /// The ring keeps the outcome of the last commit under each lease, and runs none twice.
 struct Name {
     lease: i64,
-    use_until: Instant,
+    ring: Ring,
+    /// By both clocks, since the monotonic one stands still while the machine sleeps, and the other can be set back.
+    asked_for: (Instant, SystemTime),
     sequence: u64,
 }
 
+impl Name {
+    fn is_in_use(&self) -> bool {
+        self.asked_for.0.elapsed().max(self.asked_for.1.elapsed().unwrap_or_default()) < LEASE_IN_USE
+    }
+}
+
 pub struct Connection {
-    endpoints: Vec<(String, Channel)>,
+    endpoints: Vec<Endpoint>,
     current: AtomicUsize,
+    /// One task looks for an endpoint that serves, on behalf of all.
+    probing: tokio::sync::Mutex<()>,
     idle_names: Mutex<Vec<Name>>,
     pub timeout: Duration,
 }
 
 impl Connection {
-    pub async fn open(endpoints: Vec<(String, Endpoint)>, timeout: Duration) -> Result<Self, Error> {
-        // A connection to a machine that has vanished would otherwise be kept for many minutes.
-        let dial = |endpoint: Endpoint| {
-            endpoint
-                .connect_timeout(FIRST_PATIENCE)
-                .http2_keep_alive_interval(2 * FIRST_PATIENCE)
-                .connect_lazy()
-        };
-        let endpoints = Vec::from_iter(endpoints.into_iter().map(|(text, endpoint)| (text, dial(endpoint))));
-        let connection = Self { endpoints, current: 0.into(), idle_names: Mutex::default(), timeout };
+    pub async fn open(endpoints: Vec<Endpoint>, timeout: Duration) -> Result<Self, Error> {
         let mut failures = Vec::new();
-        for index in 0..connection.endpoints.len() {
+        for (index, endpoint) in endpoints.iter().enumerate() {
             // A node refuses it by itself, and unlike etcd with advice.
-            let (no_key, patience) =
-                (Request::new(pb::RangeRequest::default()), timeout / connection.endpoints.len() as u32);
-            match connection.attempt::<_, pb::RangeResponse>(index, RANGE, no_key, patience).await {
-                Err(Failure { message, code: None }) => failures.push(message),
-                _ => return Ok(Self { current: index.into(), ..connection }),
+            let no_key = Request::new(pb::RangeRequest::default());
+            if let Err(Failure { message, code: None, .. }) =
+                endpoint.attempt(no_key, timeout / endpoints.len() as u32).await
+            {
+                failures.push(message);
+                continue;
             }
+            let (probing, idle_names) = Default::default();
+            return Ok(Self { endpoints, current: index.into(), probing, idle_names, timeout });
         }
         Err(Error::refused(format!(
             "no node of torc answers ({}). A ring with TLS needs certificates, or a gateway with --plain-cert",
@@ -125,43 +103,49 @@ impl Connection {
         )))
     }
 
-    async fn attempt<In: Message + 'static, Out: Message + Default + 'static>(
-        &self,
-        index: usize,
-        path: &'static str,
-        mut request: Request<In>,
-        patience: Duration,
-    ) -> Result<Out, Failure> {
-        let (endpoint, channel) = &self.endpoints[index];
-        let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
-        request.set_timeout(patience);
-        let call = async {
-            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-            grpc.unary(request, PathAndQuery::from_static(path), ProstCodec::default()).await
+    fn first_patience(&self) -> Duration {
+        FIRST_PATIENCE.min(self.timeout / self.endpoints.len().min(2) as u32)
+    }
+
+    /// Turns to an endpoint that serves. A whole site falls silent together, so they cannot be tried in turn.
+    async fn leave_silent(&self, silent: usize, deadline: Instant) {
+        let _probing = self.probing.lock().await;
+        let others = (0..self.endpoints.len()).filter(|&index| index != silent);
+        let probed = fastrand::choose_multiple(others, PROBES);
+        if self.current.load(Relaxed) != silent || probed.len() < 2 {
+            return;
+        }
+        let patience = self.first_patience().min((deadline - Instant::now()) / 2);
+        let probe = async |index: usize| match self.endpoints[index]
+            .attempt(Request::new(Span::of(FIRST).read()), patience)
+            .await
+        {
+            Err(failure) if failure.may_pass() => Err(()),
+            _ => Ok(index),
         };
-        let reply = timeout(patience, call).await.unwrap_or(Err(Status::cancelled("no answer")));
-        reply.map(tonic::Response::into_inner).map_err(|status| Failure::of(&status, endpoint))
+        let serving = select_ok(Vec::from_iter(probed.into_iter().map(|index| Box::pin(probe(index))))).await;
+        self.current.store(serving.map_or((silent + 1) % self.endpoints.len(), |(index, _)| index), Relaxed);
     }
 
     /// Only a call that has a name may write keys.
-    pub async fn call<In: Message + Clone + 'static, Out: Message + Default + 'static>(
+    pub async fn call<C: Call>(
         &self,
-        path: &'static str,
-        message: &In,
+        mut message: C,
         deadline: Instant,
         name: Option<&str>,
-    ) -> Result<Out, Error> {
+    ) -> Result<C::Answer, Error> {
         if Instant::now() >= deadline {
             return Err(Error::refused("the transaction has timed out, and nothing was changed"));
         }
-        let (mut backoff, mut patience, mut may_have_run) = (Backoff::until(deadline), FIRST_PATIENCE, false);
+        let (mut backoff, mut patience, mut may_have_run) =
+            (Backoff::until(deadline), self.first_patience(), false);
         let last = loop {
             let (index, began, mut request) =
                 (self.current.load(Relaxed), Instant::now(), Request::new(message.clone()));
             if let Some(name) = name {
                 request.metadata_mut().insert("torc-request-id", name.parse().expect("a name is ASCII"));
             }
-            let failure = match self.attempt(index, path, request, patience.min(deadline - began)).await {
+            let failure = match self.endpoints[index].attempt(request, patience.min(deadline - began)).await {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
@@ -169,10 +153,13 @@ impl Connection {
             if !failure.may_pass() {
                 break failure;
             }
-            self.current.store((index + 1) % self.endpoints.len(), Relaxed);
             if began.elapsed() > patience / 2 {
                 patience *= 2;
+                message.lighten();
+                _ = timeout_at(deadline, self.leave_silent(index, deadline)).await;
             }
+            // Another endpoint may have been chosen already.
+            _ = self.current.compare_exchange(index, (index + 1) % self.endpoints.len(), Relaxed, Relaxed);
             if !backoff.pause().await {
                 break failure;
             }
@@ -184,31 +171,41 @@ impl Connection {
         Err(Error::Refused { message: last.message, code })
     }
 
-    pub async fn commit(&self, txn: &pb::TxnRequest, deadline: Instant) -> Result<pb::TxnResponse, Error> {
+    /// Commits nowhere but in that ring, since no other has the lease. Gives `None` if another has taken its place.
+    pub async fn commit(
+        &self,
+        txn: pb::TxnRequest,
+        ring: Ring,
+        deadline: Instant,
+    ) -> Result<Option<pb::TxnResponse>, Error> {
         let idle = self.idle_names().pop();
-        if let Some(name) = idle.filter(|name| Instant::now() < name.use_until) {
-            match self.commit_as(name, txn, deadline).await {
+        if let Some(name) = idle.filter(|name| name.is_in_use() && !name.ring.is_not(ring)) {
+            match self.commit_as(name, txn.clone(), deadline).await {
                 // Somebody may have revoked the lease. Any other cause will show again.
                 Err(refusal) if refusal.is(Code::FailedPrecondition) => {}
-                outcome => return outcome,
+                outcome => return outcome.map(Some),
             }
         }
-        let use_until = Instant::now() + LEASE_IN_USE;
+        let asked_for = (Instant::now(), SystemTime::now());
         let ttl = (LEASE_IN_USE + self.timeout + LEASE_SLACK).as_secs().cast_signed();
-        let lease: pb::LeaseGrantResponse =
-            self.call(GRANT, &pb::LeaseGrantRequest { ttl, id: 0 }, deadline, None).await?;
-        self.commit_as(Name { lease: lease.id, use_until, sequence: 0 }, txn, deadline).await
+        let lease = self.call(pb::LeaseGrantRequest { ttl, id: 0 }, deadline, None).await?;
+        let name = Name { lease: lease.id, ring: Ring::of(lease.header), asked_for, sequence: 0 };
+        if name.ring.is_not(ring) {
+            self.idle_names().push(name);
+            return Ok(None);
+        }
+        self.commit_as(name, txn, deadline).await.map(Some)
     }
 
     async fn commit_as(
         &self,
         mut name: Name,
-        txn: &pb::TxnRequest,
+        txn: pb::TxnRequest,
         deadline: Instant,
     ) -> Result<pb::TxnResponse, Error> {
         name.sequence += 1;
         let answer =
-            self.call(TXN, txn, deadline, Some(&format!("{}/commit/{}", name.lease, name.sequence))).await?;
+            self.call(txn, deadline, Some(&format!("{}/commit/{}", name.lease, name.sequence))).await?;
         self.idle_names().push(name);
         Ok(answer)
     }

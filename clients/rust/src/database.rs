@@ -1,16 +1,15 @@
 //! Runs functions as transactions.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use crate::attempt::Attempt;
 use crate::connection::{Backoff, Connection};
+use crate::endpoint::{Certificates, Endpoint};
 use crate::snapshot::{Ending, Snapshot};
 use crate::span::Span;
 use crate::{Error, Row, Transaction};
@@ -27,27 +26,6 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self { timeout: Duration::from_secs(30), certificates: None }
-    }
-}
-
-/// The files that `torc authority certify` writes.
-#[derive(Clone, Debug)]
-pub struct Certificates {
-    pub cacert: PathBuf,
-    pub cert: PathBuf,
-    pub key: PathBuf,
-}
-
-impl Certificates {
-    fn read(&self) -> Result<ClientTlsConfig, Error> {
-        let read = |file: &PathBuf| {
-            std::fs::read(file)
-                .map_err(|error| Error::Misuse(format!("cannot read {}: {error}", file.display())))
-        };
-        let authority = Certificate::from_pem(read(&self.cacert)?);
-        Ok(ClientTlsConfig::new()
-            .ca_certificate(authority)
-            .identity(Identity::from_pem(read(&self.cert)?, read(&self.key)?)))
     }
 }
 
@@ -68,10 +46,8 @@ impl Database {
         if timeout.is_zero() || timeout > LONGEST_TIMEOUT {
             return Err(Error::Misuse("the timeout must be above 0 seconds, and at most a day".into()));
         }
-        let tls = certificates.as_ref().map(Certificates::read).transpose()?;
-        let parse = |text: &str| match endpoint(text, tls.clone()) {
-            Ok(endpoint) => Ok((text.to_owned(), endpoint)),
-            Err(flaw) => Err(Error::Misuse(format!("{text}: {flaw}"))),
+        let parse = |text: &str| {
+            Endpoint::new(text, certificates.clone()).map_err(|flaw| Error::Misuse(format!("{text}: {flaw}")))
         };
         let endpoints = endpoints.into_iter().map(|text| parse(text.as_ref())).collect::<Result<_, _>>()?;
         Ok(Self(Connection::open(endpoints, timeout).await?.into()))
@@ -115,24 +91,6 @@ impl Database {
     /// The keys and values of a range of any size as of one instant, fetched page by page.
     pub fn scan(&self, keys: Range<impl AsRef<[u8]>>) -> Scan {
         Scan { snapshot: Snapshot::new(&self.0), rest: Span::between(keys), reverse: false }
-    }
-}
-
-fn endpoint(text: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, String> {
-    let usual = if tls.is_some() { "https" } else { "http" };
-    let (scheme, address) = text.split_once("://").unwrap_or((usual, text));
-    let is_unix = scheme == "unix" && tls.is_none();
-    if scheme != usual && !is_unix {
-        return Err("an endpoint has https if it has certificates, and otherwise http or unix".into());
-    }
-    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}")).ok();
-    let endpoint = endpoint.filter(|endpoint| is_unix || endpoint.uri().port().is_some());
-    let endpoint = endpoint.ok_or("an endpoint is HOST:PORT or unix:///PATH")?;
-    match tls {
-        Some(tls) => {
-            endpoint.tls_config(tls).map_err(|error| format!("cannot use the certificates: {error:?}"))
-        }
-        None => Ok(endpoint),
     }
 }
 

@@ -6,6 +6,7 @@
 mod attempt;
 mod connection;
 mod database;
+mod endpoint;
 mod error;
 mod numbered;
 mod snapshot;
@@ -17,7 +18,8 @@ mod pb {
     include!(concat!(env!("OUT_DIR"), "/etcdserverpb.rs"));
 }
 
-pub use database::{Certificates, Database, Options, Scan};
+pub use database::{Database, Options, Scan};
+pub use endpoint::Certificates;
 pub use error::Error;
 pub use numbered::Numbered;
 pub use span::prefix;

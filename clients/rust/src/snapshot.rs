@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tonic::Code;
 
-use crate::connection::{Connection, RANGE, TXN};
+use crate::connection::{Connection, Ring};
 use crate::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use crate::pb::range_request::SortOrder;
 use crate::pb::request_op::Request;
@@ -14,18 +14,25 @@ use crate::pb::response_op::Response;
 use crate::span::Span;
 use crate::{Error, Row, pb};
 
+/// Nothing is known of the values before a range's first page. Each further one is sized by the one before.
+const FIRST_PAGE_ROWS: usize = 64;
 const PAGE_ROWS: usize = 1000;
+const PAGE_BYTES: usize = 4 << 20;
 
 /// The stored keys that each span had.
 pub type Reads = BTreeMap<Span, Vec<Vec<u8>>>;
 
 pub struct Snapshot {
     pub connection: Arc<Connection>,
+    pub ring: Ring,
     /// Zero until the first read.
     revision: i64,
     /// What the call that gave the revision has read. Other keys at that revision may lack acknowledged writes.
     current: BTreeSet<Span>,
     pub is_gone: bool,
+    /// The revision of each key that was read by itself, or zero if it was absent.
+    modified: BTreeMap<Span, i64>,
+    next_page: Option<(Span, usize)>,
 }
 
 pub enum Ending {
@@ -44,7 +51,13 @@ pub struct Page {
 
 impl Snapshot {
     pub fn new(connection: &Arc<Connection>) -> Self {
-        Self { connection: connection.clone(), revision: 0, current: BTreeSet::new(), is_gone: false }
+        let (ring, revision, current, is_gone, modified, next_page) = Default::default();
+        Self { connection: connection.clone(), ring, revision, current, is_gone, modified, next_page }
+    }
+
+    fn begin_at(&mut self, header: Option<pb::ResponseHeader>, current: BTreeSet<Span>) {
+        (self.ring, self.revision, self.current) =
+            (Ring::of(header), header.unwrap_or_default().revision, current);
     }
 
     pub async fn page(
@@ -54,33 +67,53 @@ impl Snapshot {
         reverse: bool,
         deadline: Instant,
     ) -> Result<Page, Error> {
+        let fitting = self.next_page.take().filter(|(rest, _)| *rest == span).map(|(_, rows)| rows);
         let request = pb::RangeRequest {
             revision: self.revision,
-            limit: limit.min(PAGE_ROWS) as i64,
+            limit: limit.min(fitting.unwrap_or(FIRST_PAGE_ROWS)) as i64,
             sort_order: if reverse { SortOrder::Descend } else { SortOrder::Ascend }.into(),
             ..span.read()
         };
-        let answer = self.connection.call(RANGE, &request, deadline, None).await;
-        let answer: pb::RangeResponse =
-            answer.inspect_err(|error| self.is_gone |= error.is(Code::OutOfRange))?;
+        let answer = match self.connection.call(request, deadline, None).await {
+            Ok(answer) if self.ring.is_not(Ring::of(answer.header)) => Err(Error::Refused {
+                message: "another ring has answered, which lacks the revision that was being read".into(),
+                code: Some(Code::OutOfRange as i32),
+            }),
+            answer => answer,
+        };
+        let answer = answer.inspect_err(|error| self.is_gone |= error.is(Code::OutOfRange))?;
         if self.revision == 0 {
-            (self.revision, self.current) =
-                (answer.header.unwrap_or_default().revision, [span.clone()].into());
+            self.begin_at(answer.header, [span.clone()].into());
+        }
+        if span.is_one_key() {
+            self.modified.insert(span.clone(), answer.kvs.first().map_or(0, |row| row.mod_revision));
         }
         let (filled, rest) = match answer.kvs.last().filter(|_| answer.more) {
             Some(last) => span.split_after(&last.key, reverse),
             None => (span, Span::default()),
         };
+        if !rest.is_empty() {
+            let bytes: usize = answer.kvs.iter().map(|row| row.key.len() + row.value.len()).sum();
+            self.next_page =
+                Some((rest.clone(), (PAGE_BYTES / (bytes / answer.kvs.len())).clamp(1, PAGE_ROWS)));
+        }
         Ok(Page { rows: answer.kvs.into_iter().map(|row| (row.key, row.value)).collect(), filled, rest })
     }
 
-    /// These do not notice deletions.
-    fn nothing_written_in(&self, reads: &Reads) -> Vec<pb::Compare> {
-        let limit = TargetUnion::ModRevision(self.revision + 1);
-        reads
-            .keys()
-            .map(|span| compare(span, CompareTarget::Mod, CompareResult::Less, limit.clone()))
-            .collect()
+    /// For a range, these do not notice deletions.
+    fn unwritten(&self, reads: &Reads) -> Vec<pb::Compare> {
+        let test = |span| {
+            let (result, revision) = match self.modified.get(span) {
+                Some(&revision) => (CompareResult::Equal, revision),
+                None => (CompareResult::Less, self.revision + 1),
+            };
+            compare(span, CompareTarget::Mod, result, TargetUnion::ModRevision(revision))
+        };
+        reads.keys().map(test).collect()
+    }
+
+    fn ranges<'a>(&self, reads: &'a Reads) -> Vec<(&'a Span, &'a Vec<Vec<u8>>)> {
+        reads.iter().filter(|(span, _)| !self.modified.contains_key(span)).collect()
     }
 
     /// They hold if each span still has these keys, unchanged, and no others.
@@ -88,7 +121,8 @@ impl Snapshot {
         let exists = |key: &Vec<u8>| {
             compare(&Span::of(key), CompareTarget::Version, CompareResult::Greater, TargetUnion::Version(0))
         };
-        self.nothing_written_in(reads).into_iter().chain(reads.values().flatten().map(exists)).collect()
+        let rows = self.ranges(reads).into_iter().flat_map(|(_, keys)| keys);
+        self.unwritten(reads).into_iter().chain(rows.map(exists)).collect()
     }
 
     /// For a function that writes nothing. Unless its reads were true at some instant of its call, it gets a snapshot at which
@@ -103,27 +137,24 @@ impl Snapshot {
         let count = |span: &Span| pb::RequestOp {
             request: Some(Request::RequestRange(pb::RangeRequest { count_only: true, ..span.read() })),
         };
-        let counts = Vec::from_iter(reads.keys().map(count));
+        let (counts, expected): (Vec<_>, Vec<_>) =
+            self.ranges(&reads).into_iter().map(|(span, keys)| (count(span), Some(keys.len()))).unzip();
+        // A node reads the keys of all the compares, even if one is false.
         let request = pb::TxnRequest {
-            compare: self.nothing_written_in(&reads),
+            compare: self.unwritten(&reads),
             success: counts.clone(),
             failure: counts,
             ..Default::default()
         };
-        let answer: pb::TxnResponse = self.connection.call(TXN, &request, deadline, None).await?;
+        let answer = self.connection.call(request, deadline, None).await?;
         let found = answer.responses.iter().map(|reply| match &reply.response {
             Some(Response::ResponseRange(range)) => usize::try_from(range.count).ok(),
             _ => None,
         });
-        let revision = answer.header.unwrap_or_default().revision;
-        if answer.succeeded && found.eq(reads.values().map(|keys| Some(keys.len()))) {
-            return Ok(Ending::At(revision));
-        }
-        Ok(Ending::Again(Self {
-            revision,
-            current: reads.into_keys().collect(),
-            ..Self::new(&self.connection)
-        }))
+        let mut later = Self::new(&self.connection);
+        later.begin_at(answer.header, reads.into_keys().collect());
+        let is_unchanged = answer.succeeded && found.eq(expected) && !self.ring.is_not(later.ring);
+        Ok(if is_unchanged { Ending::At(later.revision) } else { Ending::Again(later) })
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::pb;
 
 /// A key has 1 to 4,096 bytes, so these two enclose all.
-const FIRST: &[u8] = b"\0";
+pub const FIRST: &[u8] = b"\0";
 const BEYOND_ALL: &[u8] = &[0xff; 4097];
 
 /// The range of all keys that begin so.
@@ -38,6 +38,10 @@ impl Span {
         self.start >= self.end
     }
 
+    pub fn is_one_key(&self) -> bool {
+        self.end.strip_suffix(FIRST) == Some(&self.start)
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
         &*self.start <= key && key < &*self.end
     }
@@ -60,8 +64,7 @@ impl Span {
 
     /// A request's `key` and `range_end`. A transaction may name far more single keys than ranges.
     pub fn bounds(&self) -> (Vec<u8>, Vec<u8>) {
-        let is_one_key = self.end.strip_suffix(FIRST) == Some(&self.start);
-        (self.start.clone(), if is_one_key { Vec::new() } else { self.end.clone() })
+        (self.start.clone(), if self.is_one_key() { Vec::new() } else { self.end.clone() })
     }
 
     pub fn read(&self) -> pb::RangeRequest {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tokio::sync::OwnedMutexGuard;
 
-use crate::attempt::Attempt;
+use crate::attempt::{Atomic, Attempt};
 use crate::numbered::Numbered;
 use crate::span::Span;
 use crate::{Error, Row};
@@ -45,18 +45,18 @@ impl Transaction {
 
     /// Adds to a decimal number, without reading it and so without conflicts. An absent key counts as 0.
     pub fn add(&mut self, key: impl AsRef<[u8]>, amount: i64) {
-        self.0.atomic("add", key.as_ref(), amount.to_string().as_bytes(), None);
+        self.0.atomic(key.as_ref(), Atomic::Add(amount));
     }
 
     /// Appends to a value, up to 64 KiB in all, without reading it.
     pub fn append(&mut self, key: impl AsRef<[u8]>, tail: impl AsRef<[u8]>) {
-        self.0.atomic("append", key.as_ref(), tail.as_ref(), None);
+        self.0.atomic(key.as_ref(), Atomic::Append(tail.as_ref().into()));
     }
 
     /// Adds one to the counter `feed`, and puts the value at `FEED/NUMBER`. Numbers rise in the order of commits.
     pub fn next(&mut self, feed: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Numbered {
         let entry = Numbered::default();
-        self.0.atomic("next", feed.as_ref(), value.as_ref(), Some(entry.clone()));
+        self.0.atomic(feed.as_ref(), Atomic::Next(value.as_ref().into(), entry.clone()));
         entry
     }
 }

@@ -1,7 +1,7 @@
 """Transactions of torc as functions. docs/use/functions.md in torc's repository is the manual."""
 
-from ._connection import Error, OutcomeUnknown, Refused
 from ._database import Database, transactional
+from ._errors import Error, OutcomeUnknown, Refused
 from ._keys import prefix
 from ._transaction import Numbered, Transaction
 

@@ -2,20 +2,20 @@
 
 import functools
 import inspect
-import os
-import ssl
+import sys
 import time
 from collections.abc import Callable, Iterator
 from typing import Concatenate, ParamSpec, TypeVar
 
-from ._connection import Connection, Endpoint, Refused, attempts
+from ._connection import Connection, attempts
+from ._endpoint import Certificates, Endpoint, File
+from ._errors import Refused
 from ._keys import Data, Span
-from ._snapshot import PAGE_ROWS, Snapshot
+from ._snapshot import Snapshot
 from ._transaction import Transaction
 
 P = ParamSpec("P")
 T = TypeVar("T")
-File = str | os.PathLike[str]
 
 LONGEST_TIMEOUT = 24 * 3600
 
@@ -39,8 +39,7 @@ class Database:
             raise ValueError("the timeout must be above 0 seconds, and at most a day")
         tls = None
         if cacert and cert and key:
-            tls = ssl.create_default_context(cafile=cacert)
-            tls.load_cert_chain(cert, key)
+            tls = Certificates(cacert, cert, key)
         elif cacert or cert or key:
             raise ValueError("give cacert, cert and key together")
         self._connection = Connection([Endpoint(text, tls) for text in endpoints or ["127.0.0.1:2379"]], timeout)
@@ -74,7 +73,7 @@ class Database:
         """The keys and values of a range of any size as of one instant, fetched page by page."""
         rest, snapshot = Span.between(start, end), Snapshot(self._connection)
         while not rest.is_empty():
-            rows, _, rest = snapshot.page(rest, PAGE_ROWS, reverse, self._deadline())
+            rows, _, rest = snapshot.page(rest, sys.maxsize, reverse, self._deadline())
             yield from rows.items()
 
     def close(self) -> None:

@@ -2,10 +2,35 @@
 
 import sys
 from base64 import b64decode
+from dataclasses import dataclass
 
-from ._connection import Json
+from ._endpoint import Json
 from ._keys import Data, Span, as_bytes, in_json, prefix
 from ._snapshot import Snapshot
+
+
+@dataclass
+class Atomic:
+    name: bytes
+    key: bytes
+    operand: bytes
+    entry: "Numbered | None" = None
+
+    def absorbs(self, later: "Atomic") -> bool:
+        """The answer has the whole value for each operation, so many on one key would make it too large."""
+        if self.name == later.name == b"append":
+            self.operand += later.operand
+            return True
+        if self.name == later.name == b"add":
+            amounts = [int(self.operand), int(later.operand)]
+            if all(abs(amount) < 1 << 63 for amount in [*amounts, sum(amounts)]):
+                self.operand = b"%d" % sum(amounts)
+                return True
+        return False
+
+    def in_json(self) -> Json:
+        put = {"key": in_json(self.key), "value": in_json(self.operand), "lease": int.from_bytes(self.name)}
+        return {"request_put": put | {"ignore_lease": True}}
 
 
 class Numbered:
@@ -31,7 +56,8 @@ class Transaction:
         # They take effect in the order of these three. None deletes a key.
         self._deleted: list[Span] = []
         self._writes: dict[bytes, bytes | None] = {}
-        self._atomics: list[tuple[Json, Numbered | None]] = []
+        self._atomics: list[Atomic] = []
+        self._last_atomic: dict[bytes, Atomic] = {}
         # What the atomic operations change, which is known only after the commit.
         self._unknown: set[Span] = set()
 
@@ -75,8 +101,10 @@ class Transaction:
 
     def _atomic(self, name: bytes, key: bytes, operand: bytes, entry: Numbered | None = None) -> None:
         self._check_is_open()
-        put = {"key": in_json(key), "value": in_json(operand), "lease": int.from_bytes(name), "ignore_lease": True}
-        self._atomics.append(({"request_put": put}, entry))
+        atomic, last = Atomic(name, key, operand, entry), self._last_atomic.get(key)
+        if not (last and last.absorbs(atomic)):
+            self._atomics.append(atomic)
+            self._last_atomic[key] = atomic
         self._unknown.add(Span.of(key))
 
     def _check_is_open(self) -> None:
@@ -127,7 +155,7 @@ class Transaction:
         return [
             *({"request_delete_range": span.in_json()} for span in spans if not span.is_empty()),
             *({"request_put": {"key": in_json(key), "value": in_json(value)}} for key, value in puts.items()),
-            *(operation for operation, _ in self._atomics),
+            *(atomic.in_json() for atomic in self._atomics),
         ]
 
     def _end(self, keeps_writes: bool) -> int | Snapshot:
@@ -139,10 +167,11 @@ class Transaction:
         operations = self._operations() if keeps_writes else []
         if not operations:
             return snapshot.confirm(self._reads, self._deadline)
-        answer = connection.commit({"compare": snapshot.compares(self._reads), "success": operations}, self._deadline)
-        if not answer.get("succeeded"):
+        request = {"compare": snapshot.compares(self._reads), "success": operations}
+        answer = connection.commit(request, snapshot.ring, self._deadline)
+        if not answer or not answer.get("succeeded"):
             return Snapshot(connection)
-        for (_, entry), response in zip(reversed(self._atomics), reversed(answer["responses"]), strict=False):
-            if entry:
-                entry._key = b64decode(response["response_put"]["prev_kv"]["key"])
+        for atomic, response in zip(reversed(self._atomics), reversed(answer["responses"]), strict=False):
+            if atomic.entry:
+                atomic.entry._key = b64decode(response["response_put"]["prev_kv"]["key"])
         return int(answer["header"]["revision"])

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::task::spawn_blocking;
 use torc_protocol::identity::RingId;
-use torc_tls::Invitation;
+use torc_tls::{Certificate, Invitation};
 
 use crate::{checksummed, restart};
 
@@ -48,6 +48,8 @@ pub struct Surroundings {
     pub(crate) known: Mutex<Known>,
     saved: Mutex<Known>,
     is_restart: AtomicBool,
+    /// The last good certificate of a gateway's plain clients, for the next run in this process.
+    pub(crate) plain_certificate: Mutex<Option<Certificate>>,
 }
 
 impl Surroundings {
@@ -57,7 +59,13 @@ impl Surroundings {
         let known = file.as_ref().and_then(|file| checksummed::decode(&fs::read(file).ok()?));
         let known: Known = known.unwrap_or_default();
         let is_restart = restart::has_restarted().into();
-        Arc::new(Self { file, saved: known.clone().into(), known: known.into(), is_restart })
+        Arc::new(Self {
+            file,
+            saved: known.clone().into(),
+            known: known.into(),
+            is_restart,
+            plain_certificate: Mutex::default(),
+        })
     }
 
     pub fn last_site(&self) -> Option<String> {

@@ -13,8 +13,6 @@ use x509_parser::x509::AttributeTypeAndValue;
 use crate::Prefixes;
 use crate::authorities::{common_name, is_authority, is_signed_by, name_of};
 
-/// A certificate begins this long before it is made, so that a slow clock does not refuse it.
-const CLOCK_SLACK: Duration = Duration::from_hours(24);
 /// Follows the role in a certificate that has prefixes. A release that does not know about prefixes then finds no
 /// role that it knows, and refuses the certificate instead of letting it at every key.
 const LIMITED: &str = " limited";
@@ -62,6 +60,7 @@ pub struct Certificate {
     /// Without any prefixes, the role applies to all keys.
     pub prefixes: Option<Prefixes>,
     pub serial: u128,
+    pub begins: SystemTime,
     pub expires: SystemTime,
     /// The name of the authority that it depends on.
     pub authority: String,
@@ -72,7 +71,7 @@ impl Certificate {
         // Rises with time, and is random enough never to repeat.
         let serial = u128::from(microseconds_now()) << 64 | u128::from(rand::random::<u64>());
         let expires = SystemTime::now() + lifetime;
-        Self { name, role, prefixes: None, serial, expires, authority: String::new() }
+        Self { name, role, prefixes: None, serial, begins: beginning(), expires, authority: String::new() }
     }
 
     /// What an invitation has in common with all its renewals: the random half of the serial number. So to revoke one of
@@ -83,7 +82,7 @@ impl Certificate {
 
     pub(crate) fn renewal(&self, expires: SystemTime) -> Self {
         let time = u128::from(microseconds_now()).max((self.serial >> 64) + 1);
-        Self { serial: time << 64 | u128::from(self.lineage()), expires, ..self.clone() }
+        Self { serial: time << 64 | u128::from(self.lineage()), begins: beginning(), expires, ..self.clone() }
     }
 
     /// The one that an authority signed, out of a `chain` that a handshake has verified with the `trusted` ones.
@@ -118,9 +117,20 @@ impl Certificate {
             role: role.parse()?,
             prefixes,
             serial: (&parsed.serial).try_into()?,
+            begins: parsed.validity().not_before.to_datetime().into(),
             expires: parsed.validity().not_after.to_datetime().into(),
             authority: common_name(parsed.issuer())?,
         })
+    }
+
+    /// A certificate of release 0.2.0 begins a day before its signer's present, which may lie in the future.
+    pub fn has_begun(&self) -> bool {
+        self.begins <= SystemTime::now()
+    }
+
+    /// Of several for one key, the one that ranks highest is used.
+    pub(crate) fn rank(&self) -> (bool, SystemTime, u128) {
+        (self.has_begun(), self.expires, self.serial)
     }
 
     /// Zero once it has expired.
@@ -161,11 +171,17 @@ pub(crate) fn uri_name(uri: String) -> SanType {
     SanType::URI(uri.try_into().expect("percent-encoding leaves only ASCII"))
 }
 
+/// Every certificate begins at this date. A later one would protect nothing, and would shut its holder out whenever the
+/// signer's clock is ahead of the checker's.
+fn beginning() -> SystemTime {
+    rcgen::date_time_ymd(2000, 1, 1).into()
+}
+
 /// What all certificates have in common.
 pub(crate) fn params(name: &str, expires: SystemTime) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
-    params.not_before = (SystemTime::now() - CLOCK_SLACK).into();
+    params.not_before = beginning().into();
     params.not_after = expires.into();
     params.key_usages.push(KeyUsagePurpose::DigitalSignature);
     params.is_ca = rcgen::IsCa::ExplicitNoCa;

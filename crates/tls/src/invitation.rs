@@ -117,8 +117,6 @@ impl Invitation {
         // A subject that equals its issuer would look self-signed.
         params.distinguished_name.remove(DnType::OrganizationalUnitName);
         params.serial_number = None;
-        // This machine's clock may be wrong now, and be corrected later.
-        params.not_before = parsed.validity().not_before.to_datetime();
         for host in certificate.hosts(shared_name.as_ref()) {
             params.subject_alt_names.push(SanType::DnsName(host.try_into()?));
         }
@@ -144,8 +142,8 @@ fn latest(
     let candidates = Vec::from_iter(renewals.map(Pem::contents).chain(own.iter().map(|it| &it[..])));
     let best_by = |authority: &CertificateDer| {
         let signed = candidates.iter().filter(|it| is_signed_by(it, authority));
-        let expiry = |der: &&&[u8]| Certificate::parse(&(**der).into()).ok().map(|it| it.expires);
-        signed.max_by_key(expiry).map(|der| CertificateDer::from(der.to_vec()))
+        let rank = |der: &&&[u8]| Certificate::parse(&(**der).into()).ok().map(|it| it.rank());
+        signed.max_by_key(rank).map(|der| CertificateDer::from(der.to_vec()))
     };
     let best = Vec::from_iter(authorities.trusted().iter().filter_map(best_by));
     (authorities, if best.is_empty() { own.into() } else { best })

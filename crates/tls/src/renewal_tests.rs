@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::authorities::step;
 use crate::client_files::key_in;
-use crate::{Authority, Certificate, Invitation, Renewals, Revocations, Role, certificate};
+use crate::{Authority, Certificate, Invitation, Renewals, Revocations, Role, certificate, files, renewals};
 
 const HOUR: Duration = Duration::from_hours(1);
 const YEAR: Duration = Duration::from_hours(365 * 24);
@@ -156,5 +156,51 @@ fn a_replacement_that_was_interrupted_in_the_folder_is_completed() {
         before[..unwritten].iter().for_each(|(text, file)| fs::write(file, text).unwrap());
         let authority = Authority::open(folder.path()).unwrap();
         assert_eq!(invite(&authority, "alice").certificate.authority, successor);
+    }
+}
+
+#[test]
+fn a_renewal_brings_the_shared_name_to_an_invitation_that_lasts_long_enough() {
+    let (_folder, authority) = authority();
+    let mut alice = invite(&authority, "alice");
+    for name in ["db.example.org", "other.example.org", "db.example.org"] {
+        authority.set_shared_name(&name.parse().unwrap()).unwrap();
+        alice = alice.with_news_in(&renew(&authority, Duration::ZERO)).unwrap();
+        let shown = &alice.credentials_for_clients(&[]).unwrap().chain[0];
+        assert!(shown.windows(name.len()).any(|part| part == name.as_bytes()), "{name}");
+        assert_eq!(alice.news_in(&renew(&authority, Duration::ZERO)).unwrap(), "");
+    }
+}
+
+#[test]
+fn a_renewal_that_has_not_begun_is_passed_over_and_signed_anew() {
+    let (folder, authority) = authority();
+    let alice = invite(&authority, "alice");
+    // As release 0.2.0 signs under a fast clock.
+    let mut params = alice.certificate.renewal(SystemTime::now() + 2 * YEAR).params();
+    params.not_before = (SystemTime::now() + HOUR).into();
+    let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
+    let issuer = Issuer::from_ca_cert_pem(&read("ca.crt"), KeyPair::from_pem(&read("ca.key")).unwrap());
+    let key = KeyPair::try_from(&key_in(&alice.text).unwrap()).unwrap();
+    let early = params.signed_by(&key, &issuer.unwrap()).unwrap();
+    fs::write(folder.path().join("issued/early.crt"), early.pem()).unwrap();
+
+    let block = renewals::compose(&[Pem::new(renewals::RENEWAL, &early.der()[..])]);
+    let unharmed = Invitation::parse(&(alice.text.clone() + &block)).unwrap();
+    assert_eq!(unharmed.certificate, alice.certificate);
+    let renewed = unharmed.with_news_in(&renew(&authority, YEAR)).unwrap().certificate;
+    assert!(renewed.has_begun() && renewed.time_left() > YEAR);
+}
+
+#[test]
+fn a_renewal_is_appended_in_the_encoding_of_the_file() {
+    let (folder, authority) = authority();
+    let (alice, file) = (invite(&authority, "alice"), folder.path().join("alice.invitation"));
+    let news = alice.news_in(&renew(&authority, YEAR)).unwrap();
+    for bytes_of in [u16::to_le_bytes, u16::to_be_bytes] {
+        let saved = Vec::from_iter(format!("\u{feff}{}", alice.text).encode_utf16().flat_map(bytes_of));
+        fs::write(&file, saved).unwrap();
+        files::append(&file, &news).unwrap();
+        assert!(Invitation::read(&file).unwrap().certificate.time_left() > YEAR - HOUR);
     }
 }

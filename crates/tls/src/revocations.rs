@@ -28,6 +28,7 @@ pub struct Revocations {
     lists: Vec<List>,
     lineages: BTreeSet<u64>,
     pem: String,
+    fingerprint: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -102,7 +103,13 @@ impl Revocations {
         let pem = lists.iter().map(|list| pem::encode(&pem::Pem::new("X509 CRL", &list.der[..]))).collect();
         let lineages =
             lists.iter().flat_map(|list| &list.serials).copied().map(certificate::lineage).collect();
-        Self { lists, lineages, pem }
+        let mut hash = Xxh3::new();
+        for list in &lists {
+            hash.update(&list.edition.to_le_bytes());
+            hash.update(&(list.serials.len() as u64).to_le_bytes());
+            list.serials.iter().for_each(|serial| hash.update(&serial.to_le_bytes()));
+        }
+        Self { lists, lineages, pem, fingerprint: hash.digest() }
     }
 
     /// All that either has revoked.
@@ -127,13 +134,7 @@ impl Revocations {
 
     /// Tells whether two nodes have the same lists.
     pub fn fingerprint(&self) -> u64 {
-        let mut hash = Xxh3::new();
-        for list in &self.lists {
-            hash.update(&list.edition.to_le_bytes());
-            hash.update(&(list.serials.len() as u64).to_le_bytes());
-            list.serials.iter().for_each(|serial| hash.update(&serial.to_le_bytes()));
-        }
-        hash.digest()
+        self.fingerprint
     }
 
     /// Whether it takes lists from several copies of the authority to say what is revoked.

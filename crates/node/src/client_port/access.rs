@@ -23,8 +23,8 @@ use super::STOP_CLAIM;
 use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
 use crate::gate::Trust;
 
-/// Enough for several thousand invitations, while two authorities sign them.
-const MAX_RENEWALS_BYTES: usize = 16 << 20;
+/// Enough for 350,000 revocations, or for the renewals of several thousand invitations while two authorities sign them.
+const MAX_SIGNED_BYTES: usize = 16 << 20;
 const OPEN_TO_ALL: [&str; 7] = [
     // These two judge each call by the keys in it.
     "/v3",
@@ -168,10 +168,8 @@ pub fn routes(trust: Arc<Trust>) -> Router {
         async |State(trust): State<Arc<Trust>>, pem: String| store(&trust, trust.adopt_renewals(&pem)).await;
     Router::new()
         .route("/revocations", get(lists).post(take_lists))
-        .route(
-            "/renewals",
-            get(renewals).post(take_renewals).layer(DefaultBodyLimit::max(MAX_RENEWALS_BYTES)),
-        )
+        .route("/renewals", get(renewals).post(take_renewals))
+        .layer(DefaultBodyLimit::max(MAX_SIGNED_BYTES))
         .with_state(trust)
 }
 

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -84,8 +84,27 @@ pub struct PlainCertificate {
 
 impl PlainCertificate {
     fn open(files: &ClientFiles, trust: &Arc<Trust>) -> Result<Arc<Self>> {
-        let current = watch::Sender::new(trust.check_client(files)?);
-        Ok(Arc::new(Self { files: files.clone(), trust: trust.clone(), current }))
+        let certificate = match trust.check_client(files) {
+            // Nobody is there to mend the files, and its other clients need the gateway.
+            Err(_) if trust.surroundings.is_restart() => {
+                let last_good = trust.surroundings.plain_certificate.lock().clone();
+                last_good
+                    .unwrap_or_else(|| Certificate { expires: UNIX_EPOCH, ..trust.tls().certificate.clone() })
+            }
+            read => read?,
+        };
+        let plain = Self {
+            files: files.clone(),
+            trust: trust.clone(),
+            current: watch::Sender::new(certificate.clone()),
+        };
+        plain.take_up(certificate);
+        Ok(Arc::new(plain))
+    }
+
+    fn take_up(&self, certificate: Certificate) {
+        *self.trust.surroundings.plain_certificate.lock() = Some(certificate.clone());
+        self.current.send_replace(certificate);
     }
 
     fn current(&self) -> Certificate {
@@ -141,7 +160,7 @@ impl PlainCertificate {
             match read {
                 Ok(renewed) if renewed != self.current() => {
                     tracing::info!("its plain clients count as a new certificate of {}", renewed.name);
-                    self.current.send_replace(renewed);
+                    self.take_up(renewed);
                 }
                 Err(error) if flaw != last_flaw => {
                     tracing::warn!("has no new certificate for its plain clients: {error:#}");

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail, ensure};
 use prometheus_client::metrics::counter::Counter;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use torc_tls::{
@@ -33,13 +33,15 @@ pub(super) const WARN_BEFORE_EXPIRY: Duration = Duration::from_hours(30 * 24);
 
 pub struct Trust {
     invitation: PathBuf,
-    surroundings: Arc<Surroundings>,
+    pub(super) surroundings: Arc<Surroundings>,
     addresses: Vec<IpAddr>,
     tls: watch::Sender<TlsState>,
     data: Option<PathBuf>,
     stored: Mutex<Stored>,
     /// The newest edition of the renewals that a peer has claimed to have.
     pub newest_edition: watch::Sender<u64>,
+    /// Timers know nothing of a step of the wall clock, or of a suspension.
+    wall_clock_has_leapt: Notify,
     pub refusals: Counter,
     /// While this is set, a client that speaks both versions of HTTP is given the first.
     pub prefers_http1: AtomicBool,
@@ -110,6 +112,8 @@ impl TlsState {
             Some("has been revoked")
         } else if !self.authorities.contains(&certificate.authority) {
             Some("is from an authority that has been replaced")
+        } else if !certificate.has_begun() {
+            Some("is not valid yet")
         } else {
             certificate.time_left().is_zero().then_some("has expired")
         }
@@ -159,6 +163,7 @@ impl Trust {
             addresses,
             data: data.map(Into::into),
             newest_edition: watch::Sender::default(),
+            wall_clock_has_leapt: Notify::new(),
             refusals: Counter::default(),
             prefers_http1: false.into(),
         }))
@@ -226,10 +231,30 @@ impl Trust {
     pub(super) async fn withdrawal_of(&self, certificate: &Certificate) -> io::Error {
         let mut changes = self.changes();
         loop {
+            let leap = self.wall_clock_has_leapt.notified();
             if let Err(refusal) = self.check(certificate) {
                 return refusal;
             }
-            _ = timeout(certificate.time_left().min(DAY), changes.changed()).await;
+            tokio::select! {
+                _ = timeout(certificate.time_left().min(DAY), changes.changed()) => {}
+                () = leap => {}
+            }
+        }
+    }
+
+    /// Has every connection check its certificate again, whenever the wall clock has gained on the timers.
+    async fn watch_wall_clock(&self) {
+        let origin = Instant::now();
+        let wall_at_origin = || SystemTime::now() - origin.elapsed();
+        let mut earliest = wall_at_origin();
+        loop {
+            sleep(LOOK_FOR_RENEWAL_EVERY).await;
+            let now = wall_at_origin();
+            if now > earliest + Duration::from_secs(1) {
+                self.wall_clock_has_leapt.notify_waiters();
+                earliest = now;
+            }
+            earliest = earliest.min(now);
         }
     }
 
@@ -327,8 +352,12 @@ impl Trust {
         .await?
     }
 
-    /// Stores new lists, takes up renewals, and warns daily of a bad file, or a certificate that needs renewing.
     pub async fn keep_up(self: Arc<Self>) {
+        tokio::join!(self.keep_files_current(), self.watch_wall_clock());
+    }
+
+    /// Stores new lists, takes up renewals, and warns daily of a bad file, or a certificate that needs renewing.
+    async fn keep_files_current(&self) {
         let mut changes = self.changes();
         let (mut last_seen, mut has_failed, mut next_warning) = (None, false, Instant::now());
         let mut last_added = String::new();

@@ -32,6 +32,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
 /// A node that cannot be reached asks again well within this time.
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
 const MOST_REMEMBERED: usize = 32;
+/// Each question that is asked for a client has a connection of its own, and clients must not use up the descriptors.
+pub(super) const MOST_RELAYED: usize = 128;
 
 /// Questions and answers name no version, so a later release may only add kinds at the end.
 #[derive(Serialize, Deserialize)]
@@ -118,14 +120,23 @@ impl<P: Payload> Transport<P> {
     }
 
     pub async fn pass_on(&self, peer: SocketAddr, order: RetirementOrder) -> io::Result<Reply> {
-        timeout(ANSWER_TIMEOUT, self.ask(peer, Question::Retire(order))).await?
+        timeout(ANSWER_TIMEOUT, self.relay(peer, Question::Retire(order))).await?
     }
 
     pub async fn pass_claim_on(&self, peer: SocketAddr, order: ClaimOrder) -> io::Result<bool> {
         if peer == self.advertised {
             return Ok(self.stop_claim.obey(order));
         }
-        timeout(ANSWER_TIMEOUT, self.ask(peer, Question::Claim(order))).await?
+        timeout(ANSWER_TIMEOUT, self.relay(peer, Question::Claim(order))).await?
+    }
+
+    async fn relay<Answer: DeserializeOwned>(
+        &self,
+        peer: SocketAddr,
+        question: Question,
+    ) -> io::Result<Answer> {
+        let _turn = self.relayed.acquire().await;
+        self.ask(peer, question).await
     }
 
     async fn ask<Answer: DeserializeOwned>(

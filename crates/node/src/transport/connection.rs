@@ -3,6 +3,7 @@
 //! An idle connection closes one direction at a time, so packets that cross the close still arrive.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -11,11 +12,11 @@ use tokio::time::{sleep, timeout};
 
 use super::front_coding::FrontCoding;
 use super::inbox::{Inbox, Room, SMALL_FRAME_BYTES};
+use super::notices::Notices;
 use super::outbox::Outbox;
 use super::slack::unless_wasteful;
 use super::wire::{self, Frame, Hello};
 use super::{Payload, Traffic};
-use crate::gate::Trust;
 
 pub const IDLE_AFTER: Duration = Duration::from_secs(60);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,10 +38,10 @@ pub enum Side<'a, P> {
 pub async fn run<P: Payload>(
     (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
     side: Side<'_, P>,
-    outbox: &Outbox,
+    outbox: &Arc<Outbox>,
     inbox: &Inbox<P>,
     traffic: &Traffic,
-    trust: Option<&Trust>,
+    notices: Option<&Notices>,
     retire: impl Fn(),
 ) -> io::Result<()> {
     let used = AtomicBool::new(false);
@@ -71,7 +72,7 @@ pub async fn run<P: Payload>(
                         }
                         inbox.put(packet, room).await?;
                     }
-                    Frame::Notice(notice) => notice.heed(trust.ok_or(io::ErrorKind::InvalidData)?, outbox),
+                    Frame::Notice(notice) => notices.ok_or(io::ErrorKind::InvalidData)?.heed(notice, outbox),
                     Frame::InAnotherVersion => {}
                 }
             }

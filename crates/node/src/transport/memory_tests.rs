@@ -60,7 +60,8 @@ fn connect(inbox: &Arc<Inbox<Plain>>, traffic: &Traffic) -> DuplexStream {
     let (ours, theirs) = tokio::io::duplex(2 * LARGE);
     let (inbox, traffic) = (inbox.clone(), traffic.clone());
     tokio::spawn(async move {
-        let (side, outbox) = (Side::Answering { version: 1, on_first_packet: &|_| () }, Outbox::default());
+        let (side, outbox) =
+            (Side::Answering { version: 1, on_first_packet: &|_| () }, Arc::<Outbox>::default());
         connection::run(tokio::io::split(ours), side, &outbox, &inbox, &traffic, None, || ()).await
     });
     theirs

@@ -335,7 +335,7 @@ async fn only_releases_with_no_version_in_common_learn_their_eras_from_the_hello
 #[tokio::test(start_paused = true)]
 async fn an_idle_connection_closes_without_losing_a_packet_that_crosses_the_close() {
     let (ours, mut theirs) = tokio::io::duplex(1024);
-    let (outbox, traffic) = Default::default();
+    let (outbox, traffic): (Arc<Outbox>, _) = Default::default();
     let (inbox, mut arrivals) = Inbox::<Plain>::with_room_for(1);
     let running = connection::run(
         tokio::io::split(ours),

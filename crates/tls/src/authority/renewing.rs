@@ -48,19 +48,26 @@ impl Authority {
         Ok(renewed)
     }
 
-    /// Of one invitation, a certificate by each authority that lasts as long as any of `records`, and until `expires`.
+    /// Of one invitation, a certificate by each authority that lasts as long as any of `records`, and until `expires`, and that
+    /// has today's shared name.
     pub(super) fn sign_anew(&self, records: &[Record], expires: SystemTime) -> Result<Vec<Record>> {
         let (longest, der) = records.iter().max_by_key(|(it, _)| it.expires).expect("it has a record");
         let (expires, (_, parsed)) = (expires.max(longest.expires), parse_x509_certificate(der)?);
         let key = SubjectPublicKeyInfo::from_der(parsed.public_key().raw)?;
-        let terms = Terms::in_certificate(&parsed)?.unwrap_or_default();
-        let uris = Terms { shared_name: self.shared_name()?, ..terms }.uris()?;
-        let by = |(name, issuer): (String, &Issuer<KeyPair>)| match records
-            .iter()
-            .find(|(it, _)| it.authority == name && it.expires >= expires)
-        {
-            Some(record) => Ok(record.clone()),
-            None => self.issue(&longest.renewal(expires), uris.clone(), &key, issuer),
+        let (terms, shared_name) = (Terms::in_certificate(&parsed)?.unwrap_or_default(), self.shared_name()?);
+        let uris = Terms { shared_name: shared_name.clone(), ..terms }.uris()?;
+        let will_do = |(it, der): &&Record| {
+            let terms =
+                parse_x509_certificate(der).ok().and_then(|(_, it)| Terms::in_certificate(&it).ok()?);
+            it.has_begun() && it.expires >= expires && terms.unwrap_or_default().shared_name == shared_name
+        };
+        let by = |(name, issuer): (String, &Issuer<KeyPair>)| {
+            let in_use =
+                records.iter().filter(|(it, _)| it.authority == name).max_by_key(|(it, _)| it.rank());
+            match in_use.filter(will_do) {
+                Some(record) => Ok(record.clone()),
+                None => self.issue(&longest.renewal(expires), uris.clone(), &key, issuer),
+            }
         };
         self.authorities.names().into_iter().zip(&self.issuers).map(by).collect()
     }
@@ -76,6 +83,12 @@ impl Authority {
 
     pub fn renewals_file(&self) -> PathBuf {
         self.folder.join(RENEWALS)
+    }
+
+    /// The edition of a node's renewals, if they say that the successor stands alone and this folder has yet to believe it.
+    pub fn farewell_in(&self, theirs: &str) -> Option<u64> {
+        let is_farewell = blocks_in(theirs).contains(&step(self.authorities.successor()?, true));
+        Renewals::verify(theirs, &self.authorities).ok().filter(|_| is_farewell).map(|it| it.edition)
     }
 
     /// Learns from a node's renewals, in case this folder is an old copy, or has yet to hear that it has been replaced.

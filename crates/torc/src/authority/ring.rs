@@ -37,6 +37,9 @@ pub async fn catch_up(mut authority: Authority, nodes: &[String]) -> Result<Auth
         Ok((get("/renewals").await?, get("/revocations").await?))
     };
     for (renewals, revocations) in call_all(nodes, ask).await.context("nothing was changed")? {
+        if let Some(edition) = authority.farewell_in(&renewals) {
+            await_farewell(&authority, edition, nodes).await?;
+        }
         authority = authority.follow(&renewals)?;
         authority.catch_up_with(&revocations)?;
     }
@@ -85,17 +88,25 @@ pub async fn finish_replacement(authority: Authority, nodes: &[String], is_force
             );
         }
         let farewell = authority.farewell()?;
-        // The folder goes last, so that it can still reach the ring if this fails.
         hand_in(&authority, &farewell, nodes).await?;
-        let caller = Caller(authority.connector()?);
+        await_farewell(&authority, farewell.edition, nodes).await?;
         authority = authority.follow(&farewell.pem)?;
-        await_edition(&authority, &caller, farewell.edition, nodes).await?;
     }
     eprintln!(
         "Only the new authority, {}, counts now. Copy the folder again.",
         authority.authorities.names()[0]
     );
     Ok(())
+}
+
+/// The folder must not forget the old authority before this. It could no longer reach a node that has not heard.
+async fn await_farewell(authority: &Authority, edition: u64, nodes: &[String]) -> Result<()> {
+    let heard = async {
+        let topology = await_edition(authority, edition, nodes).await?;
+        ensure!(topology.nodes_and_gateways().count() > topology.silent.len(), "most nodes do not answer");
+        Ok(())
+    };
+    heard.await.context("the old authority may still count; run `replace --finish` again, at any node")
 }
 
 fn is_being_replaced(authority: &Authority) -> bool {
@@ -134,7 +145,7 @@ fn latest(authority: &Authority) -> Result<Renewals> {
 
 async fn spread(authority: &Authority, renewals: &Renewals, nodes: &[String]) -> Result<Topology> {
     hand_in(authority, renewals, nodes).await?;
-    await_edition(authority, &Caller(authority.connector()?), renewals.edition, nodes).await
+    await_edition(authority, renewals.edition, nodes).await
 }
 
 async fn hand_in(authority: &Authority, renewals: &Renewals, nodes: &[String]) -> Result<()> {
@@ -148,13 +159,8 @@ async fn hand_in(authority: &Authority, renewals: &Renewals, nodes: &[String]) -
 }
 
 /// Returns once every node and gateway that answers has these renewals, or later ones.
-async fn await_edition(
-    authority: &Authority,
-    caller: &Caller,
-    edition: u64,
-    nodes: &[String],
-) -> Result<Topology> {
-    let started = Instant::now();
+async fn await_edition(authority: &Authority, edition: u64, nodes: &[String]) -> Result<Topology> {
+    let (caller, started) = (Caller(authority.connector()?), Instant::now());
     loop {
         let topology = caller.topology(nodes).await?;
         let behind = names_of(&topology, |node| node.vitals.renewals_edition < edition);

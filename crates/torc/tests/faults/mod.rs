@@ -26,7 +26,7 @@ use std::process::Command;
 use crate::support::receipts;
 
 /// Makes a library for `LD_PRELOAD` in `folder`, from the C file of this name beside these tests.
-fn compile(name: &str, flag: &str, folder: &Path) -> PathBuf {
+pub fn compile(name: &str, flag: &str, folder: &Path) -> PathBuf {
     let library = folder.join(name).with_extension("so");
     let mut compiler = Command::new("cc");
     compiler.arg(format!("{}/tests/faults/{name}.c", env!("CARGO_MANIFEST_DIR")));

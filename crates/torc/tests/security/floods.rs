@@ -108,3 +108,25 @@ async fn greedy_clients_take_bounded_memory_and_a_busy_one_is_served() {
     let read = async || client.call(Transport::Grpc, &small).await.map_err(|failure| failure.message);
     join_all((0..4000).map(|_| eventually(read))).await;
 }
+
+#[tokio::test]
+async fn a_node_opens_only_so_many_connections_for_the_questions_of_its_clients() {
+    let fleet = Fleet::found(5).await;
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/stop-claim/{}", fleet[0].client, silent.local_addr().unwrap());
+    let client = reqwest::Client::new();
+    let ask = |_| client.post(&url).header("content-type", "application/json").body(r#""look""#).send();
+    let (mut open, mut most) = (Vec::<TcpStream>::new(), 0);
+    let count = async {
+        loop {
+            open.push(silent.accept().await.unwrap().0);
+            open.retain(|stream| !matches!(stream.try_read(&mut [0; 4096]), Ok(0)));
+            most = most.max(open.len());
+        }
+    };
+    tokio::select! {
+        _ = futures_util::future::join_all((0..450).map(ask)) => {}
+        () = count => {}
+    }
+    assert!((1..400).contains(&most), "{most}");
+}

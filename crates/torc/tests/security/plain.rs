@@ -267,3 +267,14 @@ async fn a_client_with_a_password_fares_as_with_an_etcd_that_has_no_logins() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_gateway_keeps_its_last_good_certificate_for_plain_clients_through_a_recovery() {
+    let mut fleet = Fleet::found_with_tls(5).await;
+    fleet.authority("certify operator --role admin");
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    fs::write(gateway.folder.join("plain.crt"), "cut off").unwrap();
+    gateway.await_log("has no new certificate").await;
+    fleet.give_up(2..5, "--cacert ca.crt --cert operator.crt --key operator.key").await;
+    eventually(async || said_by(etcdctl(gateway.client).args(["put", "key", "value"]))).await;
+}

@@ -10,12 +10,14 @@ use nix::sys::signal::Signal;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tonic::transport::Endpoint;
+use torc_cluster::Sandbox;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::{PutRequest, RangeRequest};
 use torc_tls::{Connector, Flags, Invitation};
 
 use crate::security::caller::{Caller, Reception, Route, await_hang_up};
 use crate::security::lifecycle::{await_reception, reception, settle_in};
+use crate::support::cuts::cut;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::gateway::Gateway;
 use crate::support::{etcdctl, said_by, torc};
@@ -288,4 +290,27 @@ async fn the_authority_is_replaced_while_the_ring_serves() {
     replace(&fleet, " --finish --force").unwrap();
     put_by_etcdctl(&fleet, "newer", fleet[2].client).unwrap();
     put_by_etcdctl(&fleet, "new", fleet[2].client).unwrap_err();
+}
+
+#[tokio::test]
+async fn a_replacement_can_be_finished_although_the_only_node_that_had_heard_is_lost() {
+    Sandbox::enter().unwrap();
+    let mut fleet = Fleet::found_with_tls(6).await;
+    fleet.authority("certify thief --role admin");
+    let thief = Caller::client(&fleet, "thief");
+    fleet.authority(&format!("replace --endpoint {}", fleet[0].client));
+    cut(&fleet, &[5], &[0, 1, 2, 3, 4]);
+    let finish = |at: SocketAddr| format!("replace --finish --force --endpoint {at}");
+    let mut first = torc();
+    first.current_dir(fleet.folder()).arg("authority").args(finish(fleet[5].client).split(' '));
+    let first = tokio::task::spawn_blocking(move || said_by(&mut first));
+    await_reception(&thief, &fleet[5], Reception::ShutOut).await;
+    fleet.kill([5]).await;
+    first.await.unwrap().unwrap_err();
+
+    assert_eq!(reception(&thief, &fleet[0]).await, Reception::Served);
+    fleet.authority(&finish(fleet[0].client));
+    for node in fleet.running() {
+        assert_eq!(reception(&thief, node).await, Reception::ShutOut);
+    }
 }

@@ -102,8 +102,8 @@ pub fn observe<B: Backend>(
             Some(observer) => observer,
             None => Observer::of(&call.only_request().await?, call.account.clone()),
         };
-        let leader = observer.next(&call.backend).await?;
-        let header = Service(&call.backend).header(Timestamp(leader.mod_revision.cast_unsigned()));
+        let (leader, revision) = observer.next(&call.backend).await?;
+        let header = Service(&call.backend).header(revision);
         Ok(Some((pb::LeaderResponse { header: Some(header), kv: Some(leader) }, (call, Some(observer)))))
     })
 }
@@ -117,7 +117,8 @@ struct Observer {
     cursor: Option<Cursor>,
     candidates: Candidates,
     last_told: Option<pb::KeyValue>,
-    untold: VecDeque<pb::KeyValue>,
+    /// Each with a revision at which it led.
+    untold: VecDeque<(pb::KeyValue, Timestamp)>,
     account: Account,
     /// Pays for the candidates and for what is untold.
     charge: Option<Charge>,
@@ -165,7 +166,7 @@ impl Observer {
         }
     }
 
-    async fn next(&mut self, backend: &impl Backend) -> Reply<pb::KeyValue> {
+    async fn next(&mut self, backend: &impl Backend) -> Reply<(pb::KeyValue, Timestamp)> {
         loop {
             if let Some(leader) = self.untold.pop_front() {
                 return Ok(leader);
@@ -186,9 +187,9 @@ impl Observer {
                         self.candidates.insert(candidate);
                     }
                 }
-                self.note_leader();
+                self.note_leader(transaction[0].entry.modified);
             }
-            self.pay_for(self.candidates.bytes + self.untold.iter().map(weigh).sum::<usize>())?;
+            self.pay_for(self.candidates.bytes + self.untold.iter().map(|(it, _)| weigh(it)).sum::<usize>())?;
         }
     }
 
@@ -199,7 +200,7 @@ impl Observer {
         let revision = Timestamp(response.header.unwrap_or_default().revision.cast_unsigned());
         self.cursor = Some(Cursor::after(key_range(&self.read.key, &self.read.range_end)?, revision));
         response.kvs.into_iter().for_each(|candidate| self.candidates.insert(candidate));
-        self.note_leader();
+        self.note_leader(revision);
         Ok(())
     }
 
@@ -213,12 +214,12 @@ impl Observer {
         Ok(())
     }
 
-    fn note_leader(&mut self) {
+    fn note_leader(&mut self, at: Timestamp) {
         if let Some(leader) = self.candidates.by_place.values().next()
             && self.last_told.as_ref() != Some(leader)
         {
             self.last_told = Some(leader.clone());
-            self.untold.push_back(leader.clone());
+            self.untold.push_back((leader.clone(), at));
         }
     }
 }

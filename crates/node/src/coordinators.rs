@@ -29,6 +29,7 @@ use crate::transport::Transport;
 use crate::{Addresses, Error, Settings, Surroundings, pace, reachability, way_back};
 
 const LOOKS_EVERY: Duration = Duration::from_millis(100);
+const SHARES_CONTACTS_EVERY: Duration = Duration::from_secs(2);
 /// More are used once one is busy for this percentage of the time.
 const TOO_BUSY: u32 = 75;
 /// One fewer is used once the others would have been no busier than this for [`CALM_FOR`].
@@ -103,6 +104,10 @@ pub async fn run(gateway: Handle, places: Vec<Place>, mut config: Config, settin
         }
         sleep(LOOKS_EVERY).await;
     };
+    // Between them, they hold about as much as the gateway's own coordinator.
+    config.tuning.read_memory_bytes /= places.len();
+    config.tuning.largest_read_bytes /= 4 * places.len();
+    tokio::spawn(share_contacts(gateway.clone()));
     for Place { runtime, listener, advertised } in places {
         let config = Config { address: advertised, ..config.clone() };
         runtime.spawn(coordinate(gateway.clone(), listener, config, ring, settings.clone()));
@@ -119,10 +124,23 @@ pub async fn run(gateway: Handle, places: Vec<Place>, mut config: Config, settin
     }
 }
 
+/// Only the gateway's own coordinator follows the names of its seeds, so it leads the others back to a ring that has moved.
+async fn share_contacts(gateway: Handle) {
+    while let Some(snapshot) = gateway.inspect().await {
+        let contacts = way_back::of(&snapshot.report);
+        for node in gateway.coordinators.running().iter().filter(|_| !contacts.is_empty()) {
+            node.set_seeds(contacts.clone()).await;
+        }
+        sleep(SHARES_CONTACTS_EVERY).await;
+    }
+}
+
 /// Answers name the gateway's ring and era, whichever coordinator has got them.
 fn may_stand_in(node: &Handle, gateway: &Handle) -> bool {
     let (its, own) = (node.identity(), gateway.identity());
-    (its.ring, its.term) == (own.ring, own.term) && node.transport.call_backs.verdict().is_none()
+    (its.ring, its.term) == (own.ring, own.term)
+        && node.unfitness().is_none()
+        && node.transport.call_backs.verdict().is_none()
 }
 
 /// Whatever ends a coordinator, such as a recovery, also makes the gateway start again, and with it all its coordinators.

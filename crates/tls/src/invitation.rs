@@ -117,6 +117,7 @@ impl Invitation {
         // A subject that equals its issuer would look self-signed.
         params.distinguished_name.remove(DnType::OrganizationalUnitName);
         params.serial_number = None;
+        params.not_before = certificate.begins.into();
         for host in certificate.hosts(shared_name.as_ref()) {
             params.subject_alt_names.push(SanType::DnsName(host.try_into()?));
         }

@@ -18,7 +18,7 @@ use torc_etcd_api::pb::request_op::Request;
 
 use crate::support::client::{Client, Transport, entries_of, put, txn};
 use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
-use crate::support::{etcdctl, free_ports, said_by, torc};
+use crate::support::{etcdctl, free_ports, said_by, torc, torc_with_hosts};
 
 /// A client address, and the flags for both ports.
 fn addresses() -> (SocketAddr, [String; 2]) {
@@ -129,24 +129,60 @@ async fn a_gateway_uses_a_further_coordinator_only_while_it_is_busy_and_also_aft
         if is_recovered {
             fleet.give_up(0..3, "").await;
         }
-        for hundred in 0..10 {
-            let puts = txn((0..100).map(|number| put(format!("sorted/{hundred}{number:02}"), "")));
-            let store = async || Client::new(client).call(Transport::Grpc, &puts).await;
-            eventually(async || store().await.map_err(|error| format!("{error:?}"))).await;
-        }
-        let (ends, before) = (AtomicBool::new(false), ticks_of_coordinators(&gateway));
-        let clients = join_all((0..12).map(|number| keep_sorting(client, format!("client/{number}"), &ends)));
-        tokio::join!(clients, async {
-            await_coordinators(client, 2).await;
-            eventually(async || {
-                (ticks_of_coordinators(&gateway) > before + 100).then_some(()).ok_or("it is idle".into())
-            })
-            .await;
-            ends.store(true, Relaxed);
-        });
+        keep_two_coordinators_busy(&gateway, client).await;
         await_coordinators(client, 1).await;
     }
     assert!(gateway.end(Signal::SIGTERM).unwrap().success());
+}
+
+/// Returns once the second has done some of the work. No call may fail.
+async fn keep_two_coordinators_busy(gateway: &Process, client: SocketAddr) {
+    for hundred in 0..10 {
+        let puts = txn((0..100).map(|number| put(format!("sorted/{hundred}{number:02}"), "")));
+        let store = async || Client::new(client).call(Transport::Grpc, &puts).await;
+        eventually(async || store().await.map_err(|error| format!("{error:?}"))).await;
+    }
+    let (ends, before) = (AtomicBool::new(false), ticks_of_coordinators(gateway));
+    let clients = join_all((0..12).map(|number| keep_sorting(client, format!("client/{number}"), &ends)));
+    tokio::join!(clients, async {
+        await_coordinators(client, 2).await;
+        eventually(async || {
+            (ticks_of_coordinators(gateway) > before + 100).then_some(()).ok_or("it is idle".into())
+        })
+        .await;
+        ends.store(true, Relaxed);
+    });
+}
+
+#[tokio::test]
+async fn further_coordinators_follow_a_ring_that_comes_back_at_new_addresses() {
+    let mut fleet = Fleet::found(5).await;
+    let hosts = fleet.folder().join("hosts");
+    let name_the_seed = |fleet: &Fleet| fs::write(&hosts, format!("{} seed\n", fleet[0].peer.ip())).unwrap();
+    name_the_seed(&fleet);
+    let (ip, port) = (fresh_loopback_ip(), free_ports(3));
+    let (client, seed) = (SocketAddr::from((ip, port)), fleet[0].peer.port());
+    let line =
+        format!("gateway --client={client} --listen={ip}:{} --join=seed:{seed} --coordinators=2", port + 1);
+    let log = fleet.folder().join("gateway.log");
+    let gateway = Process::spawn(torc_with_hosts(&hosts).args(line.split(' ')), &log).unwrap();
+    keep_two_coordinators_busy(&gateway, client).await;
+
+    fleet.kill(0..5).await;
+    (0..5).for_each(|number| fleet[number].peer.set_ip(fresh_loopback_ip().into()));
+    (0..5).for_each(|number| fleet.start(number));
+    name_the_seed(&fleet);
+    fleet.await_whole().await;
+    await_coordinators(client, 1).await;
+    keep_two_coordinators_busy(&gateway, client).await;
+}
+
+#[tokio::test]
+async fn member_list_names_a_node_at_each_other_site() {
+    let mut fleet = Fleet::found(5).await;
+    [1, 2].into_iter().for_each(|site| fleet.add_at_site(site));
+    fleet.await_meeting().await;
+    await_members(fleet[0].client, fleet.running().map(|node| node.client)).await;
 }
 
 #[tokio::test]

@@ -280,15 +280,31 @@ impl Handle {
         report.await.ok()
     }
 
-    /// The transaction counts as this node's, whichever `coordinator` runs it.
-    async fn execute_at(&self, coordinator: &Self, transaction: Transaction, timeout: Duration) -> Executed {
+    /// The transaction counts as this node's, even if a `further` coordinator runs it. Only this one reads much.
+    async fn execute_at(
+        &self,
+        further: Option<&Self>,
+        transaction: Transaction,
+        timeout: Duration,
+    ) -> Executed {
         let stopwatch = self.is_metered.then(|| self.meters.time_request(&transaction));
         if let Some(client) = Client::current() {
             self.meters.usage.count(&client, &transaction);
         }
         let kind = stopwatch.as_ref().map_or("expiry", |stopwatch| stopwatch.kind());
-        let executed =
-            coordinator.request(kind, |reply| Command::Submit { transaction, timeout, reply }).await;
+        let submit = |transaction, timeout| move |reply| Command::Submit { transaction, timeout, reply };
+        let executed = match further {
+            None => self.request(kind, submit(transaction, timeout)).await,
+            Some(further) => {
+                let began = std::time::Instant::now();
+                match further.request(kind, submit(transaction.clone(), timeout)).await {
+                    Executed { result: Err(Refusal::TooLarge), .. } => {
+                        self.request(kind, submit(transaction, timeout.saturating_sub(began.elapsed()))).await
+                    }
+                    executed => executed,
+                }
+            }
+        };
         if let Some(stopwatch) = stopwatch {
             stopwatch.stop(&executed.result);
         }
@@ -321,12 +337,12 @@ impl Handle {
 
 impl Backend for Handle {
     fn execute(&self, transaction: Transaction, timeout: Duration) -> impl Future<Output = Executed> + Send {
-        self.execute_at(self, transaction, timeout)
+        self.execute_at(None, transaction, timeout)
     }
 
     async fn execute_anywhere(&self, transaction: Transaction, timeout: Duration) -> Executed {
         let further = self.coordinators.choose(&transaction);
-        self.execute_at(further.as_deref().unwrap_or(self), transaction, timeout).await
+        self.execute_at(further.as_deref(), transaction, timeout).await
     }
 
     async fn upkeep(&self, upkeep: Upkeep, timeout: Duration) -> Result<Answer, Refusal> {

@@ -46,6 +46,11 @@ impl Io {
         self.leaps.have_skipped(at, self.tuning.history)
     }
 
+    /// `at`, or the end of the leap that has skipped it. Nobody could go on from a position inside a leap.
+    pub fn past_leaps(&self, at: Timestamp) -> Timestamp {
+        self.leaps.end_of_leap_over(at, self.tuning.history).unwrap_or(at)
+    }
+
     /// Whether `at` seems to come from a side that has leapt further.
     pub fn is_beyond_leaps(&mut self, at: Timestamp) -> bool {
         let now = self.timestamp();

@@ -49,7 +49,7 @@ impl PastReadings {
         }
         match self.open.is_empty() {
             true => Poll::Ready(Ok(())),
-            false if self.bytes_held() >= planner.room() => Poll::Ready(Err(Refusal::TooLarge)),
+            false if self.bytes_held() >= planner.room(&cx.io.tuning) => Poll::Ready(Err(Refusal::TooLarge)),
             false => Poll::Pending,
         }
     }
@@ -68,7 +68,7 @@ impl PastReadings {
             needs,
             Vec::new(),
             Audience::OneClient,
-            planner.room(),
+            planner.room(&cx.io.tuning),
         ));
         true
     }

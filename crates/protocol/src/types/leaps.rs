@@ -31,7 +31,13 @@ impl Leaps {
     /// Whether only another side's leap can have led to `at`. This ring's own clients may know the two ends of a span: some
     /// clocks were ahead of the signers', and just after a leap the `history` reaches back into it.
     pub(crate) fn have_skipped(&self, at: Timestamp, history: Duration) -> bool {
-        self.0.iter().any(|span| is_leap_ahead(at, span.start) && at + 2 * history + MARGIN < span.end)
+        self.end_of_leap_over(at, history).is_some()
+    }
+
+    pub(crate) fn end_of_leap_over(&self, at: Timestamp, history: Duration) -> Option<Timestamp> {
+        let has_skipped =
+            |span: &&Range<_>| is_leap_ahead(at, span.start) && at + 2 * history + MARGIN < span.end;
+        self.0.iter().find(has_skipped).map(|span| span.end)
     }
 
     /// Whether `at` is so far beyond `now` that a watcher seems to have it from another side's leap.

@@ -132,3 +132,20 @@ async fn etcd_client_has_leases_locks_and_elections() -> Result<(), Error> {
     assert_eq!(renewals.message().await?.unwrap().ttl(), 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_observer_is_given_revisions_at_which_each_leader_led() -> Result<(), Error> {
+    let ring = Ring::start(5);
+    let mut client = Client::connect([ring.endpoints[0].to_string()], None).await?;
+    let (first, second) =
+        (client.lease_grant(600, None).await?.id(), client.lease_grant(600, None).await?.id());
+    let leader = client.campaign("editor", "alice", first).await?.take_leader().unwrap();
+    client.put(format!("editor/{second:x}"), "bob", Some(PutOptions::new().with_lease(second))).await?;
+    let mut observer = client.observe("editor").await?;
+    observer.message().await?;
+    let resigned = client.resign(Some(ResignOptions::new().with_leader(leader))).await?;
+    let next = observer.message().await?.unwrap();
+    assert_eq!(next.kv().unwrap().value(), b"bob");
+    assert!(next.header().unwrap().revision() >= resigned.header().unwrap().revision());
+    Ok(())
+}

@@ -90,6 +90,22 @@ fn a_healthy_segment_keeps_its_history_whatever_the_wall_clocks_show() {
     }
 }
 
+#[test]
+fn a_watch_of_a_healthy_segment_gets_across_a_leap() {
+    let mut damaged = Damaged::with(30 * PROMISE, 0);
+    damaged.recover();
+    let Damaged { mut ring, revision } = damaged;
+    let (via, mut after) = (ring.running()[0], Timestamp(revision.cast_unsigned()));
+    write(&mut ring, via, |_| Request::of([put("m31", "latest")]));
+    let present = ring.report(via).expect("it runs").clock;
+    while after < present {
+        let topic = Topic { range: KeyRange::new("m31", "z"), with_previous: false, with_ranges: false };
+        ring.follow_unrecorded(via, Follow { topic, position: FollowFrom::PromptlyAfter(after) }, PROMISE);
+        ring.run_for(SECOND);
+        (_, after) = ring.next_progress().expect("the watch has been cancelled");
+    }
+}
+
 /// The other side of a partition has lost this segment's majority, and has been recovered with a leap of another length.
 #[test]
 fn a_healthy_segment_answers_for_no_revision_that_its_ring_has_skipped() {

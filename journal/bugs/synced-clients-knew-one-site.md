@@ -1,0 +1,5 @@
+# A client that synced its endpoints knew only one site
+
+A model testing 3df282f5 gave etcd's Go client a node at each site, and turned on its syncing, as the manual advises. It soon knew only one site, and failed for good when that site was lost. Patroni demoted its primary for the same reason.
+
+`MemberList` named other sites only if no other node of its own was healthy. It now always names up to two distant nodes, of different sites if it can. The price is that a client which calls its endpoints in turn sends a quarter of its calls to another site. A gateway avoids that. `member_list_names_a_node_at_each_other_site` shows it.

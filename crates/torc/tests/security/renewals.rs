@@ -305,6 +305,8 @@ async fn a_replacement_can_be_finished_although_the_only_node_that_had_heard_is_
     first.current_dir(fleet.folder()).arg("authority").args(finish(fleet[5].client).split(' '));
     let first = tokio::task::spawn_blocking(move || said_by(&mut first));
     await_reception(&thief, &fleet[5], Reception::ShutOut).await;
+    // By then the command waits for the others to hear.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     fleet.kill([5]).await;
     first.await.unwrap().unwrap_err();
 

@@ -80,7 +80,7 @@ impl Failures {
             Some(sync_ms) if sync_ms >= SLOW_SYNC_MS => {
                 format!("The disks are slow: a sync takes {sync_ms} ms at the median node.")
             }
-            _ => "The manual's page on operating explains each reason.".to_owned(),
+            _ => "The manual's page on monitoring explains each reason.".to_owned(),
         };
         let text = format!(
             "{:.0}% of the requests of the last minute have failed, by {}. {advice}",

@@ -21,6 +21,7 @@
 - [A catch-up that a majority needed waited behind bulk copies](catch-ups-behind-copies.md)
 - [A catch-up that fetched nothing queued behind other copies](empty-chunks.md)
 - [A client that renewed 25,000 leases on time lost half of them](many-leases.md)
+- [A client that synced its endpoints knew only one site](synced-clients-knew-one-site.md)
 - [A client's own large reads ended its lease](large-answers-ended-a-lease.md)
 - [A clock that was ahead for two seconds misplaced the next two hours](until-after-a-clock-step.md)
 - [A combiner with a full link serves its writes late](combiner-on-a-full-link.md)
@@ -54,6 +55,7 @@
 - [A follower's frame of changes could be three times its bound](frames-beyond-their-bound.md)
 - [A forged time in a backup made a restore panic](forged-time.md)
 - [A forgotten ancestor passed for a rival](forgotten-ancestors.md)
+- [A forked Python process was told of a commit that never happened](forked-library-took-a-repeat.md)
 - [A founder that missed the first view could not stand in](founder-without-a-view.md)
 - [A fragment's header ran ahead of its events](fragment-header.md)
 - [A full backup never ended on a slow link](backups-on-a-slow-link.md)
@@ -68,7 +70,10 @@
 - [A gateway did not see its calls through](gateway-drain.md)
 - [A gateway joined a second ring at one of its seeds](seeds-of-two-rings.md)
 - [A gateway that stopped left a cancelled `Lock` in its queue](stop-cut-a-withdrawal-short.md)
+- [A gateway's further coordinators lost the ring, and took too much memory](coordinators-lost-the-ring.md)
 - [A group without a majority waited for its source's other pulls](catch-ups-behind-urgent-pulls.md)
+- [A guarded transaction dropped a later write](guard-misses-a-drop.md)
+- [A healthy range's watch was cancelled inside a leap](watch-cancelled-inside-a-leap.md)
 - [A healthy segment lost its history in a merge](history-lost-in-a-merge.md)
 - [A hole that nobody mends](unmended-head-start.md)
 - [A home-made lock had two holders on a healthy ring](distinct-revisions.md)
@@ -174,11 +179,13 @@
 - [A recovery tore a transaction of which the survivors had a later attempt](later-attempts.md)
 - [A recovery tore transactions of which the survivors had every part](torn-by-a-recovery.md)
 - [A refused `Lock` left a lease behind](leases-of-refused-locks.md)
+- [A renewal from a fast clock stopped the ring](renewal-from-a-fast-clock.md)
 - [A renewal that failed over JSON had the status 200](status-of-a-failed-stream.md)
 - [A renewed invitation took a node out of its site](renewal-dropped-the-site.md)
 - [A repeated recovery named a commit for a range without any copy](commit-in-a-range-without-copies.md)
 - [A repeated recovery tore a retried commit, and a later one could bring it back](retried-commits-in-a-repeat.md)
 - [A repeated `Lock` erased its holder's value](repeated-lock-erased-value.md)
+- [A replacement of the authority could not be finished after a crash](finish-could-not-be-repeated.md)
 - [A replica that had got a drop late froze at the next write of the range](walk-of-a-dropped-range.md)
 - [A restart filled a full member's reserve](a-restart-filled-the-reserve.md)
 - [A restarted member never caught up with a few large writes](catch-up-outrun-by-large-writes.md)
@@ -279,12 +286,14 @@
 - [Five kinds of input were misread without an error](misread-input.md)
 - [Five megabytes of bulk files took replicas past 2 GiB](compressible-files.md)
 - [Five small faults of the tools](small-faults-of-the-tools.md)
+- [Five smaller faults around certificates](small-faults-of-certificates.md)
 - [Four claims that were false in some seeds](four-stories-on-other-seeds.md)
 - [Four gaps in how two groups meet](rival-gaps.md)
 - [Four slips of the operator's tools](four-slips-of-the-tools.md)
 - [Full disks ended leases](leases-without-room.md)
 - [Gaps in the witnesses](witness-gaps.md)
 - [Garbage piled up while a member was away and there was no spare](garbage-without-a-spare.md)
+- [Guards refused writes although their keys were unchanged](guards-refuse-too-much.md)
 - [Holds in a crowd lasted twice as long](crowded-holds.md)
 - [Holds that never ended, or undid a compaction](holds-without-end.md)
 - [Holds through a restart of the whole ring](holds-through-restarts.md)
@@ -300,6 +309,7 @@
 - [Leases that were stuck held up all others](stuck-leases.md)
 - [Leavers wiped their disks although a group would ask for them](leavers-and-unheard-groups.md)
 - [Lists from two copies of the authority](diverged-revocations.md)
+- [Long lists of revocations flooded the links, and were then refused](long-lists-of-revocations.md)
 - [Machines that an old recovery gave up halted the live group](given-up-machines-halt-a-range.md)
 - [Many orphans were recovered too slowly](watchdog-backlog.md)
 - [Many spares wiped themselves, since each was missed by only a few members](many-leavers.md)
@@ -389,7 +399,10 @@
 - [The first read after a restart walked every tombstone](saved-tombstone-runs.md)
 - [The first start of a new release failed on a full disk](upgrade-on-a-full-disk.md)
 - [The guard missed keys that a transaction named but did not read](guard-of-unread-keys.md)
+- [The headers of `Observe` went backwards](observe-went-backwards.md)
 - [The last survivor could not be recovered](last-survivor.md)
+- [The libraries failed on healthy rings](libraries-failed-on-healthy-rings.md)
+- [The libraries went on in another ring](libraries-met-another-ring.md)
 - [The members of a healthy segment took different outcomes of one commit](two-outcomes-in-one-segment.md)
 - [The nodes did not finish a recovery with `--folders-were-moved`](moved-folders-after-a-power-cut.md)
 - [The parts of a restore left keys out between them](parts-that-did-not-meet.md)

@@ -59,6 +59,5 @@ The machine was heavily overloaded.
 
 ## From the checks before 0.2.0
 
-- A killed `torc import --from`, repeated at once, left one revoked lease without keys in 5 of 65 rounds (`33e1484b`). The guess was that a grant which is in flight at the kill lands after the next run has listed the leases. Sixteen tries that were aimed at that did not show it, and nor did 21 rounds with a tracer.
 - In a ring without a spare, a member that sends but hears nothing held up the collection of tombstones for at least 150 s in the simulator.
 - Behind a gateway for plain clients, the bulk commands first try `GET /node` without TLS at every node of a ring that has TLS. Each node logs a warning. A capture showed no key or value in those packets.

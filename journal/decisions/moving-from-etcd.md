@@ -39,6 +39,6 @@ Only the first column can be due to that change. The others show how much the ma
 
 A model testing the import at `fe7193ef` cut one of six nodes off from its peers, while etcd's clients took new leases. The command exited with 1 in three runs of three, and lost nothing. It granted its copies by the call that a restore uses for a lease that it can do without, which gives up at the first refusal. It now waits and asks another node, as it does for puts. `leases_are_copied_although_a_node_that_still_answers_is_cut_off_as_root` shows it.
 
-## Open: two imports spared a lease for each other
+## Two imports spared a lease for each other
 
-A second model, at `33e1484b`, repeated two killed imports of different prefixes at the same time. Each spared a revoked lease because it still had the other's keys, so it stayed without any. For a few commits, an import revoked those that it had spared if they had no keys at its end. A second reader saw that this would also end the session of a client that had already moved, and happened to hold no lock just then. That is worse than an empty lease that expires, so it was taken out. `a_revoked_lease_that_loses_its_other_keys_during_the_second_run_is_revoked_too` is expected to fail.
+A second model, at `33e1484b`, repeated two killed imports of different prefixes at the same time. Each spared a revoked lease because it still had the other's keys, so it stayed without any. For a few commits, an import revoked those that it had spared if they had no keys at its end. A second reader saw that this would also end the session of a client that had already moved, and happened to hold no lock just then. That is worse than an empty lease that expires, so it was taken out. It was [fixed in another way](../bugs/import-left-revoked-leases.md) after 0.2.0.

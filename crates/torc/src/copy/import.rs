@@ -47,5 +47,6 @@ pub async fn run(args: Args) -> Result<()> {
         return import_lines::run(file, &wanted, args.part.unwrap_or(Part::WHOLE), loader).await;
     }
     let etcd = args.source.connect().context("cannot reach etcd")?;
-    etcd::run(&etcd, &Loader::connect(&args.target, mode).await?, wanted, &args.moving).await
+    etcd::run(&etcd, &Loader::connect(&args.target, mode).await?, wanted, &args.moving, args.missing_only)
+        .await
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 use etcd_client::{Client, DeleteOptions, GetOptions, LeaseGrantOptions, PutOptions};
 use nix::sys::signal::Signal;
 use tokio::time::sleep;
-use torc_cluster::{Process, Sandbox};
+use torc_cluster::{Process, Sandbox, child_command};
 
 use crate::copy::{bank, contents};
 use crate::support::cuts::{cut, heal};
 use crate::support::fleet::{Fleet, eventually};
-use crate::support::{Etcd, etcdctl, said_by, torc};
+use crate::support::{Etcd, etcdctl, free_ports, said_by, torc};
 
 pub struct Follower {
     process: Process,
@@ -25,10 +25,14 @@ pub struct Follower {
 impl Follower {
     /// Returns once it has made its copy.
     pub async fn start(import: &mut Command, folder: &Path) -> Self {
-        let log = folder.join(format!("import-{}.log", rand::random::<u32>()));
-        let follower = Self { process: Process::spawn(import.current_dir(folder), &log).unwrap(), log };
+        let follower = Self::spawn(import, folder);
         follower.await_words("Following etcd's changes.").await;
         follower
+    }
+
+    fn spawn(import: &mut Command, folder: &Path) -> Self {
+        let log = folder.join(format!("import-{}.log", rand::random::<u32>()));
+        Self { process: Process::spawn(import.current_dir(folder), &log).unwrap(), log }
     }
 
     fn said(&self) -> String {
@@ -63,7 +67,7 @@ async fn connect(endpoint: SocketAddr) -> Client {
 
 /// Each key with its value and its lease.
 async fn entries(endpoint: SocketAddr) -> BTreeMap<String, (String, i64)> {
-    let mut client = connect(endpoint).await;
+    let mut client = connect(endpoint).await.kv_client().max_decoding_message_size(usize::MAX);
     let all = Some(GetOptions::new().with_all_keys());
     let answer = eventually(async || client.get("", all.clone()).await.map_err(|it| it.to_string())).await;
     let entry = |kv: &etcd_client::KeyValue| {
@@ -411,25 +415,174 @@ async fn an_import_spares_the_leases_of_one_that_has_finished_or_is_of_other_key
     assert_eq!(leases(&mut ring).await, [1].into());
 }
 
-/// An open bug: the import cannot tell this lease from one that a client of the ring is using.
+/// So many megabytes that a copy of the prefix takes some seconds at the lowest pace.
+async fn add_ballast(client: &mut Client, prefix: &str) {
+    for number in 0..60 {
+        put(client, &format!("{prefix}0/{number}"), &format!("{number:60000}").repeat(2), 0).await;
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "the revoked lease stays")]
-async fn a_revoked_lease_that_loses_its_other_keys_during_the_second_run_is_revoked_too() {
+async fn a_revoked_lease_that_two_killed_imports_share_is_revoked_when_they_are_repeated_together() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    let follow = |prefix| {
+        import(&etcd, &fleet, &format!("--follow --prefix {prefix} --overwrite --yes --mib-per-second 1"))
+    };
+    grant(&mut client, 1, 3600).await;
+    for prefix in ["a/", "b/"] {
+        put(&mut client, &format!("{prefix}lock"), "", 1).await;
+        Follower::start(&mut follow(prefix), fleet.folder()).await.end(Signal::SIGKILL).await.unwrap_err();
+        add_ballast(&mut client, prefix).await;
+    }
+    client.lease_revoke(1).await.unwrap();
+
+    let mut repeats = ["a/", "b/"].map(|prefix| Follower::spawn(&mut follow(prefix), fleet.folder()));
+    for repeat in &mut repeats {
+        repeat.await_words("Following etcd's changes.").await;
+        repeat.end(Signal::SIGINT).await.unwrap();
+    }
+    assert!(leases(&mut ring).await.is_empty(), "the revoked lease stays");
+}
+
+#[tokio::test]
+async fn a_copy_of_a_lease_that_a_killed_run_has_granted_late_is_revoked() {
     let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
     let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
     grant(&mut client, 1, 3600).await;
     put(&mut client, "a/lock", "", 1).await;
     let follow = || import(&etcd, &fleet, "--follow --prefix a/ --overwrite --yes");
     Follower::start(&mut follow(), fleet.folder()).await.end(Signal::SIGKILL).await.unwrap_err();
-    put(&mut ring, "b/lock", "", 1).await;
     client.lease_revoke(1).await.unwrap();
-
+    // That leaves the marker, as if the copy's grant were still on its way.
+    ring.lease_revoke(1).await.unwrap();
     let mut second = Follower::start(&mut follow(), fleet.folder()).await;
-    assert!(leases(&mut ring).await.contains(&1));
-    // As an import of that prefix would, which runs at the same time.
-    ring.delete("b/lock", None).await.unwrap();
+    grant(&mut ring, 1, 3600).await;
     second.end(Signal::SIGINT).await.unwrap();
     assert!(leases(&mut ring).await.is_empty(), "the revoked lease stays");
+}
+
+#[tokio::test]
+async fn a_key_that_has_left_its_lease_before_that_ended_is_copied_with_its_new_one() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let mut client = connect(etcd.endpoint).await;
+    add_ballast(&mut client, "").await;
+    for lease in [1, 2] {
+        grant(&mut client, lease, 3600).await;
+    }
+    for key in ["ended", "freed", "moved", "reborn"] {
+        put(&mut client, key, "old", 1).await;
+    }
+    let mut copy = Follower::spawn(&mut import(&etcd, &fleet, "--mib-per-second 1"), fleet.folder());
+    copy.await_words("Copying etcd as of").await;
+    copy.process.signal(Signal::SIGSTOP).unwrap();
+    put(&mut client, "freed", "new", 0).await;
+    put(&mut client, "moved", "new", 2).await;
+    client.lease_revoke(1).await.unwrap();
+    put(&mut client, "reborn", "new", 2).await;
+    let said = copy.end(Signal::SIGCONT).await.unwrap();
+    assert!(said.contains("Left out 2 keys"), "{said}");
+    let copied = Vec::from_iter(entries(fleet.endpoint()).await.split_off("a"));
+    assert_eq!(copied, [("freed".into(), ("old".into(), 0)), ("moved".into(), ("old".into(), 2))]);
+}
+
+#[tokio::test]
+async fn it_fails_if_the_ring_is_not_like_etcd_in_the_end() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    grant(&mut client, 1, 3600).await;
+    put(&mut client, "key", "value", 1).await;
+    for (key, entry, complaint) in [
+        ("key", None, "the ring lacks the key"),
+        ("key", Some(("other", 1)), "has another value"),
+        ("key", Some(("value", 0)), "has another lease"),
+        ("more", Some(("", 0)), "which etcd lacks"),
+    ] {
+        let mut follow = import(&etcd, &fleet, "--follow --overwrite --yes");
+        let mut follower = Follower::start(&mut follow, fleet.folder()).await;
+        match entry {
+            Some((value, lease)) => put(&mut ring, key, value, lease).await,
+            None => _ = ring.delete(key, None).await.unwrap(),
+        }
+        let said = follower.end(Signal::SIGINT).await.unwrap_err();
+        assert!(said.contains(complaint) && said.contains("move no client"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn it_fails_if_etcd_is_restored_from_a_snapshot_meanwhile() {
+    // With more writes than were lost, etcd's revision does not give it away.
+    for (writes, complaint) in [(1, "etcd has gone back"), (9, "the ring is not like etcd")] {
+        let (folder, fleet) = (tempfile::tempdir().unwrap(), Fleet::found(5).await);
+        let (endpoint, peer) = (free_ports(2), |port: u16| format!("http://127.0.0.1:{}", port + 1));
+        let (peer, endpoint) = (peer(endpoint), SocketAddr::from(([127, 0, 0, 1], endpoint)));
+        let member = |data: &str| {
+            [
+                format!("--data-dir={data}"),
+                format!("--initial-advertise-peer-urls={peer}"),
+                format!("--initial-cluster=default={peer}"),
+            ]
+        };
+        let in_folder = |command: &mut Command| said_by(command.current_dir(folder.path()));
+        let serve = async |data: &str| {
+            let mut etcd = child_command(&[], "etcd");
+            etcd.current_dir(folder.path()).args(member(data)).arg(format!("--listen-peer-urls={peer}"));
+            etcd.args(["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=http://{endpoint}")));
+            let etcd = Process::spawn(&mut etcd, &folder.path().join(format!("{data}.log"))).unwrap();
+            eventually(async || in_folder(etcdctl(endpoint).args(["endpoint", "health"]))).await;
+            etcd
+        };
+        let write = |key: String| in_folder(etcdctl(endpoint).args(["put", &key, "value"])).unwrap();
+
+        let mut original = serve("original").await;
+        let mut follow = torc();
+        follow.args([
+            "import",
+            "--follow",
+            &format!("--from={endpoint}"),
+            &format!("--endpoint={}", fleet.endpoint()),
+        ]);
+        let mut follower = Follower::start(&mut follow, fleet.folder()).await;
+        write("kept".into());
+        in_folder(etcdctl(endpoint).args(["snapshot", "save", "snapshot"])).unwrap();
+        (0..5).for_each(|number| _ = write(format!("lost/{number}")));
+        eventually(async || {
+            (entries(fleet.endpoint()).await.len() == 6).then_some(()).ok_or(follower.said())
+        })
+        .await;
+
+        follower.process.signal(Signal::SIGSTOP).unwrap();
+        original.signal(Signal::SIGKILL).unwrap();
+        eventually(async || original.try_wait().unwrap().ok_or("etcd still runs".into())).await;
+        in_folder(etcdctl(endpoint).args(["snapshot", "restore", "snapshot"]).args(member("restored")))
+            .unwrap();
+        let _restored = serve("restored").await;
+        (0..writes).for_each(|number| _ = write(format!("new/{number}")));
+        follower.process.signal(Signal::SIGINT).unwrap();
+        let said = follower.end(Signal::SIGCONT).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_resumed_import_fails_rather_than_put_a_holder_behind_its_waiter() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    for (key, lease) in [("dir/file/2", 2), ("dir/1", 1)] {
+        grant(&mut client, lease, 3600).await;
+        put(&mut client, key, "", lease).await;
+    }
+    let mut first = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    first.end(Signal::SIGKILL).await.unwrap_err();
+    // As if the copy of the holder's lease had expired.
+    ring.lease_revoke(2).await.unwrap();
+    let said = said_by(&mut import(&etcd, &fleet, "--resume")).unwrap_err();
+    assert!(said.contains("further ahead in the queue") && said.contains("--overwrite"), "{said}");
+
+    said_by(&mut import(&etcd, &fleet, "--overwrite --yes")).unwrap();
+    let answer = ring.get("dir/", Some(GetOptions::new().with_prefix())).await.unwrap();
+    let [waiter, holder] = answer.kvs() else { panic!("{answer:?}") };
+    assert!(holder.create_revision() < waiter.create_revision(), "{answer:?}");
 }
 
 #[tokio::test]

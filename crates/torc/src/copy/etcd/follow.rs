@@ -68,7 +68,7 @@ async fn follow(import: &Import<'_>, after: i64, is_stopped: impl Fn() -> bool) 
     while !*import.leases.has_lost.borrow() {
         let (began, is_last) = (Instant::now(), is_stopped());
         let present = present_revision(import.etcd, &import.wanted.start).await?;
-        ensure!(present >= after, "etcd has gone back from revision {after} to {present}");
+        ensure!(present >= feed.reached, "etcd has gone back from revision {} to {present}", feed.reached);
         while feed.reached < present {
             let (mut queues, before) = (Queues::default(), feed.reached);
             let Some(mut entries) = gather(import, &mut feed, present).await? else { return Ok(None) };
@@ -86,7 +86,7 @@ async fn follow(import: &Import<'_>, after: i64, is_stopped: impl Fn() -> bool) 
 
         if is_last {
             let Some((_, key)) = last_put.as_ref().filter(|(at, _)| began < *at + QUIET) else {
-                import.finish().await?;
+                import.finish(feed.reached).await?;
                 return Ok(Some(feed.reached));
             };
             ensure!(

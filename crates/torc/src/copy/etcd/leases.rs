@@ -2,22 +2,24 @@
 //!
 //! The holders know nothing of the copies yet, so the command renews those for as long as it runs.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
+use torc_etcd_api::pb::{self, request_op::Request};
 use torc_protocol::keys::KeyRange;
 
 use super::feed::present_revision;
 use super::markers::Markers;
-use crate::copy::selection::EVERY_KEY;
+use crate::copy::changes::is_unchanged;
+use crate::copy::selection::{EVERY_KEY, quote};
 use crate::copy::store::{Store, WhenRefused};
 
 const AT_ONCE: usize = 32;
@@ -26,6 +28,8 @@ const RENEWALS_PER_STREAM: usize = 512;
 const RENEWALS_PER_TTL: u32 = 5;
 /// Only a renewal shows that a lease is lost, and a write that needs it waits five minutes.
 const LONGEST_BETWEEN_RENEWALS: Duration = Duration::from_secs(60);
+/// How often a key is looked at whose lease has ended whenever etcd was asked about it.
+const LOOKS_AT_A_KEY: usize = 10;
 const TICK: Duration = Duration::from_millis(200);
 
 struct Lease {
@@ -39,6 +43,8 @@ pub struct Leases<'a> {
     wanted: KeyRange,
     markers: Markers,
     copied: RefCell<BTreeMap<i64, Lease>>,
+    /// Those that had a marker when the ring's leases were listed.
+    unfinished: RefCell<BTreeSet<i64>>,
     /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
     pub has_lost: watch::Sender<bool>,
 }
@@ -50,7 +56,8 @@ fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
 impl<'a> Leases<'a> {
     pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange) -> Self {
         let markers = Markers::of(&wanted);
-        Self { etcd, ring, wanted, markers, copied: RefCell::default(), has_lost: watch::Sender::default() }
+        let (copied, unfinished, has_lost) = Default::default();
+        Self { etcd, ring, wanted, markers, copied, unfinished, has_lost }
     }
 
     pub fn count(&self) -> usize {
@@ -61,6 +68,16 @@ impl<'a> Leases<'a> {
         self.copied.borrow().contains_key(&id)
     }
 
+    /// Whether an import has granted it, and has not left it to its holder.
+    pub fn was_left_unfinished(&self, id: i64) -> bool {
+        self.unfinished.borrow().contains(&id)
+    }
+
+    pub fn ensure_none_is_lost(&self) -> Result<()> {
+        ensure!(!*self.has_lost.borrow(), "a lease has ended in the ring before its time");
+        Ok(())
+    }
+
     /// Afterwards it [has](Self::has) each of them, unless that has ended in etcd.
     pub async fn copy(&self, ids: impl IntoIterator<Item = i64>) -> Result<()> {
         let new = BTreeSet::from_iter(ids.into_iter().filter(|&id| id != 0 && !self.has(id)));
@@ -69,6 +86,32 @@ impl<'a> Leases<'a> {
 
     async fn copy_one(&self, id: i64) -> Result<()> {
         let Some(ttl) = self.ttl_in_etcd(id).await? else { return Ok(()) };
+        self.grant(id, ttl).await
+    }
+
+    /// Takes keys whose leases have ended. That has deleted only those that were still attached, so this gives the others,
+    /// each with the lease that it has now, of which the ring then has a copy.
+    pub async fn survivors_among(&self, entries: Vec<pb::KeyValue>) -> Result<Vec<pb::KeyValue>> {
+        let look = async |entry: pb::KeyValue| {
+            for _ in 0..LOOKS_AT_A_KEY {
+                let now = present_entry(self.etcd, &entry.key).await?;
+                let Some(pb::KeyValue { lease, .. }) =
+                    now.filter(|it| it.create_revision == entry.create_revision)
+                else {
+                    return Ok(None);
+                };
+                self.copy([lease]).await?;
+                if lease == 0 || self.has(lease) {
+                    return Ok(Some(pb::KeyValue { lease, ..entry }));
+                }
+            }
+            bail!("etcd has the key {}, but does not know its lease", quote(&entry.key))
+        };
+        let found = stream::iter(entries).map(look).buffered(AT_ONCE);
+        found.try_filter_map(async |entry| Ok(entry)).try_collect().await
+    }
+
+    async fn grant(&self, id: i64, ttl: Duration) -> Result<()> {
         let marker = self.markers.id(id);
         // One with another time to live is left from an earlier lease with this id.
         while !self.grant_or_renew(marker, Markers::ttl(ttl)).await.map_err(cannot("mark", id))? {
@@ -119,6 +162,7 @@ impl<'a> Leases<'a> {
         let (marked, mut others): (BTreeSet<_>, _) =
             all.iter().partition(|&&id| all.contains(&self.markers.id(id)));
         marked.iter().for_each(|&id| _ = others.remove(&self.markers.id(id)));
+        self.unfinished.borrow_mut().extend(&marked);
         Ok((marked, others))
     }
 
@@ -139,7 +183,7 @@ impl<'a> Leases<'a> {
                 return Ok(());
             };
             if self.ttl_in_etcd(id).await? == Some(ttl) {
-                self.copy_one(id).await
+                self.grant(id, ttl).await
             } else {
                 self.revoke(id).await
             }
@@ -161,14 +205,35 @@ impl<'a> Leases<'a> {
         stream::iter(ids).map(Ok).try_for_each_concurrent(AT_ONCE, |id| self.revoke(id)).await
     }
 
-    /// One that also has other keys than the wanted ones is in use in the ring, and stays.
+    /// One that also has other keys than the wanted ones is in use in the ring, and stays without the wanted ones. Those go
+    /// first, so that of two imports which share a lease, the later to look finds it unused.
     async fn revoke(&self, id: i64) -> Result<()> {
-        let is_in_use =
-            self.wanted != EVERY_KEY && !self.keys_of(id).await?.iter().all(|key| self.wanted.contains(key));
-        if !is_in_use {
-            self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
+        let is_in_use = async || {
+            let is_wanted = |key: &Bytes| self.wanted.contains(key);
+            anyhow::Ok(self.wanted != EVERY_KEY && !self.keys_of(id).await?.iter().all(is_wanted))
+        };
+        if is_in_use().await? {
+            let wanted = self.keys_of(id).await?.into_iter().filter(|key| self.wanted.contains(key));
+            stream::iter(wanted).map(Ok).try_for_each_concurrent(AT_ONCE, |key| self.detach(key, id)).await?;
+            if is_in_use().await? {
+                return self.unmark(id).await;
+            }
         }
+        self.ring.revoke(id).await.map_err(cannot("revoke", id))?;
         self.unmark(id).await
+    }
+
+    /// Deletes a key, as the end of its lease would.
+    async fn detach(&self, key: Bytes, id: i64) -> Result<()> {
+        let Some(entry) = present_entry(self.ring, &key).await?.filter(|entry| entry.lease == id) else {
+            return Ok(());
+        };
+        let compare = vec![is_unchanged(&key, entry.mod_revision)];
+        let delete = Request::RequestDeleteRange(pb::DeleteRangeRequest { key, ..Default::default() });
+        let success = vec![pb::RequestOp { request: Some(delete) }];
+        let txn = pb::TxnRequest { compare, success, ..Default::default() };
+        let outcome = self.ring.txn(&txn, None, WhenRefused::Wait, &Cell::default()).await;
+        outcome.map(drop).map_err(cannot("delete a key of", id))
     }
 
     /// Revokes the copies of those that have ended in etcd. It must not run beside writes that attach keys.
@@ -226,6 +291,13 @@ impl<'a> Leases<'a> {
             .try_for_each_concurrent(AT_ONCE, renew)
             .await
     }
+}
+
+/// Without its value.
+async fn present_entry(store: &Store, key: &Bytes) -> Result<Option<pb::KeyValue>> {
+    let answer =
+        store.range(&pb::RangeRequest { key: key.clone(), keys_only: true, ..Default::default() }).await;
+    Ok(answer.map_err(|it| anyhow!("cannot read the key {}: {}", quote(key), it.message()))?.kvs.pop())
 }
 
 fn next_renewal(ttl: Duration) -> Instant {

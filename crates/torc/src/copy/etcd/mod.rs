@@ -1,5 +1,6 @@
 //! `torc import --from`: copies a running etcd as of one revision, with its leases, and may then follow its changes.
 
+mod comparison;
 mod feed;
 mod follow;
 mod leases;
@@ -27,7 +28,7 @@ use super::pager::{Glance, glance, pages_at, present_pages};
 use super::part::Part;
 use super::selection::{EVERY_KEY, describe};
 use super::store::Store;
-use super::{Page, Pair, count_keys};
+use super::{Page, Pair};
 use crate::confirm::confirm;
 use feed::Feed;
 use leases::Leases;
@@ -76,6 +77,8 @@ struct Import<'a> {
     loader: &'a Loader,
     wanted: KeyRange,
     flags: &'a Moving,
+    /// With `--missing-only`, the ring may have further keys, and other values.
+    keeps_own_keys: bool,
     leases: Leases<'a>,
 }
 
@@ -87,7 +90,13 @@ struct Survey {
     pages_with_leases: Vec<KeyRange>,
 }
 
-pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving) -> Result<()> {
+pub async fn run(
+    etcd: &Store,
+    loader: &Loader,
+    wanted: KeyRange,
+    flags: &Moving,
+    keeps_own_keys: bool,
+) -> Result<()> {
     if flags.overwrite {
         loader.set_mode(Mode::Delete);
     }
@@ -103,16 +112,19 @@ pub async fn run(etcd: &Store, loader: &Loader, wanted: KeyRange, flags: &Moving
     }
 
     let leases = Leases::new(etcd, loader.ring(), wanted.clone());
-    let import = Import { etcd, loader, wanted, flags, leases };
+    let import = Import { etcd, loader, wanted, flags, keeps_own_keys, leases };
     let work = async {
         import.inherit_leases().await?;
+        if flags.overwrite && import.copies_leases() && import.wanted != EVERY_KEY {
+            import.leases.inherit(import.leases_of_keys().await?).await?;
+        }
         let mut revision = import.copy().await?;
         if flags.follow {
             revision = follow::run(&import, revision).await?;
         } else {
-            import.finish().await?;
+            import.finish(revision).await?;
         }
-        ensure!(!*import.leases.has_lost.borrow(), "a lease has ended in the ring before its time");
+        import.leases.ensure_none_is_lost()?;
         loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
     };
     let revision = tokio::select! {
@@ -145,20 +157,18 @@ impl Import<'_> {
         !(self.flags.skip_leased || self.flags.keep_leased)
     }
 
-    /// Those that an earlier run has left, and with `--overwrite` all of the ring's, or those of the wanted keys.
+    /// Those that an earlier run has left, and with `--overwrite` of all keys, all of the ring's.
     async fn inherit_leases(&self) -> Result<()> {
         let (mut ids, others) = self.leases.list().await?;
+        if self.flags.overwrite && self.copies_leases() && self.wanted == EVERY_KEY {
+            ids.extend(others);
+        }
+        ids.retain(|&id| !self.leases.has(id));
         if !self.flags.overwrite {
             // A lease takes its keys along, and only `--overwrite` may delete any.
             ids = self.leases.without_keys(ids).await?;
         }
-        if !self.copies_leases() {
-            return self.leases.revoke_all(ids).await;
-        }
-        if self.flags.overwrite {
-            ids.extend(if self.wanted == EVERY_KEY { others } else { self.leases_of_keys().await? });
-        }
-        self.leases.inherit(ids).await
+        if self.copies_leases() { self.leases.inherit(ids).await } else { self.leases.revoke_all(ids).await }
     }
 
     async fn leases_of_keys(&self) -> Result<BTreeSet<i64>> {
@@ -240,7 +250,6 @@ impl Import<'_> {
         }
         self.write_in_turn(queues).await?;
         progress.finish(String::new());
-        println!("Copied {} with a lease.", count_keys(seen));
         Ok(())
     }
 
@@ -260,7 +269,7 @@ impl Import<'_> {
         let mut changes = Vec::new();
         for (key, entry) in entries {
             let lease = entry.as_ref().filter(|_| !self.flags.keep_leased).map_or(0, |entry| entry.lease);
-            // A lease that was not copied is unwanted, or has ended and so deleted the key.
+            // A lease that was not copied is unwanted, or has ended. The comparison sees to a key that has left it before.
             let pair = entry.filter(|_| lease == 0 || self.leases.has(lease)).map(Pair::from);
             pair.iter().try_for_each(Pair::check)?;
             let (kind, value) = pair.map_or((Kind::Delete, None), |pair| (Kind::Add, Some(pair.value)));
@@ -276,8 +285,10 @@ impl Import<'_> {
         Ok(())
     }
 
-    /// Makes the leases like etcd's.
-    async fn finish(&self) -> Result<()> {
+    /// Makes the leases like etcd's, and then fails unless the keys are like those that it had at `revision`.
+    async fn finish(&self, revision: i64) -> Result<()> {
+        // A grant of a run that was killed may have taken effect only after the first look.
+        self.inherit_leases().await?;
         self.leases.prune().await?;
         // A lease without keys belongs to no range.
         if self.copies_leases() && self.wanted == EVERY_KEY {
@@ -286,6 +297,8 @@ impl Import<'_> {
                 .copy(all.map_err(|it| anyhow!("cannot list etcd's leases: {}", it.message()))?)
                 .await?;
         }
+        self.leases.ensure_none_is_lost()?;
+        comparison::run(self, revision).await?;
         self.leases.renew_all().await
     }
 }

@@ -1,5 +1,5 @@
 //! Whether somebody is about to stop this node. `torc safe-to-stop` keeps that here, where those who want to stop a
-//! neighbour can see it. It is only in memory, so it ends with the restart, and the node itself does not heed it.
+//! neighbour can see it. It is only in memory, so it ends with the restart, and until then the node takes no voter's seat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,6 +34,10 @@ impl StopClaim {
         }
         made_at.retain(|_, at| at.elapsed() < STOP_CLAIM_LASTS);
         !made_at.is_empty()
+    }
+
+    pub fn is_made(&self) -> bool {
+        self.obey(ClaimOrder::Look)
     }
 }
 

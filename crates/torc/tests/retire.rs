@@ -188,3 +188,33 @@ async fn a_site_is_not_called_retired_while_a_node_that_was_silent_serves_there(
     said_by(&mut command(&fleet, None, "retire --site c --yes")).unwrap();
     assert_has_left(&mut fleet, 7).await;
 }
+
+/// Its last two nodes share the host `shared`, and the very last is paused.
+async fn with_a_silent_node_on_a_shared_host() -> Fleet {
+    let mut fleet = Fleet::found(5).await;
+    for _ in 0..2 {
+        let number = fleet.prepare();
+        fleet.start_with(number, &["--host=shared".into()]);
+    }
+    fleet.await_whole().await;
+    fleet[6].signal(Signal::SIGSTOP);
+    fleet
+}
+
+#[tokio::test]
+async fn a_host_is_not_called_retired_while_one_of_its_nodes_has_not_been_told() {
+    let mut fleet = with_a_silent_node_on_a_shared_host().await;
+    let said = said_by(&mut command(&fleet, None, "retire shared --yes")).unwrap_err();
+    assert!(said.contains("so they were not told") && !said.contains("They have left"), "{said}");
+    assert_has_left(&mut fleet, 5).await;
+}
+
+#[tokio::test]
+async fn a_cancellation_fails_for_a_silent_node_of_whose_leave_no_peer_would_have_heard() {
+    let fleet = with_a_silent_node_on_a_shared_host().await;
+    for line in ["retire --cancel", "retire --cancel shared"] {
+        let said = said_by(&mut command(&fleet, None, line)).unwrap_err();
+        assert!(said.contains(r#""shared": it does not answer"#), "{line}: {said}");
+    }
+    said_by(&mut command(&fleet, None, "retire --cancel node1")).unwrap();
+}

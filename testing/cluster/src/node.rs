@@ -112,7 +112,10 @@ impl Node {
 
     fn command(&self, torc: &Path, name: &str, options: &[String]) -> std::process::Command {
         let mut command = child_command(&self.launcher, self.program.as_deref().unwrap_or(torc));
-        command.args([name, "--data"]).arg(&self.disk).args(options).arg(format!("--host={self}"));
+        command.args([name, "--data"]).arg(&self.disk).args(options);
+        if !options.iter().any(|option| option.starts_with("--host=")) {
+            command.arg(format!("--host={self}"));
+        }
         command.args([format!("--listen={}", self.peer), format!("--client={}", self.client)]);
         command
     }

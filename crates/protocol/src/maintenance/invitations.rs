@@ -57,7 +57,10 @@ impl Maintenance {
         let is_thin = invitation.base.is_some();
         // Even a copy that is under way is given up, since the seat would only have to go again.
         let is_in_the_way = invitation.reason == Reason::Balance && self.balancer.hosted.exists();
+        // A node that is about to stop displaces no voter. In an empty seat, it is better than nobody.
+        let fills_a_gap = matches!(invitation.reason, Reason::Repair { .. }) && !invitation.risks_voter;
         let is_wanted = !is_in_the_way
+            && (fills_a_gap || !self.is_about_to_stop)
             && (is_thin || !self.has_full_queue(io, server, own_urgency))
             && self.balancer.welcomes(io, &server.replicas, descriptor, replica, &invitation)
             && !descriptor.leaving

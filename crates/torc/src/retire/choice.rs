@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use torc_protocol::identity::Peer;
-use torc_protocol::report::Report;
+use torc_protocol::identity::{Location, NodeId, Peer};
+use torc_protocol::report::{ContactReport, Report};
 use torc_topology::Topology;
 
 use super::Ids;
@@ -19,35 +19,52 @@ pub struct Choice {
     site: Option<String>,
 }
 
+pub struct Silent {
+    pub peer: Peer,
+    pub name: String,
+    /// It may have taken an order even if no peer has heard of that.
+    pub is_known_to_leave: bool,
+}
+
 impl Choice {
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty() && self.site.is_none()
     }
 
-    /// Those at the site that answer or are counted on. One may have been silent when the others were told.
-    pub fn at_site(&self, topology: &Topology) -> Ids {
+    /// Whether it stands for all the nodes there.
+    fn covers(&self, location: &Location) -> bool {
+        Some(&*location.site) == self.site.as_deref()
+            || self.nodes.iter().any(|name| *location.host == **name)
+    }
+
+    /// Those at the site or on the hosts that answer or are counted on. One may have been silent when the others were told.
+    pub fn covered(&self, topology: &Topology) -> Ids {
         let members =
             topology.segments.iter().flat_map(|it| it.members.iter().map(|it| &it.peer).chain(&it.holders));
-        let site_of = |id| {
+        let location_of = |id| {
             let report = topology.nodes.iter().find(|node| node.peer.id == id);
-            report.map(|node| &node.location).or_else(|| topology.location_of(id)).map(|it| &*it.site)
+            report.map(|node| &node.location).or_else(|| topology.location_of(id))
         };
         let known =
             Ids::from_iter(members.chain(topology.nodes.iter().map(|node| &node.peer)).map(|peer| peer.id));
-        known.into_iter().filter(|&id| self.site.is_some() && site_of(id) == self.site.as_deref()).collect()
+        known.into_iter().filter(|&id| location_of(id).is_some_and(|it| self.covers(it))).collect()
     }
 
-    pub fn silent_at_site(&self, topology: &Topology) -> Vec<String> {
-        let silent = topology.silent.iter().filter(|it| Some(&*it.location.site) == self.site.as_deref());
-        silent.map(|it| format!("{:?}", it.location.host)).collect()
-    }
-
-    /// A node that is named has to answer anyway. An empty choice stands for all.
-    pub fn silent_leavers(&self, topology: &Topology) -> BTreeMap<Peer, String> {
-        let contacts = topology.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.leaving);
-        let meant = contacts.filter(|it| self.is_empty() || Some(&*it.location.site) == self.site.as_deref());
-        let silent = meant.filter(|it| topology.nodes.iter().all(|node| node.peer.id != it.peer.id));
-        silent.map(|it| (it.peer, format!("{:?} on {:?}", it.peer.id, it.location.host))).collect()
+    /// Those that it covers, or whose ids are `chosen`, and that do not answer. An empty choice stands for all.
+    pub fn silent(&self, topology: &Topology, chosen: &Ids) -> BTreeMap<NodeId, Silent> {
+        let leavers = || topology.nodes.iter().flat_map(|node| &node.contacts).filter(|it| it.leaving);
+        let is_meant = |it: &&ContactReport| {
+            self.is_empty() || self.covers(&it.location) || chosen.contains(&it.peer.id)
+        };
+        let is_silent = |it: &&ContactReport| topology.nodes.iter().all(|node| node.peer.id != it.peer.id);
+        // Whoever knows of a leave comes last, and so counts.
+        let known = topology.silent.iter().chain(leavers()).filter(is_meant).filter(is_silent);
+        let silent = |it: &ContactReport| Silent {
+            peer: it.peer,
+            name: format!("{:?} on {:?}", it.peer.id, it.location.host),
+            is_known_to_leave: it.leaving,
+        };
+        known.map(|it| (it.peer.id, silent(it))).collect()
     }
 
     pub fn among(&self, topology: &Topology) -> Result<Ids> {

@@ -6,7 +6,7 @@
 mod choice;
 mod plan;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,6 +22,7 @@ use torc_topology::{Segment, Topology};
 use crate::caller::{Caller, ring_of};
 use crate::confirm::confirm;
 use crate::flags::Entrance;
+use crate::safe_to_stop::Claims;
 use choice::{Choice, name_of};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,11 +63,11 @@ pub async fn run(args: Args) -> Result<()> {
         !ring.entrances.is_empty(),
         "no node that stays can be reached from here; give --endpoint of one"
     );
-    let silent = args.choice.silent_at_site(&topology);
-    if !silent.is_empty() {
+    let mut untold = untold_of(&args.choice, &topology, &chosen);
+    if !untold.is_empty() {
         println!(
             "These do not answer, so they cannot be told, and stay if they come back: {}.",
-            silent.join(", ")
+            list(&untold)
         );
     }
     let mut now = topology;
@@ -77,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         if !args.yes {
             now = ring.look().await?;
             plan::check(&now, &chosen).context("refused, and nothing was changed")?;
+            untold.extend(untold_of(&args.choice, &now, &chosen));
         }
     }
     let refusals = ring.order(&now, &chosen, true).await?;
@@ -86,7 +88,24 @@ pub async fn run(args: Args) -> Result<()> {
         refusals.join("\n  ")
     );
     println!("They are leaving, also if this command is stopped. `torc retire --cancel` has them stay.");
-    follow(&ring, chosen, &args.choice).await
+    follow(&ring, chosen, &args.choice).await?;
+    ensure!(
+        untold.is_empty(),
+        "the others have left, but these did not answer, so they were not told, and stay if they come back: {}",
+        list(&untold)
+    );
+    println!("They have left: none of them answers, and the ring no longer needs them.");
+    Ok(())
+}
+
+/// The names of those that are meant, and that neither have the order nor can be given it.
+fn untold_of(choice: &Choice, topology: &Topology, chosen: &Ids) -> BTreeMap<NodeId, String> {
+    let silent = choice.silent(topology, chosen).into_iter();
+    silent.filter(|(_, it)| !it.is_known_to_leave).map(|(id, it)| (id, it.name)).collect()
+}
+
+fn list(names: &BTreeMap<NodeId, String>) -> String {
+    Vec::from_iter(names.values().cloned()).join(", ")
 }
 
 fn nodes<'a>(topology: &'a Topology, ids: &Ids) -> impl Iterator<Item = &'a Report> {
@@ -104,7 +123,7 @@ async fn follow(ring: &Ring, mut chosen: Ids, choice: &Choice) -> Result<()> {
     let (mut last_line, mut has_seemed_done) = (String::new(), false);
     loop {
         let now = ring.look().await?;
-        chosen.extend(choice.at_site(&now));
+        chosen.extend(choice.covered(&now));
         let (leaving, stayed): (Vec<_>, Vec<_>) = nodes(&now, &chosen).partition(|node| node.leaving);
         let stayed_ids = Ids::from_iter(stayed.iter().map(|node| node.peer.id));
         let (replicas, bytes) = plan::load_of(&now, &(&chosen - &stayed_ids));
@@ -116,7 +135,6 @@ async fn follow(ring: &Ring, mut chosen: Ids, choice: &Choice) -> Result<()> {
                  over: {}. See `torc status`, and run the command again",
                 Vec::from_iter(stayed.into_iter().map(name_of)).join(", ")
             );
-            println!("They have left: none of them answers, and the ring no longer needs them.");
             return Ok(());
         }
         has_seemed_done = seems_done;
@@ -138,21 +156,23 @@ async fn follow(ring: &Ring, mut chosen: Ids, choice: &Choice) -> Result<()> {
 async fn cancel(ring: &Ring, mut now: Topology, chosen: Ids, choice: &Choice) -> Result<()> {
     let is_meant = |node: &&Report| node.leaving && (chosen.is_empty() || chosen.contains(&node.peer.id));
     let mut waiting = Ids::from_iter(now.nodes.iter().filter(is_meant).map(|node| node.peer.id));
-    // One that has left, or has crashed, is no longer leaving. One that is paused or cut off is.
-    let silent = choice.silent_leavers(&now);
-    let outcomes = join_all(silent.keys().map(|&peer| ring.tell(&now, peer, false))).await;
+    // One that has left, or has crashed, is no longer leaving. One that is paused or cut off may be.
+    let silent = choice.silent(&now, &chosen);
+    let outcomes = join_all(silent.values().map(|it| ring.tell(&now, it.peer, false))).await;
     let is_settled =
         |outcome: &Result<()>| outcome.as_ref().err().is_none_or(|it| it.to_string().contains(NODE_IS_GONE));
     let unsettled = silent.values().zip(outcomes).filter(|(_, outcome)| !is_settled(outcome));
-    let mut failures = Vec::from_iter(
-        unsettled
-            .map(|(name, _)| format!("{name}: it does not answer, and may go on leaving when it is back")),
-    );
+    let mut failures = Vec::from_iter(unsettled.map(|(it, _)| {
+        let risk =
+            if it.is_known_to_leave { "may go on leaving" } else { "if it has been retired, it leaves" };
+        format!("{}: it does not answer, and {risk} when it is back", it.name)
+    }));
     if waiting.is_empty() && failures.is_empty() {
         println!("No node is leaving now.");
     }
     while !waiting.is_empty() {
-        let round = plan::may_restart_together(&now, &waiting);
+        let about_to_stop = Claims::new(&ring.caller, &now, &Vec::from_iter(waiting.clone())).rivals().await;
+        let round = plan::may_restart_together(&now, &waiting, &about_to_stop);
         waiting = &waiting - &round;
         let names = Vec::from_iter(nodes(&now, &round).map(|node| (node.peer.id, name_of(node))));
         let refusals = ring.order(&now, &round, false).await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use torc_protocol::report::Report;
-use torc_topology::{Segment, Topology, abridge};
+use torc_topology::{Member, Segment, Topology, abridge};
 
 use super::choice::name_of;
 use super::{Ids, nodes, stakes_in};
@@ -102,12 +102,13 @@ pub fn describe(topology: &Topology, chosen: &Ids) -> String {
     text
 }
 
-/// As many of these as no segment needs for its majority, and at least one.
-pub fn may_restart_together(topology: &Topology, ids: &Ids) -> Ids {
+/// As many of `ids` as no segment needs for its majority, even without those that are `about_to_stop`, and at least one.
+pub fn may_restart_together(topology: &Topology, ids: &Ids, about_to_stop: &Ids) -> Ids {
     let mut round = Ids::new();
     for &id in ids {
         round.insert(id);
-        let is_needed = |it: &Segment| it.serves() && it.needs(|member| round.contains(&member.peer.id));
+        let is_away = |member: &Member| [&round, about_to_stop].iter().any(|it| it.contains(&member.peer.id));
+        let is_needed = |it: &Segment| it.serves() && it.needs(is_away);
         if topology.segments.iter().any(is_needed) {
             round.remove(&id);
         }
@@ -169,7 +170,19 @@ mod tests {
     #[test]
     fn a_round_of_restarts_leaves_each_segment_a_majority() {
         let ring = topology([member(1), member(2), member(3), spare(4, 0)]);
-        assert_eq!(may_restart_together(&ring, &ids(&[1, 2, 4])), ids(&[1, 4]));
-        assert_eq!(may_restart_together(&topology([member(1), member(2)]), &ids(&[1, 2])), ids(&[1]));
+        assert_eq!(may_restart_together(&ring, &ids(&[1, 2, 4]), &ids(&[])), ids(&[1, 4]));
+        assert_eq!(
+            may_restart_together(&topology([member(1), member(2)]), &ids(&[1, 2]), &ids(&[])),
+            ids(&[1])
+        );
+    }
+
+    #[test]
+    fn a_round_of_restarts_leaves_room_for_a_node_that_is_about_to_be_stopped() {
+        let members = Vec::from_iter((1..=5).map(|number| node(number, [])).map(|it| (it.peer, it.location)));
+        let seat = SeatReport { members, ..seat("", "", 1, [1, 2, 3]) };
+        let ring = topology([1, 2, 3, 4, 5].map(|number| node(number, [seat.clone()])));
+        assert_eq!(may_restart_together(&ring, &ids(&[1, 2]), &ids(&[])), ids(&[1, 2]));
+        assert_eq!(may_restart_together(&ring, &ids(&[1, 2]), &ids(&[5])), ids(&[1]));
     }
 }

@@ -24,7 +24,7 @@ use torc_topology::{ReplicaStatus, Topology, abridge};
 
 use crate::caller::Caller;
 use crate::flags::{self, Entrance};
-use claims::Claims;
+pub use claims::Claims;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Each look asks every node, and all the donors of a ring may be waiting at once.
@@ -97,17 +97,27 @@ async fn check(caller: &Caller, args: &Args) -> Result<()> {
     if args.dry_run {
         return await_heartbeats(asked, look).await;
     }
+    let question = fastrand::u64(..);
     let take_turn = async {
-        claims.make().await?;
-        claims.ensure_no_rival().await?;
+        let claimed = Instant::now();
+        claims.make(question).await?;
+        // Until the claim was made, the node could still get new neighbours.
+        let topology = caller.topology(entrances).await?;
+        judge(&topology, &stopping)?;
+        Claims::new(caller, &topology, &stopping).ensure_no_rival().await?;
         // A neighbour's claim also ends when it restarts, so the ring is judged afterwards.
         await_heartbeats(asked, look).await?;
         // The time to stop counts from the answer.
-        claims.make().await
+        claims.make(question).await?;
+        ensure!(
+            claimed.elapsed() < STOP_CLAIM_LASTS,
+            "the question has taken so long that its turn has lapsed"
+        );
+        Ok(())
     };
     let outcome = take_turn.await;
     if outcome.is_err() {
-        claims.withdraw().await;
+        claims.withdraw(question).await;
     }
     outcome
 }
@@ -146,6 +156,13 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
         "the ring runs a release that cannot talk with this one, so a node that restarts with this one would be cut off. \
          All nodes must be stopped together, and then started, as the changelog says"
     );
+    for node in topology.nodes.iter().filter(|node| stopping.contains(&node.peer.id)) {
+        ensure!(
+            node.copies.is_empty(),
+            "{} is copying replicas in order to take them over",
+            node.location.host
+        );
+    }
     let mut silent_secs = 0;
     for segment in &topology.segments {
         let peers = segment
@@ -199,7 +216,8 @@ fn judge(topology: &Topology, stopping: &[NodeId]) -> Result<u64> {
 #[cfg(test)]
 mod tests {
     use torc_protocol::formats::Versions;
-    use torc_protocol::report::SeatReport;
+    use torc_protocol::keys::Key;
+    use torc_protocol::report::{CopyReport, Purpose, SeatReport};
     use torc_topology::fixtures::{node, seat, thin_seat, topology};
 
     use super::*;
@@ -237,6 +255,15 @@ mod tests {
         let member = |number| Report { leaving: number == 3, ..node(number, [seat("", "", 1, [1, 2, 3])]) };
         let topology = topology([1, 2, 3].map(member));
         assert_eq!([1, 3].map(|id| judge(&topology, &[NodeId(id)]).is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn a_spare_that_is_copying_a_replica_is_about_to_be_a_member() {
+        let member = |number| node(number, [seat("", "", 1, [1, 2, 3])]);
+        let copies = vec![CopyReport { start: Key::new(), arc: 0, purpose: Purpose::Balance }];
+        let topology =
+            topology([member(1), member(2), member(3), Report { copies, ..node(4, []) }, node(5, [])]);
+        assert_eq!([4, 5].map(|id| judge(&topology, &[NodeId(id)]).is_ok()), [false, true]);
     }
 
     #[test]

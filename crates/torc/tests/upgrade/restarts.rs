@@ -101,6 +101,53 @@ async fn a_second_question_that_fails_leaves_the_first_ones_turn() {
     assert!(has_turn().await || answered.elapsed() > STOP_CLAIM_LASTS / 2);
 }
 
+/// A ring of five that is at rest, and a spare that has just been told that it may be stopped. Also gives when it asked.
+async fn with_a_spare_that_may_stop() -> (Fleet, usize, Instant) {
+    let fleet = Fleet::found(6).await;
+    fleet.await_rest().await;
+    let members = fleet.await_members().await;
+    let (spare, asked) = ((0..6).find(|number| !members.contains(number)).unwrap(), Instant::now());
+    assert!(is_safe_to_stop(&fleet[spare], 120));
+    (fleet, spare, asked)
+}
+
+#[tokio::test]
+async fn a_spare_that_may_be_stopped_displaces_no_voter_until_it_has_restarted() {
+    let (mut fleet, spare, asked) = with_a_spare_that_may_stop().await;
+    // The first node is asked for the status.
+    let leaver = if spare == 1 { 2 } else { 1 };
+    fleet[leaver].signal(Signal::SIGTERM);
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    let members = fleet.await_members().await;
+    let is_displaced = members.contains(&spare) && !members.contains(&leaver);
+    assert!(!is_displaced || asked.elapsed() > STOP_CLAIM_LASTS, "the spare has taken a voter's seat");
+    fleet[spare].stop(Signal::SIGINT).await;
+    fleet.start(spare);
+    eventually(async || fleet.members().contains(&spare).then_some(()).ok_or("the spare has no seat".into()))
+        .await;
+}
+
+#[tokio::test]
+async fn a_spare_that_may_be_stopped_still_takes_the_seat_of_a_dead_member() {
+    let (mut fleet, spare, _) = with_a_spare_that_may_stop().await;
+    let url = format!("http://{}{STOP_CLAIM}{}", fleet[spare].client, fleet[spare].peer);
+    fleet.kill([(spare + 1) % 6]).await;
+    eventually(async || {
+        reqwest::Client::new().post(&url).json(&ClaimOrder::Make(1)).send().await.unwrap();
+        fleet.members().contains(&spare).then_some(()).ok_or("the spare has no seat".into())
+    })
+    .await;
+}
+
+/// An open bug: nothing tells a claim that was abandoned from one whose stop is late.
+#[tokio::test]
+#[should_panic(expected = "two members may be stopped")]
+async fn a_turn_lasts_until_its_node_is_stopped() {
+    let fleet = Fleet::found(5).await;
+    assert!(is_safe_to_stop(&fleet[0], 120));
+    assert!(!is_safe_to_stop(&fleet[1], 180), "two members may be stopped");
+}
+
 async fn await_complaint(fleet: &Fleet, words: &str) {
     eventually(async || {
         let (log, concerns) = (fleet[0].log(), fleet.status()["concerns"].to_string());

@@ -167,6 +167,11 @@ impl Segment {
         left.iter().all(|hub| left.iter().filter(|other| are_linked(hub, other)).count() < self.majority())
     }
 
+    /// A member that is cut off, or whose disk hangs, still says that it votes.
+    pub fn hears_a_majority(&self) -> bool {
+        self.members.iter().any(|member| member.hears >= self.majority())
+    }
+
     pub fn serves(&self) -> bool {
         self.voters() >= self.majority()
     }

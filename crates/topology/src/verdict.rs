@@ -288,8 +288,8 @@ fn flawed_ranges(topology: &Topology, replicas: usize) -> impl Iterator<Item = C
     };
     let has_lost_one = |segment: &Segment| segment.members.iter().any(|member| member.is_gone);
     let stays_divided = |segment: &Segment| {
-        let has_majority = segment.members.iter().any(|member| member.hears >= segment.majority());
-        segment.silent_secs >= PASSING_SILENCE && !(has_majority && topology.nodes.len() > replicas)
+        segment.silent_secs >= PASSING_SILENCE
+            && !(segment.hears_a_majority() && topology.nodes.len() > replicas)
     };
     let may_be_cut_off = topology.likely_partition().is_some();
     let unless_cut_off = |advice| match may_be_cut_off {

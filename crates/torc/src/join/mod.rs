@@ -13,7 +13,7 @@ use nix::sys::statvfs::statvfs;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::sleep;
-use torc_node::{Addresses, from_this_machine};
+use torc_node::{Addresses, from_this_machine, has_data};
 use torc_tls::{Address, Connector, Invitation};
 
 use self::layout::Layout;
@@ -123,7 +123,9 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     let earlier = if args.replace { earlier_settings(&layout.settings)? } else { toml::Table::new() };
-    if let Some(data) = earlier.get("data").and_then(toml::Value::as_str) {
+    let earlier_text = |name| earlier.get(name).and_then(toml::Value::as_str);
+    // The whole folder of --dir may have been moved, with the data in it.
+    if let Some(data) = earlier_text("data").filter(|it| Path::new(it).exists() || !has_data(&layout.data)) {
         layout.data = data.into();
     }
     layout.check(&invitation, args.replace)?;
@@ -137,17 +139,20 @@ pub async fn run(args: Args) -> Result<()> {
         may_leave_loopback: true,
     };
     // The node of an earlier join may be holding the ports itself.
-    if !layout.settings.exists() {
-        network::check_ports(&addresses)?;
-    }
+    let held =
+        Vec::from_iter(["listen", "client"].into_iter().filter_map(|it| earlier_text(it)?.parse().ok()));
+    network::check_ports(&addresses, &held)?;
+    // Many machines are called "debian", and nodes with one host name count as one machine.
+    let former_name = Invitation::read(&layout.invitation).map(|it| it.certificate.name.to_string()).ok();
+    let set_by_hand = earlier_text("host").filter(|&host| former_name.is_some_and(|name| name != host));
+    let host = set_by_hand.map_or_else(|| invitation.certificate.name.to_string(), Into::into);
     let advertise = network::address_to_advertise(&addresses).await?;
 
     let settings = Settings {
         data: &layout.data,
         invitation: &layout.invitation,
         site,
-        // Many machines are called "debian", and nodes with one host name count as one machine.
-        host: invitation.certificate.name.to_string(),
+        host,
         listen: addresses.listen,
         advertise: advertise.to_string(),
         client: addresses.client,
@@ -197,7 +202,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("The {unit} service is started, and will start again at every boot.");
         if args.wait_secs > 0 {
             let timeout = Duration::from_secs(args.wait_secs.into());
-            await_health(&invitation, from_this_machine(addresses.client), timeout, unit).await?;
+            await_health(&settings, args.gateway, timeout, unit).await?;
             println!("The {kind} has joined the ring, and serves.");
         }
     }
@@ -230,7 +235,7 @@ fn warn_of_too_little_room(max_data_gib: Option<u64>, data: &Path) {
     let (Some(quota), Ok(disk)) = (max_data_gib, statvfs(data)) else { return };
     let free = (disk.blocks_available() * disk.fragment_size()) >> 30;
     let needed = 2 * quota + 2;
-    if free < needed && !torc_node::has_data(data) {
+    if free < needed && !has_data(data) {
         eprintln!(
             "warning: --max-data-gib {quota} needs {needed} GiB, but the disk has {free} GiB free. Make room, or run \
              this again with --replace and a smaller number."
@@ -239,16 +244,25 @@ fn warn_of_too_little_room(max_data_gib: Option<u64>, data: &Path) {
 }
 
 async fn await_health(
-    invitation: &Invitation,
-    node: SocketAddr,
+    settings: &Settings<'_>,
+    is_gateway: bool,
     timeout: Duration,
     unit: &str,
 ) -> Result<()> {
-    let caller = Caller(Connector::with(&invitation.credentials(&[])?)?);
+    let node = from_this_machine(settings.client);
+    let check = async || {
+        // The node adds its renewals to the file, and the ring may accept nothing older.
+        let caller = Caller(Connector::with(&Invitation::read(settings.invitation)?.credentials(&[])?)?);
+        caller.check_health(node).await?;
+        let report = caller.report_at(&node.to_string()).await?;
+        let is_own = *report.location.host == settings.host && report.is_gateway == is_gateway;
+        ensure!(is_own, "another node or gateway has its client port");
+        Ok(())
+    };
     let started = Instant::now();
     println!("Waiting for the node to serve.");
     sleep(VERDICT_AFTER).await;
-    while let Err(error) = caller.check_health(node).await {
+    while let Err(error) = check().await {
         ensure!(
             started.elapsed() < timeout,
             "the node does not serve yet: {}\n\

@@ -6,10 +6,12 @@ use anyhow::{Context, Result, ensure};
 use torc_node::Addresses;
 use torc_tls::Address;
 
-pub fn check_ports(addresses: &Addresses) -> Result<()> {
+/// The ports of `held` are not tried.
+pub fn check_ports(addresses: &Addresses, held: &[SocketAddr]) -> Result<()> {
     let bind = |address: SocketAddr, flag: &str| {
         ensure!(address.port() != 0, "{flag} needs a port other than 0");
-        TcpListener::bind(address)
+        let is_new = held.iter().all(|it| it.port() != address.port());
+        (is_new.then(|| TcpListener::bind(address)).transpose())
             .with_context(|| format!("cannot listen on {address}; give {flag} another address"))
     };
     // Held meanwhile, so that one port for both is noticed too.

@@ -14,7 +14,7 @@ use torc_protocol::era::{
     Forecast, Loss, LossKind, Obstacle, Options, Recovery, RecoveryOutcome, Stage, Step,
 };
 use torc_protocol::time::Instant;
-use torc_topology::Topology;
+use torc_topology::{Topology, abridge};
 
 use crate::caller::Caller;
 pub use args::Args;
@@ -44,10 +44,11 @@ pub async fn run(args: Args) -> Result<()> {
     let outcome = if is_served && !topology.is_recovering() {
         RecoveryOutcome::NothingToRecover
     } else {
-        recover(&args, Courier::new(caller, &topology), &topology).await?
+        recover(&args, Courier::new(Caller::new(&args.entrance.certificates)?, &topology), &topology).await?
     };
     match outcome {
         RecoveryOutcome::NothingToRecover => {
+            await_majorities(&caller, &args.entrance.endpoint).await?;
             println!("Every segment has a majority. There is nothing to recover.")
         }
         RecoveryOutcome::Recovered { losses, torn, .. } => {
@@ -60,6 +61,24 @@ pub async fn run(args: Args) -> Result<()> {
         RecoveryOutcome::Declined | RecoveryOutcome::Refused(_) => unreachable!("those have become errors"),
     }
     Ok(())
+}
+
+/// Fails if the members of some segment answer here and say that they vote, but do not hear each other.
+async fn await_majorities(caller: &Caller, endpoints: &[String]) -> Result<()> {
+    let began = WallInstant::now();
+    loop {
+        let topology = look(caller, endpoints).await?;
+        let Some(divided) = topology.segments.iter().find(|it| !it.hears_a_majority()) else { return Ok(()) };
+        let clients = Vec::from_iter(divided.members.iter().filter_map(|it| Some(it.client?.to_string())));
+        ensure!(
+            began.elapsed() < PATIENCE,
+            "nothing was changed, and {} has no majority, since its members at {} do not all hear each other. Mend their \
+             networks and disks, or stop the one that is at fault and run this again",
+            abridge::range(&divided.range),
+            clients.join(", ")
+        );
+        tokio::time::sleep(TRY_AGAIN_AFTER).await;
+    }
 }
 
 /// An earlier run may have left the nodes in the midst of their restart.

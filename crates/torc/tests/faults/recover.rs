@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
+use torc_cluster::Sandbox;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::kv_client::KvClient;
 
 use crate::faults::receipts::Receipts;
 use crate::support::client::{Client, Request, Transport, entries_of, everything, put, revision_of, txn};
+use crate::support::cuts::cut;
 use crate::support::fleet::{Fleet, eventually};
 use crate::support::torc;
 
@@ -411,4 +413,18 @@ async fn two_survivors_wait_for_an_empty_node_to_make_a_majority() {
     fleet.add();
     assert!(lines.last().unwrap().contains("serve again") && recovery.wait().unwrap().success());
     Receipts::collect(&fleet).await.assert_honoured(&fleet).await;
+}
+
+#[tokio::test]
+async fn members_that_answer_but_do_not_hear_each_other_are_not_called_a_majority() {
+    Sandbox::enter().unwrap();
+    let mut fleet = Fleet::found(5).await;
+    fleet.kill([3, 4]).await;
+    cut(&fleet, &[2], &[0, 1]);
+    assert_refuses(&fleet).await;
+    eventually(async || match recover(&fleet, "") {
+        (false, said) if said.contains("do not all hear each other") => Ok(()),
+        (_, said) => Err(said),
+    })
+    .await;
 }

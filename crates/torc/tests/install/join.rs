@@ -171,3 +171,27 @@ async fn another_ring_is_refused_although_the_installed_invitation_is_gone() {
     let join = format!("{} alice.invitation --replace", join_on_free_ports());
     assert_refused(folder.path(), &join, "another ring");
 }
+
+#[test]
+fn a_replacement_checks_new_ports_keeps_a_chosen_host_and_follows_a_moved_folder() {
+    let folder = invitations(&["alice bob --site north --join localhost:1"]);
+    let (folder, join) = (folder.path(), join_on_free_ports());
+    let settings = |dir| fs::read_to_string(folder.join(dir).join("torc.toml")).unwrap();
+    succeed(&mut torc_in(folder, &format!("{join} alice.invitation")));
+    let other = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = other.local_addr().unwrap();
+    assert_refused(
+        folder,
+        &format!("join alice.invitation --dir home --replace --listen {taken}"),
+        "cannot listen",
+    );
+
+    succeed(&mut torc_in(folder, &format!("{join} bob.invitation --replace")));
+    assert!(settings("home").contains(r#"host = "bob""#));
+    fs::write(folder.join("home/torc.toml"), settings("home").replace(r#""bob""#, r#""attic""#)).unwrap();
+    fs::write(folder.join("home/data/FORMAT"), "").unwrap();
+    fs::rename(folder.join("home"), folder.join("moved")).unwrap();
+    succeed(&mut torc_in(folder, &format!("{} bob.invitation --replace", join.replace("home", "moved"))));
+    assert!(settings("moved").contains(r#"host = "attic""#) && settings("moved").contains("moved/data"));
+    assert!(!folder.join("home").exists());
+}

@@ -49,17 +49,16 @@ pub struct Attempt {
     deleted: Vec<Span>,
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     atomics: Vec<(Vec<u8>, Atomic)>,
-    /// Where each key's last one is among them.
+    /// Where each key's last one is among them. These keys are known only after the commit, as are the entries of the feeds.
     last_atomics: BTreeMap<Vec<u8>, usize>,
-    /// What the atomic operations change, which is known only after the commit.
-    unknown: BTreeSet<Span>,
+    feeds: BTreeSet<Span>,
     /// Writes give no errors of their own, so the commit does.
     has_written_unknown: bool,
 }
 
 impl Attempt {
     pub fn new(snapshot: Snapshot, deadline: Instant) -> Self {
-        let (reads, deleted, writes, atomics, last_atomics, unknown) = Default::default();
+        let (reads, deleted, writes, atomics, last_atomics, feeds) = Default::default();
         Self {
             snapshot,
             deadline,
@@ -68,16 +67,15 @@ impl Attempt {
             writes,
             atomics,
             last_atomics,
-            unknown,
+            feeds,
             has_written_unknown: false,
         }
     }
 
     pub fn atomic(&mut self, key: &[u8], change: Atomic) {
         if let Atomic::Next(..) = change {
-            self.unknown.insert(Span::between(prefix([key, b"/"].concat())));
+            self.feeds.insert(Span::between(prefix([key, b"/"].concat())));
         }
-        self.unknown.insert(Span::of(key));
         if !self.last_atomics.get(key).is_some_and(|&last| self.atomics[last].1.absorbs(&change)) {
             self.last_atomics.insert(key.into(), self.atomics.len());
             self.atomics.push((key.into(), change));
@@ -96,7 +94,8 @@ impl Attempt {
     }
 
     fn is_unknown(&self, span: &Span) -> bool {
-        self.unknown.iter().any(|unknown| unknown.overlaps(span))
+        self.last_atomics.range(span.start.clone()..).next().is_some_and(|(key, _)| span.has(key))
+            || self.feeds.iter().any(|feed| feed.overlaps(span))
     }
 
     pub async fn read(&mut self, mut span: Span, limit: usize, reverse: bool) -> Result<Vec<Row>, Error> {

@@ -109,7 +109,7 @@ impl Connection {
 
     /// Turns to an endpoint that serves. A whole site falls silent together, so they cannot be tried in turn.
     async fn leave_silent(&self, silent: usize, deadline: Instant) {
-        let _probing = self.probing.lock().await;
+        let Ok(_probing) = self.probing.try_lock() else { return drop(self.probing.lock().await) };
         let others = (0..self.endpoints.len()).filter(|&index| index != silent);
         let probed = fastrand::choose_multiple(others, PROBES);
         if self.current.load(Relaxed) != silent || probed.len() < 2 {
@@ -123,8 +123,11 @@ impl Connection {
             Err(failure) if failure.may_pass() => Err(()),
             _ => Ok(index),
         };
-        let serving = select_ok(Vec::from_iter(probed.into_iter().map(|index| Box::pin(probe(index))))).await;
-        self.current.store(serving.map_or((silent + 1) % self.endpoints.len(), |(index, _)| index), Relaxed);
+        if let Ok((index, _)) =
+            select_ok(Vec::from_iter(probed.into_iter().map(|index| Box::pin(probe(index))))).await
+        {
+            self.current.store(index, Relaxed);
+        }
     }
 
     /// Only a call that has a name may write keys.
@@ -139,14 +142,21 @@ impl Connection {
         }
         let (mut backoff, mut patience, mut may_have_run) =
             (Backoff::until(deadline), self.first_patience(), false);
+        let mut shared = self.current.load(Relaxed);
+        let mut index = shared;
         let last = loop {
-            let (index, began, mut request) =
-                (self.current.load(Relaxed), Instant::now(), Request::new(message.clone()));
+            let (began, mut request) = (Instant::now(), Request::new(message.clone()));
             if let Some(name) = name {
                 request.metadata_mut().insert("torc-request-id", name.parse().expect("a name is ASCII"));
             }
             let failure = match self.endpoints[index].attempt(request, patience.min(deadline - began)).await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    // Other calls follow only to an endpoint that has answered, since a failure may be that of one range.
+                    if index != shared {
+                        self.current.store(index, Relaxed);
+                    }
+                    return Ok(answer);
+                }
                 Err(failure) => failure,
             };
             may_have_run |= failure.may_have_run();
@@ -158,8 +168,9 @@ impl Connection {
                 message.lighten();
                 _ = timeout_at(deadline, self.leave_silent(index, deadline)).await;
             }
-            // Another endpoint may have been chosen already.
-            _ = self.current.compare_exchange(index, (index + 1) % self.endpoints.len(), Relaxed, Relaxed);
+            let current = self.current.load(Relaxed);
+            index = if current == shared { (index + 1) % self.endpoints.len() } else { current };
+            shared = current;
             if !backoff.pause().await {
                 break failure;
             }

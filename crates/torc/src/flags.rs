@@ -13,10 +13,12 @@ pub const DEFAULT_REPLICAS: u8 = 5;
 pub const NO_SITE: &str = "the invitation names no site, and a wrong guess could put most copies of a key in one \
     place; give --site with the name of this machine's site, or `--site default` if the ring's nodes name none";
 
+pub const USUAL_ENDPOINT: &str = "127.0.0.1:2379";
+
 #[derive(clap::Args)]
 pub struct Entrance {
     /// The client addresses of some nodes of the ring; the first that answers is used
-    #[arg(long, alias = "endpoints", value_name = "HOST:PORT,...", default_value = "127.0.0.1:2379")]
+    #[arg(long, alias = "endpoints", value_name = "HOST:PORT,...", default_value = USUAL_ENDPOINT)]
     #[arg(value_delimiter = ',', value_parser = endpoint)]
     pub endpoint: Vec<String>,
     #[command(flatten)]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nix::sys::signal::Signal;
-use torc_cluster::Process;
+use torc_cluster::{Process, Sandbox};
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::range_request::{SortOrder, SortTarget};
 use torc_etcd_api::pb::request_op::Request;
@@ -338,4 +338,14 @@ fn join_refuses_the_limits_that_a_gateway_does_not_have() {
         let said = String::from_utf8(output.stderr).unwrap();
         assert!(said.contains("cannot be used with") && said.contains(flag), "{said}");
     }
+}
+
+#[tokio::test]
+async fn safe_to_stop_does_not_take_a_gateway_on_the_usual_port_for_this_machines_node() {
+    Sandbox::enter().unwrap();
+    let fleet = Fleet::found(5).await;
+    let flags = ["--client=127.0.0.1:2379", "--listen=127.0.0.1:2380", &format!("--join={}", fleet[0].peer)];
+    let _gateway = start_gateway(&fleet, &flags.map(String::from));
+    eventually(async || said_by(etcdctl("127.0.0.1:2379").args(["put", "key", "value"]))).await;
+    assert!(said_by(torc().arg("safe-to-stop")).unwrap_err().contains("is a gateway"));
 }

@@ -78,8 +78,10 @@ class Connection:
     def _leave_silent(self, silent: int, deadline: float) -> None:
         """Turns to an endpoint that serves. A whole site falls silent together, so they cannot be tried in turn."""
         # One thread asks for all. A lock would stay held in a forked child.
-        while self._current == silent and time.monotonic() < min(self._probing_until, deadline):
-            time.sleep(0.01)
+        if time.monotonic() < self._probing_until:
+            while self._current == silent and time.monotonic() < min(self._probing_until, deadline):
+                time.sleep(0.01)
+            return
         others = [index for index in range(len(self.endpoints)) if index != silent]
         if self._current != silent or len(others) < 2:
             return
@@ -111,12 +113,18 @@ class Connection:
             raise Refused("the transaction has timed out, and nothing was changed")
         headers = {"torc-request-id": name} if name else {}
         patience, may_have_run = self._first_patience, False
+        index = shared = self._current
         for _ in attempts(deadline):
-            index, began = self._current, time.monotonic()
+            began = time.monotonic()
             try:
-                return self.endpoints[index].post(path, request, headers, patience, deadline)
+                answer = self.endpoints[index].post(path, request, headers, patience, deadline)
             except Failure as failure:
                 last = failure
+            else:
+                # Other calls follow only to an endpoint that has answered, since a failure may be that of one range.
+                if index != shared:
+                    self._current = index
+                return answer
             may_have_run |= last.may_have_run
             if not last.may_pass:
                 break
@@ -125,9 +133,8 @@ class Connection:
                 if "limit" in request:
                     request = request | {"limit": max(request["limit"] // 8, 1)}
                 self._leave_silent(index, deadline)
-            # Another endpoint may have been chosen already.
-            if self._current == index:
-                self._current = (index + 1) % len(self.endpoints)
+            index = (index + 1) % len(self.endpoints) if self._current == shared else self._current
+            shared = self._current
         if name and may_have_run:
             raise OutcomeUnknown(f"the commit may or may not happen: {last}") from last
         raise Refused(str(last), None if last.may_pass else last.code) from last

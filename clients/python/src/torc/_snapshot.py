@@ -2,6 +2,7 @@
 
 from base64 import b64decode
 from collections.abc import Iterable
+from threading import Lock
 
 from ._connection import Connection, are_other_rings, ring_of
 from ._endpoint import Json
@@ -22,14 +23,22 @@ class Snapshot:
         self.is_gone = False
         # The revision of each key that was read by itself, or zero if it was absent.
         self._modified: dict[Span, int] = {}
-        self._next_page: tuple[Span, int] | None = None
+        self._next_page: dict[Span, int] = {}
+        self._beginning = Lock()
 
     def _begin_at(self, answer: Json, current: Iterable[Span]) -> None:
         self.ring, self.revision, self.current = ring_of(answer), int(answer["header"]["revision"]), set(current)
 
     def page(self, span: Span, limit: int, reverse: bool, deadline: float) -> tuple[dict[bytes, bytes], Span, Span]:
         """The first rows of `span`, the part of it that they fill, and the rest."""
-        limit = min(limit, self._next_page[1] if self._next_page and self._next_page[0] == span else FIRST_PAGE_ROWS)
+        # Threads may read at once, but only when the first read has given the revision.
+        with self._beginning:
+            if not self.revision:
+                return self._page(span, limit, reverse, deadline)
+        return self._page(span, limit, reverse, deadline)
+
+    def _page(self, span: Span, limit: int, reverse: bool, deadline: float) -> tuple[dict[bytes, bytes], Span, Span]:
+        limit = min(limit, self._next_page.pop(span, FIRST_PAGE_ROWS))
         order = "DESCEND" if reverse else "ASCEND"
         request = {**span.in_json(), "revision": self.revision, "limit": limit, "sort_order": order}
         try:
@@ -49,7 +58,7 @@ class Snapshot:
             return rows, span, Span(span.end, span.end)
         filled, rest = span.split_after(next(reversed(rows)), reverse)
         size = sum(len(key) + len(value) for key, value in rows.items())
-        self._next_page = rest, min(max(PAGE_BYTES * len(rows) // size, 1), PAGE_ROWS)
+        self._next_page[rest] = min(max(PAGE_BYTES * len(rows) // size, 1), PAGE_ROWS)
         return rows, filled, rest
 
     def _unwritten(self, spans: Iterable[Span]) -> list[Json]:

@@ -3,6 +3,7 @@
 import sys
 from base64 import b64decode
 from dataclasses import dataclass
+from threading import Lock
 
 from ._endpoint import Json
 from ._keys import Data, Span, as_bytes, in_json, prefix
@@ -51,15 +52,17 @@ class Transaction:
     def __init__(self, snapshot: Snapshot, deadline: float) -> None:
         self._snapshot, self._deadline = snapshot, deadline
         self._is_over = False
+        # The function's threads may share it. This guards its writes.
+        self._lock = Lock()
         # The stored keys that each span had.
         self._reads: dict[Span, list[bytes]] = {}
         # They take effect in the order of these three. None deletes a key.
         self._deleted: list[Span] = []
         self._writes: dict[bytes, bytes | None] = {}
         self._atomics: list[Atomic] = []
+        # What the atomic operations change is known only after the commit: these keys, and the entries of these feeds.
         self._last_atomic: dict[bytes, Atomic] = {}
-        # What the atomic operations change, which is known only after the commit.
-        self._unknown: set[Span] = set()
+        self._feeds: set[Span] = set()
 
     def get(self, key: Data) -> bytes | None:
         rows = self._read(Span.of(as_bytes(key)), 1, False)
@@ -74,15 +77,18 @@ class Transaction:
         return self._read(Span.between(start, end), sys.maxsize if limit is None else limit, reverse)
 
     def put(self, key: Data, value: Data) -> None:
-        self._writes[self._use(Span.of(as_bytes(key))).start] = as_bytes(value)
+        with self._lock:
+            self._writes[self._use(Span.of(as_bytes(key))).start] = as_bytes(value)
 
     def delete(self, key: Data) -> None:
-        self._writes[self._use(Span.of(as_bytes(key))).start] = None
+        with self._lock:
+            self._writes[self._use(Span.of(as_bytes(key))).start] = None
 
     def delete_range(self, start: Data, end: Data) -> None:
-        span = self._use(Span.between(start, end))
-        self._writes = {key: value for key, value in self._writes.items() if not span.has(key)}
-        self._deleted.append(span)
+        with self._lock:
+            span = self._use(Span.between(start, end))
+            self._writes = {key: value for key, value in self._writes.items() if not span.has(key)}
+            self._deleted.append(span)
 
     def add(self, key: Data, amount: int) -> None:
         """Adds to a decimal number, without reading it and so without conflicts. An absent key counts as 0."""
@@ -96,16 +102,17 @@ class Transaction:
         """Adds one to the counter `feed`, and puts the value at `FEED/NUMBER`. Numbers rise in the order of commits."""
         entry = Numbered()
         self._atomic(b"next", as_bytes(feed), as_bytes(value), entry)
-        self._unknown.add(Span(*prefix(as_bytes(feed) + b"/")))
         return entry
 
     def _atomic(self, name: bytes, key: bytes, operand: bytes, entry: Numbered | None = None) -> None:
-        self._check_is_open()
-        atomic, last = Atomic(name, key, operand, entry), self._last_atomic.get(key)
-        if not (last and last.absorbs(atomic)):
-            self._atomics.append(atomic)
-            self._last_atomic[key] = atomic
-        self._unknown.add(Span.of(key))
+        with self._lock:
+            self._check_is_open()
+            atomic, last = Atomic(name, key, operand, entry), self._last_atomic.get(key)
+            if not (last and last.absorbs(atomic)):
+                self._atomics.append(atomic)
+                self._last_atomic[key] = atomic
+            if entry:
+                self._feeds.add(Span(*prefix(key + b"/")))
 
     def _check_is_open(self) -> None:
         if self._is_over:
@@ -113,18 +120,22 @@ class Transaction:
 
     def _use(self, span: Span) -> Span:
         self._check_is_open()
-        if any(span.overlaps(unknown) for unknown in self._unknown):
+        keys = self._last_atomic
+        has_changed_key = span.start in keys if span.is_one_key() else any(map(span.has, keys))
+        if has_changed_key or any(map(span.overlaps, self._feeds)):
             raise ValueError("a transaction cannot read, put or delete what its add, append or next has changed")
         return span
 
     def _read(self, span: Span, limit: int, reverse: bool) -> list[tuple[bytes, bytes]]:
-        rest, size = self._use(span), limit
+        with self._lock:
+            rest, size = self._use(span), limit
         rows: list[tuple[bytes, bytes]] = []
         stored: list[bytes] = []
         while not rest.is_empty() and len(rows) < limit:
             page, filled, rest = self._snapshot.page(rest, size, reverse, self._deadline)
             stored += page
-            rows += sorted(self._with_own_writes(page, filled), reverse=reverse)
+            with self._lock:
+                rows += sorted(self._with_own_writes(page, filled), reverse=reverse)
             # Its own deletions may hide many rows.
             size *= 2
         if span.is_empty() or limit == 0:
@@ -132,7 +143,10 @@ class Transaction:
         if len(rows) >= limit:
             # What lies beyond the last row causes no conflict.
             span, _ = span.split_after(rows[limit - 1][0], reverse)
-        self._reads[span] = [key for key in stored if span.has(key)]
+        with self._lock:
+            # A thread that has outlived the function gets nothing that the commit has not checked.
+            self._check_is_open()
+            self._reads[span] = [key for key in stored if span.has(key)]
         return rows[:limit]
 
     def _with_own_writes(self, page: dict[bytes, bytes], span: Span) -> list[tuple[bytes, bytes]]:
@@ -160,7 +174,8 @@ class Transaction:
 
     def _end(self, keeps_writes: bool) -> int | Snapshot:
         """Commits, or checks the reads. Gives the revision, or after a conflict the snapshot for the next attempt."""
-        self._is_over = True
+        with self._lock:
+            self._is_over = True
         snapshot, connection = self._snapshot, self._snapshot.connection
         if snapshot.is_gone:
             return Snapshot(connection)

@@ -83,6 +83,12 @@ async fn check(caller: &Caller, args: &Args) -> Result<()> {
         let reports = try_join_all(endpoints.iter().map(|endpoint| caller.report_at(endpoint))).await;
         let reports =
             reports.context("cannot ask the node; if only its peers can reach it, name one with --via")?;
+        // Whoever names no endpoint means this machine's node, and a gateway beside it may have the usual port.
+        ensure!(
+            !(endpoints == &[flags::USUAL_ENDPOINT] && reports[0].is_gateway),
+            "{} is a gateway, for which the ring never waits; give the node's client address with --endpoint",
+            endpoints[0]
+        );
         (Vec::from_iter(reports.iter().map(|report| report.peer.id)), endpoints)
     } else {
         let topology = caller.topology(via).await?;

@@ -42,6 +42,19 @@ def children_with_the_id_of_their_ancestor_commit_for_themselves():
         assert db.transact(get, "hits") == b"4"
 
 
+def threads_of_one_function_read_one_snapshot():
+    revisions, call = [], db._connection.call
+
+    def note(path, request, *rest):
+        revisions.append(request.get("revision"))
+        time.sleep(0.2)
+        return call(path, request, *rest)
+
+    with patch.object(db._connection, "call", note), ThreadPoolExecutor(4) as pool:
+        db.transact(lambda tr: list(pool.map(tr.get, "abcd")))
+    assert revisions.count(0) == 1, revisions
+
+
 def a_renewed_certificate_is_read():
     for line in ["certify app --role read-write", f"revoke app --keep-newest --endpoint {node}"]:
         subprocess.run([program, "authority", *line.split()], cwd=folder, check=True)
@@ -56,7 +69,7 @@ def a_request_that_no_node_would_read_is_refused():
 
 
 class Stub(BaseHTTPRequestHandler):
-    """Answers like a node without keys. The keys "crowd" and "slow" are answered late."""
+    """Answers like a node without keys. The keys "crowd" and "slow" are answered late, and "lost" is refused."""
 
     protocol_version = "HTTP/1.1"
     crowd = threading.Barrier(100)
@@ -65,13 +78,17 @@ class Stub(BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["content-length"])))
         self.sockets.add(self.connection)
+        status = 200
         answer = json.dumps({"header": {"revision": 1}, "ID": "1", "succeeded": True, "responses": []}).encode()
         if "TTL" in request:
             self.grants.append(request)
         if request.get("key") == "Y3Jvd2Q=":
             self.crowd.wait()
+        if request.get("key") == "bG9zdA==":
+            answer = json.dumps({"code": 14, "message": "nothing was changed", "advice": "wait"}).encode()
+            status = 503
         padding = 6000 if request.get("key") == "c2xvdw==" else 0
-        self.send_response(200)
+        self.send_response(status)
         self.send_header("content-length", len(answer) + padding)
         self.end_headers()
         with suppress(OSError):
@@ -105,11 +122,20 @@ def a_lease_is_not_trusted_after_the_machine_has_slept(stub):
     assert Stub.grants
 
 
+def a_lost_range_does_not_move_other_calls_to_a_silent_endpoint(stub):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        database = torc.Database(stub, f"127.0.0.1:{silent.getsockname()[1]}", timeout=6)
+        with patch("torc._connection.attempts", return_value=[None]):
+            refusal(database, get, "lost")
+            assert database.transact(get, "healthy") is None
+
+
 def an_answer_that_trickles_in_is_given_up_at_the_timeout(stub):
     assert "timed out" in refusal(torc.Database(stub, timeout=5), get, "slow")
 
 
 children_with_the_id_of_their_ancestor_commit_for_themselves()
+threads_of_one_function_read_one_snapshot()
 a_request_that_no_node_would_read_is_refused()
 a_renewed_certificate_is_read()
 
@@ -119,4 +145,5 @@ threading.Thread(target=server.serve_forever, daemon=True).start()
 stub = f"127.0.0.1:{server.server_port}"
 dead_connections_cost_no_attempts(stub)
 a_lease_is_not_trusted_after_the_machine_has_slept(stub)
+a_lost_range_does_not_move_other_calls_to_a_silent_endpoint(stub)
 an_answer_that_trickles_in_is_given_up_at_the_timeout(stub)

@@ -20,6 +20,7 @@
 - [A catch-up began anew at each change of view](catch-up-across-views.md)
 - [A catch-up that a majority needed waited behind bulk copies](catch-ups-behind-copies.md)
 - [A catch-up that fetched nothing queued behind other copies](empty-chunks.md)
+- [A checkpoint ran twice if a file could not be deleted](checkpoint-run-twice.md)
 - [A client that renewed 25,000 leases on time lost half of them](many-leases.md)
 - [A client that synced its endpoints knew only one site](synced-clients-knew-one-site.md)
 - [A client's own large reads ended its lease](large-answers-ended-a-lease.md)
@@ -53,6 +54,7 @@
 - [A follower that was stopped beside a paused node left out the last writes](last-round-of-a-follower.md)
 - [A follower that was stopped in its first full backup reported success](follower-stopped-without-a-full.md)
 - [A follower's frame of changes could be three times its bound](frames-beyond-their-bound.md)
+- [A following import missed that etcd had gone back](import-missed-a-restored-etcd.md)
 - [A forged time in a backup made a restore panic](forged-time.md)
 - [A forgotten ancestor passed for a rival](forgotten-ancestors.md)
 - [A forked Python process was told of a commit that never happened](forked-library-took-a-repeat.md)
@@ -150,6 +152,7 @@
 - [A power cut just after the first seals left the ring paused](arbiter-signs-first.md)
 - [A power cut with very slow syncs](power-cut-with-slow-syncs.md)
 - [A put said that a lease was gone before its keys were](lease-gone-before-its-keys.md)
+- [A Python function that read in parallel lost updates](parallel-reads-in-python.md)
 - [A queue's first key was withdrawn after it was read beside a write](first-key-beside-a-write.md)
 - [A quiet watch is cancelled if its node is away for longer than the history](watch-of-an-absent-node.md)
 - [A quiet watch starved beside a busy one that was read slowly](quiet-beside-busy.md)
@@ -182,6 +185,7 @@
 - [A renewal from a fast clock stopped the ring](renewal-from-a-fast-clock.md)
 - [A renewal that failed over JSON had the status 200](status-of-a-failed-stream.md)
 - [A renewed invitation took a node out of its site](renewal-dropped-the-site.md)
+- [A repeated import left a lease that etcd had revoked](import-left-revoked-leases.md)
 - [A repeated recovery named a commit for a range without any copy](commit-in-a-range-without-copies.md)
 - [A repeated recovery tore a retried commit, and a later one could bring it back](retried-commits-in-a-repeat.md)
 - [A repeated `Lock` erased its holder's value](repeated-lock-erased-value.md)
@@ -253,7 +257,9 @@
 - [An event lacked its previous value](previous-value-of-a-new-key.md)
 - [An idle ring shed writes](shed-by-an-idle-ring.md)
 - [An idle ring split and merged a segment for ever](endless-merges.md)
+- [An import dropped keys that had moved to another lease](import-dropped-moved-keys.md)
 - [An import failed because its first member hung](import-and-a-hung-member.md)
+- [An import gave a lock to its waiter](import-gave-locks-to-waiters.md)
 - [An import succeeded although its file had shrunk](import-of-a-changing-file.md)
 - [An interrupted `torc recover` left the ring paused](abandoned-recoveries.md)
 - [An open commit stalls members that start on a full disk](open-commit-on-a-full-disk.md)
@@ -332,6 +338,7 @@
 - [One absence of a spare left a site with a majority](spare-that-was-away-once.md)
 - [One busy key stopped a bulk delete](busy-keys-in-bulk-writes.md)
 - [One client kept every lease in the ring](floods-of-renewals.md)
+- [One failed write at the end of a salvage hung the node](salvage-hung-on-a-failed-write.md)
 - [One fault leaves a ring of small segments dead](repair-storms.md)
 - [One flipped bit in FORMAT kept a node from starting](format-bit.md)
 - [One flipped bit in the manifest made a start spin for ever](manifest-loop.md)
@@ -460,6 +467,11 @@
 - [`safe-to-stop` invited a rolling upgrade that could not work](rolling-upgrade-that-cannot-work.md)
 - [`torc join --gateway --link-mbit` wrote settings with which no gateway starts](gateway-with-a-link-limit.md)
 - [`torc join --replace` pointed a node at an empty folder](replaced-data-folder.md)
+- [`torc join --replace` spoiled settings, and misjudged the node](replacing-a-join.md)
+- [`torc recover` saw nothing to recover in a range without a majority](recover-saw-nothing-to-recover.md)
+- [`torc retire` took silence for an answer](retire-passed-over-silent-nodes.md)
+- [`torc safe-to-stop` agreed to nodes that then became a majority](spares-told-to-stop-together.md)
 - [`torc safe-to-stop` allowed a stop that ended all writes](safe-beside-full-disks.md)
+- [`torc safe-to-stop` asked the machine's gateway](safe-to-stop-asked-the-gateway.md)
 - [`torc verify` failed on a healthy ring after churn](verify-after-churn.md)
 - [`torc verify` left out healthy replicas of an idle ring](verify-of-an-idle-ring.md)

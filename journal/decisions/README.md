@@ -25,6 +25,7 @@
 - [A window of revisions holds every transaction that a recovery tears](window-of-torn-revisions.md)
 - [Acceptance runs](acceptance.md)
 - [After an unknown outcome](unknown-outcomes.md)
+- [An import ends by comparing the ring with etcd](import-ends-by-comparing.md)
 - [Asking three replicas where five were asked](thrifty-commits.md)
 - [Atomic operations and numbered keys](atomic-operations.md)
 - [Backups from the replicas, in folders](backups-in-folders.md)

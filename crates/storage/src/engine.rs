@@ -13,9 +13,9 @@ use rocksdb::properties::{
     ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, NUM_RUNNING_COMPACTIONS, PropName,
 };
 use rocksdb::{
-    Cache, ColumnFamily, CompactOptions, DB, DBPinnableSlice, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME,
-    Error, ErrorKind, FlushOptions, IngestExternalFileOptions, LiveFile, Range, ReadOptions, ReadTier,
-    WriteBatch,
+    BottommostLevelCompaction, Cache, ColumnFamily, CompactOptions, DB, DBPinnableSlice, DBRawIterator,
+    DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, FlushOptions, IngestExternalFileOptions, LiveFile, Range,
+    ReadOptions, ReadTier, WriteBatch,
 };
 use strum::VariantArray;
 use torc_protocol::keys::Direction;
@@ -249,6 +249,13 @@ impl Engine {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.db.compact_range_cf_opt(self.family(table), None::<&[u8]>, None::<&[u8]>, &options);
+    }
+
+    /// Rewrites the files of the engine's own records. A failure shows at the next flush.
+    pub fn rewrite_own_records(&self) {
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+        self.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
     }
 
     /// The engine is of no use afterwards.

@@ -26,12 +26,13 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use torc_protocol::formats::{DISK as FORMAT, OLDEST_DISK};
 
+use crate::device_file::is_bad_sector;
 use crate::lost::{LOST_DRAFT, LOST_FILE, ROLLBACK_NOTE};
 use crate::open_error::OpenError;
 use crate::reserve::BALLAST_FILE;
 use crate::small_files::{mend_flipped_bit, write_durably};
 use crate::wal_reserve::{self, WalReserve};
-use crate::{manifest, parity};
+use crate::{bad_sectors, manifest, parity};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT: &str = "FORMAT.new";
@@ -69,9 +70,13 @@ impl Folder {
         })?;
         if let Some(format) = (OLDEST_DISK..=FORMAT).find(|&format| folder.echo_of(format).exists())
             && Self::exists(path)
-            && mend_flipped_bit(&path.join(FORMAT_FILE), &text_of(format))?
         {
-            tracing::warn!("corrected a flipped bit in {FORMAT_FILE}");
+            match mend_flipped_bit(&path.join(FORMAT_FILE), &text_of(format)) {
+                Ok(true) => tracing::warn!("corrected a flipped bit in {FORMAT_FILE}"),
+                Ok(false) => {}
+                Err(error) if is_bad_sector(&error) => folder.write_format()?,
+                Err(error) => return Err(error.into()),
+            }
         }
         match fs::read(path.join(FORMAT_FILE)) {
             // An earlier release must not open what this one has written to.
@@ -226,6 +231,7 @@ pub(crate) fn is_store_file(name: &str) -> bool {
         manifest::PINNED,
         manifest::PINNED_DRAFT,
         BALLAST_FILE,
+        bad_sectors::PROBE,
         LOST_FILE,
         LOST_DRAFT,
         ROLLBACK_NOTE,

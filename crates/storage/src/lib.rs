@@ -11,6 +11,7 @@ mod backlog;
 mod bad_sectors;
 mod cache;
 mod checkpoint;
+mod device_file;
 mod disk;
 mod engine;
 mod export;

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use crate::open_error::OpenError;
 use crate::parity::Check;
-use crate::small_files::{is_one_bit_from, mend_flipped_bit};
+use crate::small_files::{is_one_bit_from, write_in_place};
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
@@ -127,16 +127,20 @@ fn cut_at_flaw(store: &Path, is_harmless: impl FnOnce() -> bool) -> io::Result<b
     Ok(stays_cut)
 }
 
-/// Has `CURRENT` name a manifest again, if it is a flipped bit away from just one. Returns whether it was.
+/// Has `CURRENT` name a manifest again, if it is a flipped bit away from just one, or if its sector has been given up and there
+/// is only one. Returns whether it has.
 pub fn mend_current(store: &Path) -> io::Result<bool> {
     let names =
         fs::read_dir(store)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned() + "\n"));
     let mut manifests = names.collect::<io::Result<Vec<_>>>()?;
     manifests.retain(|name| name.starts_with("MANIFEST-") && !name.contains('.'));
     let named = fs::read(store.join("CURRENT")).unwrap_or_default();
-    manifests.retain(|name| name.as_bytes() == named || is_one_bit_from(name, &named));
-    let [only] = &manifests[..] else { return Ok(false) };
-    mend_flipped_bit(&store.join("CURRENT"), only)
+    let is_blank = |name: &str| named == vec![0; name.len()];
+    manifests.retain(|name| name.as_bytes() == named || is_one_bit_from(name, &named) || is_blank(name));
+    match &manifests[..] {
+        [only] if only.as_bytes() != named => write_in_place(&store.join("CURRENT"), only).map(|()| true),
+        _ => Ok(false),
+    }
 }
 
 /// Where the last record before any flaw ends, and where the last fragment does.

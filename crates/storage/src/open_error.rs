@@ -66,9 +66,12 @@ impl OpenError {
     }
 
     /// As for a bad sector, which a disk replaces once it is written again.
+    pub(crate) fn is_failure_of_disk(&self) -> bool {
+        self.to_string().contains("Input/output error")
+    }
+
     pub(crate) fn is_unreadable_file(&self) -> bool {
-        let text = self.to_string();
-        text.contains("Input/output error") && parity::names_a_file(&text)
+        self.is_failure_of_disk() && parity::names_a_file(&self.to_string())
     }
 
     /// A full or failing disk is not damage: the data may be whole once the cause is gone.

@@ -15,15 +15,18 @@ use std::path::{Path, PathBuf};
 use crc32c::crc32c;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::device_file::{DeviceFile, PAGE_BYTES};
+
 pub const SUFFIX: &str = ".parity";
 pub const DRAFT: &str = "PARITY.new";
-pub const PAGE_BYTES: usize = 4 << 10;
 const PAGES: usize = 64;
 pub const STRIPE_BYTES: u64 = (PAGES * PAGE_BYTES) as u64;
 const CRCS_AT: usize = size_of::<u64>();
 const XOR_AT: usize = CRCS_AT + PAGES * size_of::<u32>();
 const CHECKSUM_AT: usize = XOR_AT + PAGE_BYTES;
 const RECORD_BYTES: usize = CHECKSUM_AT + size_of::<u64>();
+
+type Record = [u8; RECORD_BYTES];
 
 /// What a check has found, the worst last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +78,7 @@ pub fn remove_incomplete(store: &Path) {
     }
 }
 
-fn record_of(stripe: &[u8], length: u64, number: u64) -> [u8; RECORD_BYTES] {
+fn record_of(stripe: &[u8], length: u64, number: u64) -> Record {
     let mut record = [0; RECORD_BYTES];
     record[..CRCS_AT].copy_from_slice(&length.to_le_bytes());
     for (index, page) in stripe.chunks(PAGE_BYTES).enumerate() {
@@ -91,10 +94,33 @@ fn xor_into(sum: &mut [u8], page: &[u8]) {
     sum.iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
 }
 
-/// A file that is being checked, stripe by stripe.
+fn has_crc(record: &Record, index: usize, page: &[u8]) -> bool {
+    record[CRCS_AT + 4 * index..][..4] == crc32c(page).to_le_bytes()
+}
+
+/// The record of a stripe, if it is sound, and the file's length.
+fn read_record(parity: &File, number: u64) -> Option<(Record, u64)> {
+    let mut record = [0; RECORD_BYTES];
+    parity.read_exact_at(&mut record, number * RECORD_BYTES as u64).ok()?;
+    let length = u64::from_le_bytes(*record.first_chunk().expect("a record begins with the length"));
+    let checksum = xxh3_64_with_seed(&record[..CHECKSUM_AT], number);
+    (record[CHECKSUM_AT..] == checksum.to_le_bytes()).then_some((record, length))
+}
+
+/// Whether the parity shows that these are not the bytes of the whole file.
+pub fn contradicts(path: &Path, bytes: &[u8]) -> bool {
+    let Ok(parity) = File::open(path_for(path)) else { return false };
+    (0..).zip(bytes.chunks(STRIPE_BYTES as usize)).any(|(number, stripe)| {
+        read_record(&parity, number).is_some_and(|(record, length)| {
+            let mut pages = stripe.chunks(PAGE_BYTES).enumerate();
+            length != bytes.len() as u64 || !pages.all(|(index, page)| has_crc(&record, index, page))
+        })
+    })
+}
+
+/// A file that is being checked on its device, stripe by stripe.
 pub struct Check {
-    pub path: PathBuf,
-    file: File,
+    pub file: DeviceFile,
     parity: File,
     next_stripe: u64,
     /// As the parity has it.
@@ -104,63 +130,68 @@ pub struct Check {
 impl Check {
     /// Gives nothing if the file or its parity cannot be opened.
     pub fn begin(path: &Path) -> Option<Self> {
-        let (file, parity) = (File::open(path).ok()?, File::open(path_for(path)).ok()?);
-        Some(Self { path: path.to_owned(), file, parity, next_stripe: 0, length: u64::MAX })
+        let (file, parity) = (DeviceFile::open(path).ok()?, File::open(path_for(path)).ok()?);
+        Some(Self { file, parity, next_stripe: 0, length: u64::MAX })
     }
 
+    /// For a file that is under suspicion. The flaw may be only in the kernel's cache, which therefore has to read it anew.
     pub fn whole(path: &Path) -> Finding {
-        Self::begin(path).map_or(Finding::Unprotected, |check| {
-            check.map(|(found, _)| found).fold(Finding::Sound, Ord::max)
-        })
+        let Some(mut check) = Self::begin(path) else { return Finding::Unprotected };
+        let worst = check.by_ref().map(|(found, _)| found).fold(Finding::Sound, Ord::max);
+        if worst <= Finding::Mended {
+            check.file.drop_from_cache();
+        }
+        worst
     }
 
     fn check(&mut self, number: u64) -> (Finding, u64) {
-        let mut record = [0; RECORD_BYTES];
-        let is_valid = self.parity.read_exact_at(&mut record, number * RECORD_BYTES as u64).is_ok()
-            && record[CHECKSUM_AT..] == xxh3_64_with_seed(&record[..CHECKSUM_AT], number).to_le_bytes();
-        let length = u64::from_le_bytes(*record.first_chunk().expect("a record begins with the length"));
-        if !is_valid || self.file.metadata().is_ok_and(|file| file.len() > length) {
+        let has_grown = |length| self.file.length().is_ok_and(|now| now > length);
+        let Some((record, length)) = read_record(&self.parity, number).filter(|it| !has_grown(it.1)) else {
             self.length = 0;
             return (Finding::Unprotected, 0);
-        }
+        };
         self.length = length;
         let (offset, size) = (number * STRIPE_BYTES, (length - number * STRIPE_BYTES).min(STRIPE_BYTES));
         (self.mend(offset, size as usize, &record), size)
     }
 
-    fn mend(&self, offset: u64, size: usize, record: &[u8; RECORD_BYTES]) -> Finding {
-        let has_crc =
-            |index: usize, page: &[u8]| record[CRCS_AT + 4 * index..][..4] == crc32c(page).to_le_bytes();
-        let offset_of = |index: usize| offset + (index * PAGE_BYTES) as u64;
+    fn mend(&self, offset: u64, size: usize, record: &Record) -> Finding {
+        let (file, offset_of) = (&self.file, |index: usize| offset + (index * PAGE_BYTES) as u64);
         let mut stripe = vec![0; size];
-        let is_read = self.file.read_exact_at(&mut stripe, offset).is_ok();
+        let is_read = file.read(&mut stripe, offset).is_ok();
         let mut rest = record[XOR_AT..CHECKSUM_AT].to_vec();
-        let mut bad = Vec::new();
+        let (mut rewrites, mut unknown) = (Vec::new(), Vec::new());
         for (index, page) in stripe.chunks_mut(PAGE_BYTES).enumerate() {
-            if (is_read || self.file.read_exact_at(page, offset_of(index)).is_ok()) && has_crc(index, page) {
+            if (is_read || file.read(page, offset_of(index)).is_ok()) && has_crc(record, index, page) {
                 xor_into(&mut rest, page);
+            } else if file.read_cached(page, offset_of(index)).is_ok() && has_crc(record, index, page) {
+                xor_into(&mut rest, page);
+                rewrites.push((index, &*page));
             } else {
-                bad.push((index, page.len()));
+                unknown.push((index, page.len()));
             }
         }
-        let write = |index, page: &[u8]| {
-            let file = File::options().write(true).open(&self.path)?;
-            file.write_all_at(page, offset_of(index))?;
-            file.sync_data()
-        };
-        match bad[..] {
-            [] => Finding::Sound,
-            [(index, size)] if has_crc(index, &rest[..size]) && write(index, &rest[..size]).is_ok() => {
-                tracing::warn!(
-                    "mended a damaged page at {} of {} from its parity",
-                    offset_of(index),
-                    self.path.display()
-                );
-                Finding::Mended
+        if let [(index, size)] = unknown[..]
+            && has_crc(record, index, &rest[..size])
+        {
+            rewrites.push((index, &rest[..size]));
+            unknown.clear();
+        }
+        let mut finding = if unknown.is_empty() { Finding::Sound } else { Finding::Damaged };
+        for (index, page) in rewrites {
+            let (at, path) = (offset_of(index), file.path.display());
+            if file.replace_page(page, at).unwrap_or(false) {
+                tracing::warn!("mended a damaged page at {at} of {path} from its parity");
+                finding = finding.max(Finding::Mended);
+            } else {
+                finding = Finding::Damaged;
             }
-            // It may just have been deleted.
-            _ if !self.path.exists() => Finding::Sound,
-            _ => Finding::Damaged,
+        }
+        // It may just have been deleted.
+        if finding == Finding::Damaged && !file.path.try_exists().unwrap_or(true) {
+            Finding::Sound
+        } else {
+            finding
         }
     }
 }

@@ -53,6 +53,8 @@ pub fn salvage(folder: &Folder, reserve: &Reserve, complaint: &str) -> Result<()
     drop(engine);
     replace_tables(&store)?;
     let engine = Engine::open_damaged(&store, SalvageStep::Write)?;
+    // Their table cannot be dropped like the others. If it is damaged, this makes the flush fail, as every later one would.
+    engine.rewrite_own_records();
     for (file, size) in ledger.sizes().filter(|(file, _)| suspects.contains(file)) {
         engine.value_files.accept_as_it_is(file, size)?;
     }

@@ -44,7 +44,7 @@ impl Scrubber {
                 self.check = Check::begin(&file);
                 continue;
             };
-            let path = &self.check.as_ref().expect("it has just found something").path;
+            let path = &self.check.as_ref().expect("it has just found something").file.path;
             // To open a small file takes as long as to read a few pages.
             bytes = bytes.saturating_sub(size.max(parity::STRIPE_BYTES / 16));
             self.disk.scrubbed_bytes.fetch_add(size, Relaxed);

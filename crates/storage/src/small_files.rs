@@ -14,11 +14,15 @@ pub(crate) fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> io::Resu
 pub(crate) fn mend_flipped_bit(path: &Path, text: &str) -> io::Result<bool> {
     let is_mendable = is_one_bit_from(text, &fs::read(path)?);
     if is_mendable {
-        let mut file = File::options().write(true).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
+        write_in_place(path, text)?;
     }
     Ok(is_mendable)
+}
+
+pub(crate) fn write_in_place(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_data()
 }
 
 pub(crate) fn is_one_bit_from(text: &str, found: &[u8]) -> bool {

@@ -132,9 +132,14 @@ impl Tables {
         self.measured.lock().1
     }
 
+    /// A copy, since the node's own thread must not wait for the lock while another waits for the disk.
+    fn holdings(&self) -> Holdings {
+        *self.holdings.lock()
+    }
+
     pub fn measure(&self, wal_end: Lsn) -> io::Result<Measurement> {
         let pending = wal_end - self.checkpointed.load(Ordering::Acquire);
-        let mut measurement = self.reserve.measure(Holdings { pending, ..*self.holdings.lock() })?;
+        let mut measurement = self.reserve.measure(Holdings { pending, ..self.holdings() })?;
         measurement.is_stalled |= self.backlog.is_stalled();
         *self.measured.lock() = (wal_end, measurement);
         Ok(measurement)
@@ -210,7 +215,7 @@ impl Tables {
     }
 
     pub fn has_dropped_much(&self) -> bool {
-        let least = MANY_DROPPED_BYTES.max(self.holdings.lock().tables / DROPPED_SHARE);
+        let least = MANY_DROPPED_BYTES.max(self.holdings().tables / DROPPED_SHARE);
         self.dropped_bytes.load(Ordering::Relaxed) >= least
     }
 
@@ -284,7 +289,7 @@ impl Tables {
             let _ = File::create(self.folder.store().join(DROPPED_NOTE));
         }
         // The ballast takes back what was not needed.
-        self.reserve.measure(*self.holdings.lock())?;
+        self.reserve.measure(self.holdings())?;
         Ok(true)
     }
 
@@ -335,7 +340,9 @@ impl Tables {
                 Err(error) => tracing::error!("cannot mark the store as damaged: {error}"),
             }
         }
-        let is_mended = bad_sectors::overwrite(&self.folder, error);
+        // A sector that stays bad has been noted as damage.
+        let is_mended = error.is_unreadable_file()
+            && bad_sectors::overwrite(&self.folder, error).unwrap_or_else(|error| error.is_damage());
         thread::sleep(EXIT_DELAY);
         // RocksDB takes no writes after a failure, and a start makes room from the reserve or salvages the store.
         if let Some(restart) =

@@ -1,4 +1,5 @@
 // Preloaded into a test's child, this makes some pages of one file unreadable until each is written again, like bad sectors.
+// With TORC_TEST_NO_SPARES, they stay unreadable.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -37,6 +38,12 @@ ssize_t pread(int fd, void *bytes, size_t length, off_t offset) {
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off_t offset) {
-    remapped |= bad_pages_in(fd, length, offset);
+    int pages = bad_pages_in(fd, length, offset);
+    // The kernel has to read the rest of the page first.
+    if (pages && (offset % 4096 || length % 4096)) {
+        errno = EIO;
+        return -1;
+    }
+    if (!getenv("TORC_TEST_NO_SPARES")) remapped |= pages;
     return syscall(SYS_pwrite64, fd, bytes, length, offset);
 }

@@ -1,18 +1,18 @@
 //! A disk that has noticed the damage itself gives an error, and no bytes.
 
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
-use std::{env, thread};
+use std::path::Path;
+use std::process::Output;
+use std::{fs, thread};
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use torc_protocol::store::{Change, LostRows, Store, Table};
 
+use crate::child::{child_folder, child_in, library};
 use crate::damage::{largest_file, open};
 use crate::noise::noise;
 
-const ROWS: u32 = 1000;
-const READ_FROM: &str = "TORC_TEST_READ_FROM";
+pub const ROWS: u32 = 1000;
 /// Kinds of file, each with a divisor of its length. The end of a table is read as the store opens.
 const PLACES: [(&str, u64); 3] = [(".values", 2), (".sst", 2), (".sst", 1)];
 
@@ -20,17 +20,21 @@ fn value(row: u32) -> Bytes {
     noise(row.into(), if row.is_multiple_of(2) { 200 } else { 3000 })
 }
 
-fn filled() -> TempDir {
-    let dir = tempfile::tempdir().unwrap();
+pub fn fill(path: &Path) {
     let put =
         |row: u32| Change::Put { table: Table::Current, key: row.to_be_bytes().into(), value: value(row) };
-    open(dir.path()).write((0..ROWS).map(put).collect());
-    drop(open(dir.path()));
+    open(path).write((0..ROWS).map(put).collect());
+    drop(open(path));
+}
+
+fn filled() -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    fill(dir.path());
     dir
 }
 
 /// Returns how many rows are not said to be lost.
-fn read_sound_rows(path: &Path) -> u32 {
+pub fn read_sound_rows(path: &Path) -> u32 {
     let store = open(path);
     let lost = store.lost_rows();
     let includes =
@@ -42,28 +46,18 @@ fn read_sound_rows(path: &Path) -> u32 {
 }
 
 /// Runs the present test again as a child, for which so many pages cannot be read.
-fn read_with_bad_pages(dir: &Path, (kind, divisor): (&str, u64), pages: u8) -> Output {
-    let (source, library) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bad_sector.c"), dir.join("bad.so"));
-    assert!(
-        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
-    );
+fn read_with_bad_pages(dir: &Path, (kind, divisor): (&str, u64), pages: u8, more: &[&str]) -> Output {
+    let library = library("bad_sector.c");
     let file = largest_file(dir, kind).canonicalize().unwrap();
     let offset = file.metadata().unwrap().len() / divisor - 1;
-    let mut reader = Command::new(env::current_exe().unwrap());
-    reader
-        .args(["--exact", thread::current().name().unwrap()])
-        .env(READ_FROM, dir)
-        .env("LD_PRELOAD", &library);
+    let mut reader = child_in(dir, &thread::current());
+    reader.env("LD_PRELOAD", &library).envs(more.iter().map(|name| (name, "")));
     reader.env("TORC_TEST_BAD_FILE", &file).env("TORC_TEST_BAD_OFFSET", offset.to_string());
     let written_at = || file.metadata().and_then(|it| it.modified()).ok();
     let before = written_at();
     let outcome = reader.env("TORC_TEST_BAD_PAGES", pages.to_string()).output().unwrap();
     assert!(written_at() != before, "byte {offset} of {file:?} was not written again: {outcome:?}");
     outcome
-}
-
-fn child_folder() -> Option<PathBuf> {
-    env::var_os(READ_FROM).map(PathBuf::from)
 }
 
 #[test]
@@ -73,7 +67,7 @@ fn a_sector_that_cannot_be_read_is_mended_from_its_parity() {
     }
     let dir = filled();
     for place in PLACES {
-        let outcome = read_with_bad_pages(dir.path(), place, 1);
+        let outcome = read_with_bad_pages(dir.path(), place, 1, &[]);
         assert!(outcome.status.success(), "{place:?}: {outcome:?}");
     }
 }
@@ -87,8 +81,34 @@ fn two_sectors_of_a_stripe_that_cannot_be_read_are_salvaged() {
     for (place, least_kept) in PLACES.into_iter().zip([ROWS - 20, ROWS / 2, 0]) {
         let dir = filled();
         // A store that meets them in a read ends its process, and the next start salvages it.
-        read_with_bad_pages(dir.path(), place, 2);
+        read_with_bad_pages(dir.path(), place, 2, &[]);
         let kept = read_sound_rows(dir.path());
         assert!((least_kept..ROWS).contains(&kept), "{place:?} leaves {kept} rows");
     }
+}
+
+#[test]
+fn the_other_sectors_of_a_page_that_is_given_up_are_kept() {
+    if let Some(path) = child_folder() {
+        read_sound_rows(&path);
+        return;
+    }
+    let dir = filled();
+    let file = largest_file(dir.path(), ".values");
+    let before = fs::read(&file).unwrap();
+    read_with_bad_pages(dir.path(), PLACES[0], 2, &[]);
+    let after = fs::read(&file).unwrap();
+    let changed = before.chunks(512).zip(after.chunks(512)).filter(|(before, after)| before != after);
+    assert_eq!((changed.count(), after.len()), (2, before.len()));
+}
+
+#[test]
+fn a_sector_that_stays_unreadable_sets_the_store_aside() {
+    if let Some(path) = child_folder() {
+        let store = open(&path);
+        return (0..ROWS).for_each(|row| _ = store.get(Table::Current, &row.to_be_bytes()));
+    }
+    let dir = filled();
+    let outcome = read_with_bad_pages(dir.path(), PLACES[2], 1, &["TORC_TEST_NO_SPARES"]);
+    assert!(outcome.status.success() && open(dir.path()).replaces_damaged(), "{outcome:?}");
 }

@@ -7,6 +7,7 @@ mod cold;
 mod crash;
 mod damage;
 mod deleted_rows;
+mod devices;
 mod export;
 mod failed_calls;
 mod garbled_write;

@@ -165,3 +165,16 @@ fn worse_damage_to_versions_costs_only_the_rows_near_it() {
     }
     assert!(losses >= 12, "only {losses} cases lost anything");
 }
+
+/// Otherwise the scrub would meet it after every start, and so would each compaction of those records.
+#[test]
+fn a_suspect_table_of_the_engines_own_records_does_not_outlast_a_salvage() {
+    let (dir, rows) = filled();
+    let is_own = |file: &PathBuf| {
+        file.extension().is_some_and(|it| it == "sst")
+            && fs::read(file).unwrap().windows(6).any(|it| it == b"folded")
+    };
+    let oldest = files_in(dir.path()).into_iter().find(is_own).unwrap();
+    fs::write(dir.path().join("store/DAMAGE"), format!("{} has changed", oldest.display())).unwrap();
+    assert!(rows_of(&open(dir.path())) == rows && !oldest.exists());
+}

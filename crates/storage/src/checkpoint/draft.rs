@@ -11,7 +11,7 @@ use super::ingest::TableFiles;
 use crate::engine::Engine;
 use crate::large_reads::LargeReads;
 use crate::open_error::OpenError;
-use crate::parity::{Check, Finding};
+use crate::parity;
 use crate::rest::Rests;
 use crate::span::Span;
 use crate::values::{Emptying, LARGE_BYTES, Ledger, Pointer, Stored, ValueWriter, may_point, records};
@@ -131,11 +131,12 @@ impl<'a> Draft<'a> {
             if let Ok(mut reads) = LargeReads::of(&path) {
                 while self.new_values.rests.after(|| reads.read_piece()).unwrap_or(false) {}
             }
+            let bytes = self.engine.value_files.read_whole(file)?;
             // A copy of a damaged record would be out of the parity's reach, and a damaged length would hide the rest.
-            if Check::whole(&path) == Finding::Damaged {
+            if parity::contradicts(&path, &bytes) {
                 return Err(OpenError::changed(&path));
             }
-            for (offset, key, record) in records(&self.engine.value_files.read_whole(file)?) {
+            for (offset, key, record) in records(&bytes) {
                 let is_changed = changes.first_change_of(key).is_some() || changes.is_in_deleted_span(key);
                 if !is_changed
                     && let Some(former) = self.engine.pointer(TABLE, key)?

@@ -68,7 +68,7 @@ fn open_and_checkpoint(path: &Path) -> DiskStore {
     store
 }
 
-fn await_rest(store: &DiskStore) {
+pub fn await_rest(store: &DiskStore) {
     while !store.meter().is_at_rest() {
         thread::sleep(Duration::from_millis(20));
     }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, split};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
+use tokio_util::io::InspectReader;
 use torc_tls::Stream;
 use torc_tls::pacing::{Competition, clamp_window, keep_pacing, widen_receive_buffer};
 use zstd::bulk::decompress;
@@ -34,6 +35,7 @@ pub async fn carry(
     stream: Stream,
     traffic: &Traffic,
     users: &watch::Sender<LinkUsers>,
+    on_read: impl FnMut(&[u8]),
 ) -> io::Result<()> {
     // The kernel must not run dry while the next block is being compressed.
     stream.socket().set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
@@ -45,7 +47,7 @@ pub async fn carry(
     let both_ways = async {
         tokio::try_join!(
             end.send(outgoing, writer, users.subscribe(), is_encrypted),
-            end.receive(reader, incoming, || clamp_window(&socket))
+            end.receive(InspectReader::new(reader, on_read), incoming, || clamp_window(&socket))
         )
     };
     tokio::select! {

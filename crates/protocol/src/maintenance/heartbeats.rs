@@ -171,11 +171,17 @@ impl Maintenance {
             && cx.io.now - reconciler.opened > 2 * cx.io.tuning.probe_interval;
         if is_deserted {
             reconciler.stop_resting(cx.io.now);
-            reconciler.failed_catch_ups.excuse_all();
+            reconciler.repair.excuse_all();
         } else if !view.has_thin_seat() && reconciler.all_healthy(cx, &view) {
-            reconciler.failed_catch_ups.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
+            reconciler.repair.note_whole_group(Shortfall::of_view(&view) == Shortfall::default());
+            if reconciler.offers.is_empty() {
+                reconciler.repair.end_refusals(cx.io.now);
+            }
         } else {
-            reconciler.failed_catch_ups.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
+            reconciler.repair.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
+            for (member, since) in reconciler.repair.stuck_members(cx.io.now) {
+                self.refusals.stalls.note(&cx.io, member, since);
+            }
         }
         // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =
@@ -218,7 +224,7 @@ impl Maintenance {
 
 fn heartbeat_of(io: &mut Io, server: &Server, replica: &Replica, reconciler: &Reconciler) -> Heartbeat {
     let heartbeat = server.heartbeat(io, replica);
-    let is_stalled = !heartbeat.voting && !reconciler.failed_catch_ups.has_advanced_lately(io.now);
+    let is_stalled = !heartbeat.voting && !reconciler.repair.has_advanced_lately(io.now);
     Heartbeat { is_stalled, ..heartbeat }
 }
 

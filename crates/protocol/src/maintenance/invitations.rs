@@ -8,11 +8,11 @@ use crate::quorum::Context;
 use crate::reconciler::{Job, Reconciler};
 use crate::replica::{Replica, Server};
 use crate::ring::Ring;
-use crate::transfer::{Handoff, is_too_risky, urgency};
-use crate::types::Sender;
+use crate::transfer::{Handoff, invitation_lifetime, is_hopeless, is_too_risky, urgency};
+use crate::types::{Instant, Sender};
 use crate::wire::{Expected, Invitation, Message, NodeDescriptor, Reason, Reply};
 
-pub(super) const MAX_HANDOFFS: usize = 32;
+const MAX_HANDOFFS: usize = 32;
 /// Copies share the bandwidth and so end together. A node therefore takes on another only while less than so many
 /// seconds' worth is left of those under way.
 const QUEUED_SECONDS: u64 = 4;
@@ -38,11 +38,8 @@ impl Maintenance {
         from: Sender,
         invitation: Invitation,
     ) {
-        let is_too_risky = is_too_risky(&cx.peers.detector, &invitation);
-        // After a mere outage the lines will have proved themselves within a few renewals.
-        let is_hopeless =
-            is_too_risky && invitation.view.peers().any(|peer| cx.peers.detector.is_lossy(peer.id));
-        if is_too_risky {
+        let is_hopeless = is_hopeless(cx, &invitation);
+        if is_too_risky(cx, &invitation) {
             invitation.view.peers().for_each(|peer| ring.watch(peer));
         }
         let (io, descriptor) = (&mut cx.io, &ring.descriptor.clone());
@@ -67,54 +64,75 @@ impl Maintenance {
             && !is_hopeless
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
-        let reconciler =
-            self.reconcilers.entry(key.clone()).or_insert_with(|| Reconciler::new(io.now, &invitation.view));
+        // Its turn comes as long as the copies before it get somewhere.
+        let is_queued = !is_thin
+            && (ahead >= MAX_HANDOFFS || !self.copy_priority.allows(io, &invitation))
+            && self.has_advancing_copy(cx);
+        let reconciler = self
+            .reconcilers
+            .entry(key.clone())
+            .or_insert_with(|| Reconciler::new(cx.io.now, &invitation.view));
         reconciler.rival = reconciler.rival.max(invitation.promised);
         match &mut reconciler.job {
             Some(Job::Handoff(handoff)) if !is_in_the_way && handoff.is_renewed_by(&invitation) => {
-                if handoff.has_advanced_since_renewal() {
+                let is_advancing = is_queued || handoff.has_advanced_since_renewal(cx);
+                if is_advancing && !self.failed_handoffs.are_too_many(&key) {
                     // The source must keep its tombstones, however long the next pull waits for this node's bandwidth.
                     for peer in BTreeSet::from([from.peer, handoff.source().peer]) {
-                        io.send(peer, Message::SeatStillCopying(key.clone()));
+                        cx.io.send(peer, Message::SeatStillCopying(key.clone()));
                     }
-                    if invitation.reason == Reason::Leave && handoff.is_copying() {
-                        invitation
-                            .view
-                            .peers()
-                            .for_each(|peer| io.send(peer, Message::SeatCopyingForLeave(key.clone())));
+                    if handoff.is_copying() {
+                        keep_leaver_waiting(&mut cx.io, &invitation);
                     }
                 } else if invitation.risks_voter {
                     // The lines may be to blame, and they are seldom probed otherwise.
                     invitation.view.peers().for_each(|peer| ring.watch(peer));
                 }
-                if let Some((source, pause)) = handoff.crowded_source(io.now)
-                    && source == invitation.source.peer.id
-                    && invitation.reason != Reason::Balance
-                {
-                    io.send(from.peer, Message::SourceCrowded { source, pause });
+                let source = invitation.source.peer.id;
+                if let Some(pause) = handoff.objection_to(cx, source) {
+                    cx.io.send(from.peer, Message::SourceCrowded { source, pause });
                 }
-                handoff.renew(io.now, &invitation)
+                handoff.renew(cx, &invitation)
             }
             Some(Job::Handoff(handoff)) if is_wanted && handoff.gives_way_to(&invitation) => {
-                handoff.redirect(io.now, invitation.clone())
+                handoff.redirect(cx, invitation.clone())
             }
             // So many small copies are soon done, and the invitation will come again. To decline would put off all
             // the steward's other offers too.
             None | Some(Job::AntiEntropy(_)) if is_wanted && !is_thin && ahead >= MAX_HANDOFFS => {
+                if is_queued {
+                    cx.io.send(from.peer, Message::SeatStillCopying(key));
+                }
                 return;
             }
             None | Some(Job::AntiEntropy(_)) if is_wanted => {
-                reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(io.now, invitation.clone()))))
+                reconciler.job = Some(Job::Handoff(Box::new(Handoff::new(cx.io.now, invitation.clone()))))
             }
             _ => {
                 // The inviter would otherwise go on taking this node for the best one.
-                let is_copying = self.is_busy_copying(io, server);
-                ring.update_descriptor(io, |descriptor| descriptor.terms.is_copying = is_copying);
-                return io.send(from.peer, Message::SeatDeclined(key, ring.descriptor.clone()));
+                // But nobody should wait for one whose queue is full of copies that fail.
+                let is_advancing = self.has_advancing_copy(cx);
+                let is_copying = self.is_busy_copying(&cx.io, server)
+                    && (is_advancing || cx.peers.deliveries.failures.nodes(&cx.io).next().is_none());
+                ring.update_descriptor(&mut cx.io, |descriptor| descriptor.terms.is_copying = is_copying);
+                if is_copying && is_advancing {
+                    keep_leaver_waiting(&mut cx.io, &invitation);
+                }
+                return cx.io.send(from.peer, Message::SeatDeclined(key, ring.descriptor.clone()));
             }
         }
-        self.balancer.expect(io, key.clone(), &invitation);
+        self.balancer.expect(&cx.io, key.clone(), &invitation);
         server.replicas.expect_traffic(&key, invitation.load.work);
+    }
+
+    fn has_advancing_copy(&self, cx: &Context) -> bool {
+        let now = cx.io.now;
+        let lately = Instant(now.0.saturating_sub(invitation_lifetime(&cx.io).as_micros() as u64));
+        self.reconcilers.values().any(|reconciler| match &reconciler.job {
+            Some(Job::Handoff(handoff)) => handoff.has_advanced_since(cx, lately),
+            Some(Job::CatchUp(_)) => reconciler.repair.has_advanced_lately(now),
+            _ => false,
+        })
     }
 
     pub(super) fn is_busy_copying(&self, io: &Io, server: &Server) -> bool {
@@ -128,7 +146,15 @@ impl Maintenance {
             let stored = server.replicas.get(&invitation.view.range.start).map_or(0, |it| it.load().size());
             invitation.load.size().saturating_sub(stored)
         });
-        left.fold(0, u64::saturating_add) / QUEUED_SECONDS >= io.tuning.copy_bandwidth
+        left.fold(0, u64::saturating_add) / QUEUED_SECONDS
+            >= io.tuning.copy_bandwidth.min(io.tuning.link_bandwidth)
+    }
+}
+
+fn keep_leaver_waiting(io: &mut Io, invitation: &Invitation) {
+    let Invitation { view, reason, .. } = invitation;
+    if *reason == Reason::Leave {
+        view.peers().for_each(|peer| io.send(peer, Message::SeatCopyingForLeave(view.range.start.clone())));
     }
 }
 

@@ -36,6 +36,12 @@ impl StalledRepairs {
         }
     }
 
+    pub fn split(&mut self, lower: &Key, upper: &Key) {
+        if let Some(&shortage) = self.0.get(lower) {
+            self.0.insert(upper.clone(), shortage);
+        }
+    }
+
     /// Zero if the group is whole.
     pub fn stalled_for(&self, now: Instant, key: &Key) -> Duration {
         self.0.get(key).map_or(Duration::ZERO, |shortage| now - shortage.advanced)

@@ -1,17 +1,18 @@
 //! Makes the offers that need no bulk copy: of a silent member's seat to a thin member, and of a thin seat to its holder.
 
-use super::offers::invitation;
+use super::offers::{invitation, is_overdue};
+use super::refusals::Refusal;
+use super::sources::choose_source;
 use super::state::Maintenance;
 use crate::membership::view_name;
+use crate::placement::Candidates;
 use crate::quorum::Context;
-use crate::reconciler::ThinOffer;
+use crate::reconciler::{ThinOffer, Wait};
 use crate::replica::Replica;
 use crate::ring::Ring;
 use crate::types::transitions::Transition;
 use crate::wire::{Invitation, Message};
 
-/// In probe intervals: how long a silent candidate for a thin seat is waited for.
-const TIMEOUT: u32 = 3;
 /// So many offers are begun at one tick, and twice as many at each that follows.
 const FIRST_OFFERS: usize = 128;
 /// No more than so many are out while queues stand before their nodes.
@@ -25,6 +26,7 @@ impl Maintenance {
         &mut self,
         cx: &mut Context,
         ring: &mut Ring,
+        candidates: &Candidates,
         offers: Vec<(&Replica, ThinOffer)>,
     ) {
         let can_wait =
@@ -52,7 +54,7 @@ impl Maintenance {
         self.new_thin_offers = new.len();
         for (replica, offer) in out.into_iter().chain(new) {
             ring.watch(offer.to);
-            self.invite_without_bulk(cx, replica, offer);
+            self.invite_without_bulk(cx, replica, offer, candidates);
         }
     }
 
@@ -61,32 +63,29 @@ impl Maintenance {
         if offer.base.is_some() { reconciler.thin_offer } else { reconciler.return_offer }.is_some()
     }
 
-    fn invite_without_bulk(&mut self, cx: &mut Context, replica: &Replica, offer: ThinOffer) {
+    fn invite_without_bulk(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        offer: ThinOffer,
+        candidates: &Candidates,
+    ) {
         let ThinOffer { arc, member, to: candidate, reason, cause, base, .. } = offer;
         let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { return };
         let last = if base.is_some() { &mut reconciler.thin_offer } else { &mut reconciler.return_offer };
-        match last.filter(|(earlier, _)| earlier.to == candidate && earlier.arc == arc) {
-            None => {
-                cx.io.log(Transition::SeatOffered {
-                    view: view_name(&replica.view),
-                    member,
-                    candidate,
-                    cause,
-                });
-                *last = Some((offer, cx.io.now));
-            }
-            Some((_, since))
-                if base.is_some()
-                    && cx.io.now - since
-                        > cx.io.tuning.probe_interval * TIMEOUT + cx.lateness_of(candidate.id) =>
-            {
-                *last = None;
-                return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id);
-            }
-            Some(_) => {}
+        last.take_if(|(earlier, _)| earlier.to != candidate || earlier.arc != arc);
+        let (_, wait) = last.get_or_insert_with(|| {
+            cx.io.log(Transition::SeatOffered { view: view_name(&replica.view), member, candidate, cause });
+            (offer, Wait::new(cx.io.now))
+        });
+        if is_overdue(cx, wait, cause, candidate.id, reconciler.repair.failures_of(candidate.id)) {
+            let refusal = if base.is_some() { Refusal::Declined } else { Refusal::Stalled };
+            return self.withdraw_offer(&cx.io, &replica.range.start, candidate.id, refusal);
         }
+        let me = Some(cx.io.me);
+        let source = choose_source(cx, &replica.view, reconciler, candidates, &self.refusals, me, candidate);
         let risks_voter = base.is_none() && reconciler.is_voting(cx, member.id);
-        let invitation = Invitation { base, risks_voter, ..invitation(replica, arc, reason, cx.io.me) };
+        let invitation = Invitation { base, risks_voter, ..invitation(replica, arc, reason, source) };
         cx.io.send(candidate, Message::SeatInvitation(invitation));
     }
 }

@@ -118,10 +118,12 @@ impl Node {
                 if self.inbox.loads.holds(Caller { call: awaited, ..caller })
                     || self.inbox.commits.holds(Caller { call: awaited, ..caller }) => {}
             Some(PassedOn::Ping { awaited, marker, is_background }) => {
-                cx.io.reply(caller, Reply::Pong);
+                let is_queued =
+                    marker.is_some() && self.inbox.walks.holds(Caller { call: awaited, ..caller });
+                cx.io.reply(caller, if is_queued { Reply::Synced } else { Reply::Pong });
                 if let Some(call) = marker {
                     self.maintenance.on_ping(&cx.io, &segment.key, caller.peer.id);
-                    if !self.inbox.walks.holds(Caller { call: awaited, ..caller }) {
+                    if !is_queued {
                         cx.io.reply_to_pull(Caller { call, ..caller }, Reply::Marker, is_background);
                     }
                 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::contended::Contended;
+use super::deliveries::Deliveries;
 use super::detector::Detector;
 use super::detours::Detours;
 use super::popular_pages::PopularPages;
@@ -15,6 +16,7 @@ use crate::wire::View;
 pub(crate) struct Peers {
     pub detector: Detector,
     pub detours: Detours,
+    pub deliveries: Deliveries,
     pub views: ViewCache,
     pub popular_pages: PopularPages,
     pub contended: Contended,

@@ -2,15 +2,18 @@
 
 mod backlog;
 mod contended;
+mod deliveries;
 mod detector;
 mod detours;
 mod knowledge;
 mod popular_pages;
 mod silences;
+mod strikes;
 mod unresponsive;
 mod view_cache;
 mod wide_pages;
 
 pub(crate) use detector::Detector;
 pub(crate) use knowledge::Peers;
+pub(crate) use strikes::Strikes;
 pub(crate) use view_cache::{Tile, ViewCache};

@@ -14,6 +14,10 @@ pub(crate) struct Candidates<'a> {
     pub present: Vec<&'a Arc<NodeDescriptor>>,
     /// The live contacts that are neither leaving nor full, and have not just declined an offer.
     pub willing: Vec<&'a Arc<NodeDescriptor>>,
+    /// Those that have declined only because they are busy.
+    pub busy: Vec<&'a Arc<NodeDescriptor>>,
+    /// Every node that has lately got nowhere with a copy or a catch-up.
+    pub stalled: Vec<NodeId>,
     /// Every live node that is leaving, this one included.
     pub leaving: Vec<NodeId>,
     /// Every known node, live or not, that keeps restarting.
@@ -35,7 +39,14 @@ impl<'a> Candidates<'a> {
 
     /// The nodes that are reliable enough to be given a seat when nothing is urgent.
     pub fn steady(&self) -> impl Iterator<Item = &'a Arc<NodeDescriptor>> {
-        self.willing.iter().copied().filter(|descriptor| !descriptor.keeps_restarting && !descriptor.is_sick)
+        self.willing
+            .iter()
+            .copied()
+            .filter(|it| !it.keeps_restarting && !it.is_sick && !self.has_stalled(it.peer.id))
+    }
+
+    pub fn has_stalled(&self, node: NodeId) -> bool {
+        self.stalled.contains(&node)
     }
 
     /// Finds a node that may go on with a copy that it has begun, even if it has declined another.

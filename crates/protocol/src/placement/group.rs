@@ -43,6 +43,13 @@ pub(super) struct Drawbacks {
     crowded_hosts: usize,
 }
 
+impl Drawbacks {
+    /// Whether nothing but its place speaks against the node.
+    pub fn is_reliable(self) -> bool {
+        !self.was_out_of_reach && !self.restarts
+    }
+}
+
 impl<'a, 'b> Group<'a, 'b> {
     /// Returns nothing if no seat can change hands at present.
     pub fn of(
@@ -164,7 +171,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let restarts = !self.candidates.is_steady(node) && self.is_mostly_steady();
         Drawbacks {
             was_out_of_reach: self.cx.peers.detector.is_lossy(node)
-                || self.reconciler.failed_catch_ups.is_wary && self.was_out_of_reach(node, 2),
+                || self.reconciler.repair.is_wary && self.was_out_of_reach(node, 2),
             restarts_unlike_its_site: restarts && self.has_steady_node_for(arc, &location.site),
             crowded_sites: sites,
             restarts,
@@ -195,6 +202,7 @@ impl<'a, 'b> Group<'a, 'b> {
         members
             .chain(contacts)
             .filter(|(peer, _)| self.replica.view.arc_of(peer.id).is_none_or(|seat| seat == arc))
+            .filter(|(peer, _)| self.failures_of(peer.id) == 0)
             .any(|(peer, location)| *location.site == *site && self.candidates.is_steady(peer.id))
     }
 
@@ -208,33 +216,52 @@ impl<'a, 'b> Group<'a, 'b> {
         view.peers().filter(is_reliable).count() >= view.majority()
     }
 
-    /// The best of the willing nodes that are `eligible`. A small segment goes to a spare if there is one. Otherwise a
-    /// failed node's segments scatter over the nodes that are not busy, which can take them all at once.
+    /// The best of the nodes that are `eligible` for a thin seat, which a busy one can take too.
     pub(super) fn best_for(
         &self,
         arc: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
-        self.best_by(arc, eligible, |_| ())
+        self.best_by(arc, &self.candidates.busy, eligible, |_| ())
     }
 
-    /// `rank` decides between nodes that are equally fit.
+    /// What counts first in the choice of a node. A crowded site is better than a seat that stays short.
+    pub(super) fn standing(&self, arc: usize, node: &NodeDescriptor) -> (u32, Drawbacks) {
+        (self.failures_of(node.peer.id), self.drawbacks_of(arc, node))
+    }
+
+    pub(super) fn failures_of(&self, node: NodeId) -> u32 {
+        self.reconciler.repair.failures_of(node)
+    }
+
+    /// Whether a node that is only busy would suit the seat better than `chosen`.
+    pub(super) fn has_fitter_in_sight(&self, arc: usize, chosen: &NodeDescriptor) -> bool {
+        let is_free = |peer: Peer| self.is_free_for(arc, peer.id) || peer == self.member(arc).peer;
+        let mut busy = self.candidates.busy.iter().filter(|it| is_free(it.peer));
+        busy.any(|it| self.standing(arc, it) < self.standing(arc, chosen))
+    }
+
+    /// The best of the willing nodes and of `others` that are `eligible`. A small segment goes to a spare if there is one.
+    /// Otherwise a failed node's segments scatter over the nodes that are not busy, which can take them all at once. `rank`
+    /// decides between nodes that are equally fit.
     fn best_by<R: Ord>(
         &self,
         arc: usize,
+        others: &[&'b Arc<NodeDescriptor>],
         eligible: impl Fn(NodeId) -> bool,
         rank: impl Fn(&NodeDescriptor) -> R,
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let load = self.replica.load();
         let is_small = load.size() <= self.cx.io.tuning.copy_bandwidth;
-        let (scale, willing) = (&self.candidates.scale, self.candidates.willing.iter().copied());
+        let (scale, willing) =
+            (&self.candidates.scale, self.candidates.willing.iter().chain(others).copied());
         let hosting = scale.hosting_of(&self.cx.io, self.replica);
         willing.filter(|descriptor| eligible(descriptor.peer.id)).min_by_key(|descriptor| {
             let need = (!(is_small && descriptor.is_spare()), scale.is_busy(descriptor));
             let lacks_room = !descriptor.terms.room.suits(load);
             (
-                self.drawbacks_of(arc, descriptor),
-                descriptor.keeps_restarting,
+                self.standing(arc, descriptor),
+                (self.candidates.has_stalled(descriptor.peer.id), descriptor.keeps_restarting),
                 descriptor.is_sick,
                 (
                     lacks_room,
@@ -260,26 +287,32 @@ impl<'a, 'b> Group<'a, 'b> {
     /// Who should copy the segment for the seat on `arc`. A node that has begun to copy keeps the offer, even if a
     /// better one has turned up.
     pub(super) fn candidate_for(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
-        let is_free = |node| self.replica.view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc);
-        self.copier(arc).or_else(|| self.best_for_copy(arc, is_free))
+        self.copier(arc).or_else(|| self.best_for_copy(arc, |node| self.is_free_for(arc, node)))
     }
 
-    /// Like [`best_for`](Self::best_for), for a seat that is to stay where it goes.
+    pub(super) fn is_free_for(&self, arc: usize, node: NodeId) -> bool {
+        let mut repairs = self.reconciler.offers.iter().filter(|offer| offer.cause.is_repair());
+        self.replica.view.arc_of(node).is_none()
+            && !self.is_needed_elsewhere(node, arc)
+            && !repairs.any(|offer| offer.candidate.id == node && offer.arc != arc)
+    }
+
+    /// The best of the willing nodes that are `eligible`, for a seat that is to stay where it goes.
     pub(super) fn best_for_copy(
         &self,
         arc: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Option<&'b Arc<NodeDescriptor>> {
         let here = self.candidates.crowding.around(self.replica, self.replica.stats.bytes);
-        self.best_by(arc, eligible, |node| {
+        self.best_by(arc, &[], eligible, |node| {
             (node.terms.is_copying, (CROWDING_STEPS * here.crowding_of(node)) as u64)
         })
     }
 
     /// The node that has begun to copy the segment for the seat on `arc`, and may go on.
     pub(super) fn copier(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
-        let offer = self.reconciler.offer?;
-        let may_go_on = offer.arc == arc && !self.is_needed_elsewhere(offer.candidate.id, arc);
+        let offer = self.reconciler.offer_for(arc)?;
+        let may_go_on = !self.is_needed_elsewhere(offer.candidate.id, arc);
         self.candidates.descriptor_of(offer.candidate).filter(|_| may_go_on)
     }
 
@@ -297,6 +330,6 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     pub(super) fn is_being_copied(&self, arc: usize) -> bool {
-        self.reconciler.offer.is_some_and(|offer| offer.arc == arc)
+        self.reconciler.offer_for(arc).is_some()
     }
 }

@@ -16,6 +16,9 @@ use crate::types::transitions::{Absence, OfferCause};
 use crate::types::{NodeId, Peer, Timestamp};
 use crate::wire::{Member, Reason};
 
+/// In probe intervals: how long a seat waits for another's copy, unless its own thin member can fill it.
+const SECOND_COPY_AFTER: u32 = 60;
+
 /// A thin member comes last, since it does not know the segment's size. Before it come those that have restarted,
 /// because an offer lapses when nobody renews it, and its copy is then lost.
 pub(crate) fn is_steward(
@@ -43,22 +46,25 @@ fn may_be_steward(cx: &Context, reconciler: &Reconciler, node: NodeId) -> bool {
 }
 
 impl<'a> Group<'a, '_> {
-    /// The seat that most needs a copy, why, and who should make it. `load` is what this node holds, in bytes.
-    pub fn vacancy(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
-        self.repair(load, now)
-            .or_else(|| self.leave())
-            .or_else(|| self.fullness())
-            .or_else(|| self.placement())
-            .or_else(|| self.better_host())
-            .or_else(|| self.sickness())
+    /// The seats that most need a copy, why, and who should make it. `load` is what this node holds, in bytes.
+    pub fn vacancies(&self, load: u64, now: Timestamp) -> Vec<SeatOffer<'a>> {
+        let repairs = self.repairs(load, now);
+        if !repairs.is_empty() {
+            return repairs;
+        }
+        let by_choice = || self.placement().or_else(|| self.better_host()).or_else(|| self.sickness());
+        Vec::from_iter(self.leave().or_else(|| self.fullness()).or_else(by_choice))
     }
 
-    fn repair(&self, load: u64, now: Timestamp) -> Option<SeatOffer<'a>> {
+    /// Each short seat gets a copy of its own, as far as there are nodes for that. Copies that shared a source would
+    /// all end late.
+    fn repairs(&self, load: u64, now: Timestamp) -> Vec<SeatOffer<'a>> {
         let repairs =
             self.arcs().filter_map(|arc| self.replacement(arc).or_else(|| self.fill(arc, load, now)));
-        // The seat that is being copied comes first, so that a second failure does not waste that copy. Then comes a
+        let mut repairs = Vec::from_iter(repairs);
+        // The seats that are being copied come first, so that a second failure does not waste those copies. Then comes a
         // seat without a vote, then one without a copy, and among equals the one that has been in need longest.
-        let (offer, _) = repairs.min_by_key(|(offer, needed_for)| {
+        repairs.sort_by_key(|(offer, needed_for)| {
             let has_copy = offer.cause == OfferCause::Repair(Absence::Restarting);
             (
                 !self.is_being_copied(offer.arc),
@@ -66,8 +72,40 @@ impl<'a> Group<'a, '_> {
                 offer.cause == OfferCause::Fill,
                 Reverse(*needed_for),
             )
-        })?;
-        Some(offer)
+        });
+        let mut chosen = Vec::new();
+        for (offer, needed_for) in repairs {
+            // The first copy may bring another steward, which would know only of a thin member's own.
+            let is_due = offer.to == self.member(offer.arc).peer
+                || needed_for > self.cx.io.tuning.probe_interval * SECOND_COPY_AFTER;
+            let has_turn = chosen.is_empty()
+                || self.is_being_copied(offer.arc)
+                || is_due && chosen.len() < self.copies();
+            if has_turn && self.goes_with(&offer, &chosen) {
+                chosen.push(offer);
+            }
+        }
+        chosen
+    }
+
+    /// Each candidate was chosen for the present view, so two of them may be the same node, or crowd a site between them.
+    fn goes_with(&self, offer: &SeatOffer, others: &[SeatOffer]) -> bool {
+        let view = &self.replica.view;
+        let location_of = |offer: &SeatOffer| self.candidates.descriptor_of(offer.to).map(|it| &it.location);
+        let shortfall = |offers: &[&SeatOffer]| {
+            let locations = view.members.iter().enumerate().map(|(arc, member)| {
+                offers
+                    .iter()
+                    .find(|it| it.arc == arc)
+                    .and_then(|it| location_of(it))
+                    .unwrap_or(&member.location)
+            });
+            Shortfall::of(locations, view.slack())
+        };
+        others.iter().all(|other| {
+            let worst_alone = shortfall(&[offer]).max(shortfall(&[other])).max(Shortfall::of_view(view));
+            other.to != offer.to && shortfall(&[offer, other]) <= worst_alone
+        })
     }
 
     /// The offer that replaces a member which has failed, keeps restarting or cannot catch up, and for how long it has been needed.
@@ -85,12 +123,15 @@ impl<'a> Group<'a, '_> {
         Some((self.offer(arc, candidate.peer, self.urgency(), OfferCause::Repair(absence)), absent_for))
     }
 
-    /// A worse placed node would soon have to give the seat back. A thin member that does not vote is relieved by a fill.
+    /// A worse placed node may soon have to give the seat back, so it is waited with. A thin member that does not vote is
+    /// relieved by a fill.
     fn stuck_for(&self, arc: usize) -> Option<Duration> {
         let member = self.member(arc);
-        let stalled_for = self.reconciler.failed_catch_ups.overdue(self.cx.io.now, member.peer.id)?;
-        let is_as_fit = self.drawbacks_of(arc, self.candidate_for(arc)?) <= self.drawbacks_of_member(arc);
-        (member.thin.is_none() && is_as_fit).then_some(stalled_for)
+        let overdue = |times| self.reconciler.repair.overdue(self.cx.io.now, member.peer.id, times);
+        let stalled_for = overdue(1).filter(|_| member.thin.is_none())?;
+        let (theirs, present) =
+            (self.drawbacks_of(arc, self.candidate_for(arc)?), self.drawbacks_of_member(arc));
+        (theirs <= present || theirs.is_reliable() && overdue(2).is_some()).then_some(stalled_for)
     }
 
     fn restarts_too_often(&self, arc: usize) -> bool {
@@ -107,12 +148,15 @@ impl<'a> Group<'a, '_> {
 
     fn leave(&self) -> Option<SeatOffer<'a>> {
         let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
-        Some(self.offer(arc, self.candidate_for(arc)?.peer, Reason::Leave, OfferCause::Leave))
+        // The leaver still votes, so there is time to place its seat well.
+        let candidate = self
+            .candidate_for(arc)
+            .filter(|it| self.is_being_copied(arc) || !self.has_fitter_in_sight(arc, it))?;
+        Some(self.offer(arc, candidate.peer, Reason::Leave, OfferCause::Leave))
     }
 
     /// A full member misses writes, and that is worse than a crowded site.
     fn fullness(&self) -> Option<SeatOffer<'a>> {
-        let view = &self.replica.view;
         let has_room = |node| {
             self.candidates
                 .willing
@@ -121,8 +165,7 @@ impl<'a> Group<'a, '_> {
         };
         let mut full = self.arcs().filter(|&arc| self.candidates.full.contains(&self.member(arc).peer.id));
         full.find_map(|arc| {
-            let is_free =
-                |node| view.arc_of(node).is_none() && !self.is_needed_elsewhere(node, arc) && has_room(node);
+            let is_free = |node| self.is_free_for(arc, node) && has_room(node);
             let candidate = self
                 .copier(arc)
                 .or_else(|| self.best_for_copy(arc, is_free))
@@ -139,7 +182,7 @@ impl<'a> Group<'a, '_> {
             return None;
         }
         let moves = self.arcs().filter_map(|arc| {
-            let candidate = self.candidate_for(arc)?;
+            let candidate = self.candidate_for(arc).filter(|it| !self.candidates.has_stalled(it.peer.id))?;
             let is_fitter = self.drawbacks_of(arc, candidate) < self.drawbacks_of_member(arc);
             is_fitter.then(|| (Shortfall::with(view, arc, &candidate.location), arc, candidate))
         });
@@ -156,9 +199,10 @@ impl<'a> Group<'a, '_> {
             self.arcs().filter(|&arc| is_sick(self.member(arc).peer) && self.are_others_there(arc));
         sick.find_map(|arc| {
             let candidate = self.candidate_for(arc)?;
-            let has_begun = self.reconciler.offer.is_some_and(|offer| offer.candidate == candidate.peer);
+            let has_begun = self.reconciler.offers.iter().any(|offer| offer.candidate == candidate.peer);
             let is_better = !is_sick(candidate.peer)
                 && !candidate.keeps_restarting
+                && !self.candidates.has_stalled(candidate.peer.id)
                 && (has_begun || candidate.terms.welcomes(self.replica.load()))
                 && fits(self.replica, arc, candidate);
             is_better.then(|| self.offer(arc, candidate.peer, Reason::Placement, OfferCause::Sickness))
@@ -171,7 +215,7 @@ impl<'a> Group<'a, '_> {
         let hosting = candidates.scale.hosting_of(&cx.io, replica)?;
         let offer = |arc, to| self.offer(arc, to, Reason::Placement, OfferCause::Hosting);
         // A candidate that has begun counts the tail's work as its own, and would no longer seem better.
-        if let Some(begun) = self.reconciler.offer.filter(|offer| offer.cause == OfferCause::Hosting)
+        if let Some(begun) = self.reconciler.offer_because_of(OfferCause::Hosting)
             && let Some(copier) = self.copier(begun.arc)
         {
             return self.are_others_there(begun.arc).then(|| offer(begun.arc, copier.peer));

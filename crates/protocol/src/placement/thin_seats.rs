@@ -58,11 +58,10 @@ impl<'a, 'b> Group<'a, 'b> {
     /// One that still has its copy declines, so it is asked only until it may be wanted for a bulk copy.
     fn thin_candidate(&self, arc: usize) -> Option<&'b Arc<NodeDescriptor>> {
         let view = &self.replica.view;
-        let copier = self.reconciler.offer.map(|offer| offer.candidate.id);
         let is_free = |node| {
             view.arc_of(node).is_none()
                 && !view.is_holder(node)
-                && Some(node) != copier
+                && self.reconciler.offers.iter().all(|offer| offer.candidate.id != node)
                 && !self.cx.peers.detector.is_doubtful(node)
         };
         // Candidates that propose at the same time outbid each other, so one keeps the offer for as long as it responds.
@@ -121,13 +120,17 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// The offer of a bulk copy for a thin seat whose holder is not worth waiting for, and for how long that has been away.
     pub(super) fn fill(&self, arc: usize, load: u64, now: Timestamp) -> Option<(SeatOffer<'a>, Duration)> {
-        let io = &self.cx.io;
+        let (io, detector) = (&self.cx.io, &self.cx.peers.detector);
         let thin = self.member(arc).thin.as_ref()?;
         let away_for = Duration::from_micros(now.0.saturating_sub(thin.evicted_at.0));
         let is_due = match self.returned_holder(arc) {
-            // Its line may be mended as soon as an absent holder would be back.
-            Some(holder) if self.cx.peers.detector.is_lossy(holder.peer.id) => {
-                away_for >= self.patience(load)
+            // Its line or its disk may be mended as soon as an absent holder would be back.
+            Some(holder)
+                if detector.is_lossy(holder.peer.id)
+                    || holder.is_full
+                    || self.failures_of(holder.peer.id) > 0 =>
+            {
+                away_for >= self.patience(load) || self.is_being_copied(arc)
             }
             // In a new view, votes may only seem to be lacking because their heartbeats have yet to come.
             Some(holder) => {
@@ -137,13 +140,18 @@ impl<'a, 'b> Group<'a, 'b> {
             // A holder that has taken another seat cannot return to this one.
             None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
             None => {
-                io.now - self.reconciler.last_heard(thin.holder.id) >= io.tuning.repair_after
+                // One that sends heartbeats but answers no probes is never invited.
+                let last_heard = self.reconciler.last_heard(thin.holder.id);
+                let lost_at =
+                    detector.suspected_since(thin.holder.id).map_or(last_heard, |at| at.min(last_heard));
+                io.now - lost_at >= io.tuning.repair_after
                     && away_for >= self.patience(load)
                     && !self.waits_for_site(&thin.holder_location.site, away_for)
             }
         };
-        // A holder that is heard may still be unable to take its seat, for instance for lack of room.
-        let is_overdue = io.now - self.reconciler.opened > io.tuning.site_grace + io.tuning.reboot_grace;
+        // A holder that is heard and welcome may still never be asked.
+        let is_returning = self.reconciler.return_offer.is_some_and(|(offer, _)| offer.arc == arc);
+        let is_overdue = !is_returning && away_for > io.tuning.site_grace + io.tuning.reboot_grace;
         if !is_due && !is_overdue {
             return None;
         }
@@ -175,7 +183,7 @@ impl<'a, 'b> Group<'a, 'b> {
         let tolerance = waited.div_duration_f64(self.longest_queueing(load)).powi(2);
         let Some(&(least, best)) = takers.first().filter(|_| tolerance < 1.0) else {
             let node = copier.map(|it| it.peer).or(idle.map(|(_, it)| it.peer));
-            return node.or_else(|| self.filler(arc)).map(offer);
+            return node.or_else(|| self.filler(arc, waited)).map(offer);
         };
         let node = match (copier, idle) {
             (Some(copier), _) => copier,
@@ -217,7 +225,8 @@ impl<'a, 'b> Group<'a, 'b> {
                 it.leaving || it.is_full || it.is_sick || it.keeps_restarting || scale.is_saturated(it);
             let is_doubtful =
                 cx.peers.detector.suspects(it.peer.id) || cx.health_of(it.peer.id).has_slow_disk;
-            !(is_unfit || is_doubtful)
+            let has_failed = self.failures_of(it.peer.id) > 0 || candidates.has_stalled(it.peer.id);
+            !(is_unfit || is_doubtful || has_failed)
                 && it.terms.room.suits(load)
                 // The copies themselves strain a new machine. To pass it over would mean a second copy later.
                 && (!it.terms.is_strained || crowding.is_light(it))
@@ -241,16 +250,16 @@ impl<'a, 'b> Group<'a, 'b> {
     }
 
     /// The thin member fills its own copy, unless it cannot or another node suits the seat better.
-    fn filler(&self, arc: usize) -> Option<Peer> {
+    fn filler(&self, arc: usize, waited: Duration) -> Option<Peer> {
         let member = self.member(arc).peer;
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
+        let own = self.candidates.descriptor_of(member).filter(|_| is_able);
         let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
-        let is_preferred = |other: &&Arc<NodeDescriptor>| {
-            !is_able || self.drawbacks_of(arc, other) < self.drawbacks_of_member(arc)
-        };
-        match other.filter(is_preferred) {
-            Some(other) => Some(other.peer),
-            None => is_able.then_some(member),
-        }
+        let chosen = own.into_iter().chain(other).min_by_key(|it| (self.standing(arc, it), it.is_sick))?;
+        // A group that has all its votes, and lacks only this copy, has time to place it well.
+        let can_wait = self.full + 1 == self.replica.view.members.len()
+            && self.reconciler.is_healthy(self.cx, member.id)
+            && waited < self.cx.io.tuning.site_grace;
+        (!(can_wait && self.has_fitter_in_sight(arc, chosen))).then_some(chosen.peer)
     }
 }

@@ -10,7 +10,7 @@ use crate::wire::View;
 
 const TOO_MANY: u32 = 5;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Record {
     evictions: u32,
     /// When the node stopped being a holder.
@@ -18,7 +18,7 @@ struct Record {
 }
 
 /// A node's record is wiped once it has been back for `Tuning::steady_after`.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Evictions(BTreeMap<NodeId, Record>);
 
 impl Evictions {

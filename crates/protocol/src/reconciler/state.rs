@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::evictions::Evictions;
-use super::failed_catch_ups::FailedCatchUps;
 use super::job::Job;
+use super::repair_record::RepairRecord;
 use super::seat_offer::ThinOffer;
 use super::settling::Settling;
 use crate::io::Io;
@@ -51,10 +51,29 @@ pub(crate) struct Offer {
     /// The run of the candidate to which the offer was first made.
     pub run: Option<Incarnation>,
     pub cause: OfferCause,
-    /// When the offer was made, or when its candidate last said that its copy advances.
-    pub since: Instant,
+    /// Whether the candidate was well then.
+    pub was_well: bool,
+    /// Whether it may decline merely because it would get more than its share.
+    pub has_ceiling: bool,
+    /// The member that it was last told to copy from.
+    pub source: Sender,
+    pub wait: Wait,
     /// When its invitation was last sent.
     pub renewed: Instant,
+}
+
+/// How long a candidate has been getting nowhere. Only the time in which it was invited counts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Wait {
+    pub began: Instant,
+    /// The invitations, one at each tick, since it last said that it advances.
+    pub fruitless: u32,
+}
+
+impl Wait {
+    pub fn new(now: Instant) -> Self {
+        Self { began: now, fruitless: 0 }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -72,13 +91,14 @@ pub(crate) struct Reconciler {
     pub rival: Ballot,
     /// How often it has been outbid in this epoch.
     defeats: u32,
-    pub offer: Option<Offer>,
-    /// The last offer to a new thin member, and when it was made or its candidate last said that it is at work.
-    pub thin_offer: Option<(ThinOffer, Instant)>,
+    /// Each seat that is being repaired has one, so that none waits for another's copy. Any other offer is made alone.
+    pub offers: Vec<Offer>,
+    /// The last offer to a new thin member.
+    pub thin_offer: Option<(ThinOffer, Wait)>,
     /// The same for a holder that returns.
-    pub return_offer: Option<(ThinOffer, Instant)>,
+    pub return_offer: Option<(ThinOffer, Wait)>,
     pub evictions: Evictions,
-    pub failed_catch_ups: FailedCatchUps,
+    pub repair: RepairRecord,
     pub settling: Settling,
     pub collector: GarbageCollector,
     /// Whether a roll call has found most of the disks to be from before they held their seats. Waiting will not change that.
@@ -138,23 +158,23 @@ impl Reconciler {
         }
         self.evictions = old.evictions;
         self.evictions.note_view(&cx.io, view);
-        let has_replaced = old.offer.is_some_and(|offer| {
+        let has_replaced = old.offers.iter().any(|offer| {
             offer.cause == OfferCause::Repair(Absence::Stuck) && view.arc_of(offer.member.id).is_none()
         });
-        self.failed_catch_ups = old.failed_catch_ups;
-        self.failed_catch_ups.note_view(view, has_replaced);
+        self.repair = old.repair;
+        self.repair.note_view(view, has_replaced);
         self.pins = old.pins;
         self.vouched = old.vouched;
         self.vouched.retain(|id, _| view.members.iter().any(|member| member.replica_id == *id));
-        if let Some(Offer { arc, member, candidate, cause, .. }) = old.offer {
+        for &Offer { arc, member, candidate, cause, .. } in &old.offers {
             log_eviction(&mut cx.io, view, arc, member, candidate, cause);
         }
         if let Some((ThinOffer { arc, member, to, cause, .. }, _)) = old.thin_offer {
             log_eviction(&mut cx.io, view, arc, member, to, cause);
         }
-        self.offer = old
-            .offer
-            .filter(|offer| is_still_on_offer(view, offer.arc, offer.replica_id, offer.candidate.id));
+        self.offers = old.offers;
+        self.offers.retain(|offer| is_still_on_offer(view, offer.arc, offer.replica_id, offer.candidate.id));
+        self.return_offer = old.return_offer.filter(|(offer, _)| view.is_holder(offer.to.id));
         self.job = match old.job {
             _ if cx.io.planted(Bug::RestartCopies) => None,
             Some(Job::Handoff(mut handoff)) => {
@@ -169,7 +189,8 @@ impl Reconciler {
     /// For the upper half of a split, which is new: takes over how long the lower half has been waiting. Otherwise the
     /// tail of a listing would begin to wait anew at every split, and might never be repaired.
     pub fn split_off(&self, now: Instant, view: &View) -> Self {
-        let mut upper = Self::new(now, view);
+        let (repair, evictions) = (self.repair.clone(), self.evictions.clone());
+        let mut upper = Self { repair, evictions, return_offer: self.return_offer, ..Self::new(now, view) };
         for (node, heard_at) in &mut upper.last_heard {
             *heard_at = self.last_heard.get(node).copied().unwrap_or(now);
         }
@@ -228,6 +249,22 @@ impl Reconciler {
         seated.find(|member| is_silent && member.incarnation == replica.promised().proposer.0)
     }
 
+    pub fn offer_for(&self, arc: usize) -> Option<&Offer> {
+        self.offers.iter().find(|offer| offer.arc == arc)
+    }
+
+    pub fn offer_because_of(&self, cause: OfferCause) -> Option<&Offer> {
+        self.offers.iter().find(|offer| offer.cause == cause)
+    }
+
+    /// The waits of all the offers that are out to `node`.
+    pub fn waits_for(&mut self, node: NodeId) -> impl Iterator<Item = &mut Wait> {
+        let offers = self.offers.iter_mut().map(|offer| (offer.candidate, &mut offer.wait));
+        let thin =
+            self.thin_offer.iter_mut().chain(&mut self.return_offer).map(|(offer, wait)| (offer.to, wait));
+        offers.chain(thin).filter(move |(to, _)| to.id == node).map(|(_, wait)| wait)
+    }
+
     pub fn handoff(&self) -> Option<&Handoff> {
         match &self.job {
             Some(Job::Handoff(handoff)) => Some(handoff),
@@ -244,16 +281,14 @@ impl Reconciler {
             let vouched = self.vouched.entry(member.replica_id).or_default();
             *vouched = heartbeat.watermarks.resolved_ts.max(*vouched);
         }
-        self.failed_catch_ups.hear(
-            now,
-            from.peer.id,
-            heartbeat.is_stalled && view.member(from.peer.id).is_some(),
-        );
+        self.repair.hear(now, from.peer.id, heartbeat.is_stalled && view.member(from.peer.id).is_some());
         self.last_heard.insert(from.peer.id, now);
         let ticks = if heartbeat.is_quiescent { QUIESCENT_TICKS } else { 0 };
         let expires = now
             + cx.io.tuning.probe_interval * (HEARTBEAT_LIFETIME + ticks)
-            + cx.peers.detector.tick_overrun_of(from.peer.id);
+            + cx.peers.detector.tick_overrun_of(from.peer.id)
+            // The next one waits for its sender's sync, which may find another under way.
+            + 2 * cx.peers.detector.sync_overrun_of(from.peer.id);
         self.heard.insert(from.peer.id, Heard { expires, from, heartbeat });
     }
 
@@ -367,9 +402,8 @@ impl Reconciler {
         self.pins.insert(puller, (now, resolved_ts));
     }
 
-    /// Returns whether the puller has a pin.
-    pub fn renew_pin(&mut self, now: Instant, puller: NodeId) -> bool {
-        self.pins.get_mut(&puller).map(|(at, _)| *at = now).is_some()
+    pub fn renew_pin(&mut self, now: Instant, puller: NodeId) {
+        self.pins.entry(puller).and_modify(|(at, _)| *at = now);
     }
 
     /// The highest resolved timestamp that this node may report. Reporting more would let the group collect

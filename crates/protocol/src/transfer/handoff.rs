@@ -14,7 +14,6 @@ use super::destination::Destination;
 use super::pull::{Pull, may_outrun_a_copy};
 use crate::io::Io;
 use crate::membership::{ViewChange, ViewChangeEnd, ViewProposal, fits, newcomer};
-use crate::peers::Detector;
 use crate::quorum::Context;
 use crate::replica::Replica;
 use crate::types::{CopyReport, Instant, NodeId, Purpose, ReplicaId, Sender};
@@ -29,9 +28,23 @@ pub(crate) fn invitation_lifetime(io: &Io) -> Duration {
 }
 
 /// A voter makes way only for a node whose lines to most of the group are sound. Only that node can tell.
-pub(crate) fn is_too_risky(detector: &Detector, invitation: &Invitation) -> bool {
+pub(crate) fn is_too_risky(cx: &Context, invitation: &Invitation) -> bool {
+    risks_voter_beside(invitation, |node| cx.peers.detector.loses_probes(node) || has_failed(cx, node))
+}
+
+/// Whether that is sure to last. After a mere outage the lines will have proved themselves within a few renewals.
+pub(crate) fn is_hopeless(cx: &Context, invitation: &Invitation) -> bool {
+    risks_voter_beside(invitation, |node| has_failed(cx, node))
+        || is_too_risky(cx, invitation) && invitation.view.peers().any(|it| cx.peers.detector.is_lossy(it.id))
+}
+
+fn risks_voter_beside(invitation: &Invitation, is_unsound: impl Fn(NodeId) -> bool) -> bool {
     let Invitation { view, risks_voter, .. } = invitation;
-    *risks_voter && view.peers().filter(|peer| detector.loses_probes(peer.id)).count() > view.slack()
+    *risks_voter && view.peers().filter(|peer| is_unsound(peer.id)).count() > view.slack()
+}
+
+fn has_failed(cx: &Context, source: NodeId) -> bool {
+    cx.peers.deliveries.failures.of(&cx.io, source) > 0
 }
 
 /// Lower is more urgent. A small copy of a very busy segment goes before all others, since it soon ends and many clients wait for it.
@@ -82,14 +95,27 @@ impl Handoff {
         self.pull.source
     }
 
-    pub fn has_advanced_since_renewal(&self) -> bool {
-        self.invitation.base.is_some() || self.pull.has_advanced_since(self.renewed)
+    pub fn has_advanced_since(&self, cx: &Context, since: Instant) -> bool {
+        self.second_pass.as_ref().unwrap_or(&self.pull).has_advanced_since(cx, since)
     }
 
-    /// The source that has lately asked for too long a pause, and what is left of that.
-    pub fn crowded_source(&self, now: Instant) -> Option<(NodeId, Duration)> {
-        let (source, until) = self.pull.crowded.filter(|&(_, until)| now < until && !self.has_copied)?;
-        Some((source, until - now))
+    /// A change of view counts too. It has a timeout of its own.
+    pub fn has_advanced_since_renewal(&self, cx: &Context) -> bool {
+        !self.is_copying() || self.has_advanced_since(cx, self.renewed)
+    }
+
+    /// Whether the inviter should name another source than `named`. That has either asked for too long a pause, of which this
+    /// much is left, or else it sends nothing.
+    pub fn objection_to(&self, cx: &Context, named: NodeId) -> Option<Duration> {
+        if self.has_copied {
+            return None;
+        }
+        let is_sending = self.source().peer.id == named && self.has_advanced_since_renewal(cx);
+        if has_failed(cx, named) && !is_sending {
+            return Some(Duration::ZERO);
+        }
+        let (source, until) = self.pull.crowded.filter(|_| self.invitation.reason != Reason::Balance)?;
+        (source == named && cx.io.now < until).then(|| until - cx.io.now)
     }
 
     /// A member that gives its seat away for balance must not slow a copy that the steward wants for a better reason.
@@ -105,13 +131,18 @@ impl Handoff {
     }
 
     /// Goes on copying for another seat of the segment, since every seat needs the same data.
-    pub fn redirect(&mut self, now: Instant, invitation: Invitation) {
+    pub fn redirect(&mut self, cx: &Context, invitation: Invitation) {
         self.invitation = invitation.clone();
-        self.renew(now, &invitation);
+        self.renew(cx, &invitation);
     }
 
-    pub fn renew(&mut self, now: Instant, invitation: &Invitation) {
-        self.renewed = now;
+    pub fn renew(&mut self, cx: &Context, invitation: &Invitation) {
+        let strikes = |source: Sender| cx.peers.deliveries.failures.of(&cx.io, source.peer.id);
+        let is_waiting = !self.has_copied && !self.has_advanced_since_renewal(cx);
+        if is_waiting && strikes(invitation.source) < strikes(self.source()) && !self.pull.interrupt() {
+            *self = Self::new(cx.io.now, invitation.clone());
+        }
+        self.renewed = cx.io.now;
         self.invitation.reason = invitation.reason;
         self.pull.spare_source = (invitation.reason == Reason::Balance).then_some(invitation.source);
         if self.pull.is_interrupted() || self.pull.is_queueing() {
@@ -198,7 +229,7 @@ impl Handoff {
             if is_newcomer && let Some(replica) = destination.server.replicas.get(destination.key) {
                 ready!(self.poll_pedigree(cx, replica, pedigrees_from));
             }
-            if is_too_risky(&cx.peers.detector, &self.invitation) {
+            if is_too_risky(cx, &self.invitation) {
                 return Poll::Pending;
             }
             destination.server.replicas.note_candidacy(

@@ -14,7 +14,7 @@ pub(crate) use anti_entropy::AntiEntropy;
 pub(crate) use catch_up::CatchUp;
 pub(crate) use destination::Destination;
 pub(crate) use handoff::{
-    Handoff, HandoffEnd, invitation_lifetime, is_still_on_offer, is_too_risky, urgency,
+    Handoff, HandoffEnd, invitation_lifetime, is_hopeless, is_still_on_offer, is_too_risky, urgency,
 };
 pub(crate) use mending::Mending;
 pub(crate) use pull::may_outrun_a_copy;

@@ -212,6 +212,18 @@ pub enum OfferCause {
     Alignment,
 }
 
+impl OfferCause {
+    /// Whether the group lacks a vote or a copy until the offer has been taken up.
+    pub(crate) fn is_repair(self) -> bool {
+        matches!(self, Self::Repair(_) | Self::Thin(_) | Self::Fill | Self::Return)
+    }
+
+    /// Whether any node with room will do, if the well placed ones fail.
+    pub(crate) fn is_pressing(self) -> bool {
+        self.is_repair() || matches!(self, Self::Leave | Self::Fullness)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
 #[strum(serialize_all = "lowercase")]
 pub enum ViewCause {

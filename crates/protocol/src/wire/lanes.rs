@@ -20,6 +20,8 @@ pub enum Lane {
 impl Lane {
     /// The main lane is backed up once a packet has waited this long for its connection.
     pub const BACKED_UP_AFTER: Duration = Duration::from_millis(50);
+    /// So many bytes on a bulk lane count as a delivery. A line that loses all large packets still passes a few.
+    pub const TELLING_BYTES: usize = 4 << 10;
     /// By then the caller has asked another member, or will ask again.
     const MAX_WAIT: Duration = Duration::from_millis(500);
 

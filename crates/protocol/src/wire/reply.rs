@@ -32,7 +32,7 @@ pub(crate) enum Reply {
     /// The member is in that epoch but does not answer: it is a learner, it is overloaded, or it lacks what was asked
     /// for.
     NotServing,
-    /// Answers `Sync`.
+    /// Answers `Sync`, and a `Ping` whose awaited request is still waiting for its turn.
     Synced,
     /// These two answer a `Ping`.
     Pong,

@@ -8,6 +8,7 @@
 //! where packets expire and liveness has its own lane.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use torc_protocol::config::Tuning;
@@ -18,6 +19,8 @@ use torc_protocol::{Lane, ReplyKind};
 use super::{Envelope, MachineId, World};
 
 const QUEUE_OF_COPIES: Duration = Duration::from_millis(5);
+/// So often a driver says which connections are bringing bytes.
+const REPORT_TRANSFERS_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Lines {
@@ -28,6 +31,14 @@ pub(super) struct Lines {
     depth: Duration,
     /// By sender, receiver and lane.
     connections: BTreeMap<(MachineId, MachineId, Lane), Connection>,
+    /// By receiver: the bulk connections that are bringing large packets.
+    transfers: BTreeMap<MachineId, BTreeMap<(SocketAddr, Lane), Transfer>>,
+}
+
+#[derive(Default)]
+struct Transfer {
+    ends: Duration,
+    next_report: Duration,
 }
 
 /// The times of its latest packet.
@@ -92,6 +103,20 @@ impl Lines {
         Some(Envelope { from, to, packet: envelope.packet.split_off_liveness()?, lane: Lane::Liveness })
     }
 
+    /// The connections of which the machine's driver would now report bytes. TCP gives each its share of the line.
+    pub fn report_transfers(&mut self, to: MachineId, now: Duration) -> Vec<(SocketAddr, Lane)> {
+        let Some(transfers) = self.transfers.get_mut(&to) else { return Vec::new() };
+        let mut reported = Vec::new();
+        transfers.retain(|&connection, transfer| {
+            if now >= transfer.next_report {
+                transfer.next_report = now + REPORT_TRANSFERS_EVERY;
+                reported.push(connection);
+            }
+            now < transfer.ends
+        });
+        reported
+    }
+
     /// When a packet arrives that would take `delay` if no line were limited. Gives nothing if it expires.
     fn arrival(
         &mut self,
@@ -123,6 +148,10 @@ impl Lines {
         }
         let arrival = (passed + delay).max(connection.arrival);
         *connection = Connection { sent: now, written: passed.saturating_sub(self.depth), arrival };
+        if lane.is_bulk() && bytes >= Lane::TELLING_BYTES as u64 {
+            let transfers = self.transfers.entry(to).or_default();
+            transfers.entry((envelope.packet.return_address(), lane)).or_default().ends = arrival;
+        }
         Some(arrival)
     }
 }

@@ -34,8 +34,7 @@ pub(crate) fn alignment<'a>(
         cause: OfferCause::Alignment,
         ceiling: None,
     };
-    if let Some(offer) = reconciler.offer
-        && offer.cause == OfferCause::Alignment
+    if let Some(offer) = reconciler.offer_because_of(OfferCause::Alignment)
         && candidates.descriptor_of(offer.candidate).is_some()
     {
         return Some(seat_offer(offer.arc, offer.candidate));
@@ -51,7 +50,7 @@ pub(crate) fn alignment<'a>(
             || descriptor.is_sick
             || !descriptor.terms.welcomes(replica.load())
     };
-    if wanted.iter().any(|(_, descriptor)| is_unfit(descriptor)) {
+    if wanted.iter().any(|(_, it)| is_unfit(it) || candidates.has_stalled(it.peer.id)) {
         return None;
     }
     if let Some((arc, descriptor)) = wanted.iter().find(|(arc, descriptor)| fits(replica, *arc, descriptor)) {

@@ -1,4 +1,4 @@
-//! Finds a seat that is stuck, so that it can go to another node.
+//! How far a group's repair has got, and who has failed at it. This is kept through views, and in both halves of a split.
 //!
 //! What counts is the time without progress, and not the time without a vote, so a catch-up that is merely long is never cut
 //! short. This only decides who is offered a seat, and when. The change of view is the one that evicts a suspect, which may be
@@ -16,9 +16,13 @@ const PROGRESS_LASTS: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(35);
 /// After so many attempts that have advanced and then failed, not every chunk is a sign of progress any more.
 const SETBACKS_EXCUSED: u32 = 3;
+/// So many refusals without a lasting reason count as one failure.
+const REFUSALS_PER_FAILURE: u32 = 3;
+/// A whole group has no more use for its refusals once it has had none for so long. A leave collects some too.
+const REFUSALS_END_AFTER: Duration = Duration::from_secs(10);
 
 /// This node's own attempts since its last success.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Setbacks {
     count: u32,
     has_advanced_since: bool,
@@ -26,8 +30,11 @@ struct Setbacks {
     backlog_ends: Timestamp,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct FailedCatchUps {
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RepairRecord {
+    /// How often each candidate has declined, where a failure counts as several times.
+    refusals: BTreeMap<NodeId, u32>,
+    last_refusal: Instant,
     own_progress: Option<Instant>,
     setbacks: Setbacks,
     stalled_since: BTreeMap<NodeId, Instant>,
@@ -41,11 +48,28 @@ pub(crate) struct FailedCatchUps {
     replacements: u32,
 }
 
-impl FailedCatchUps {
+impl RepairRecord {
     /// Views may change more often than the patience lasts, so the wait goes on.
     pub fn note_view(&mut self, view: &View, has_replaced: bool) {
         self.stalled_since.retain(|&node, _| view.member(node).is_some());
         self.replacements += u32::from(has_replaced);
+    }
+
+    pub fn note_refusal(&mut self, now: Instant, candidate: NodeId, is_failure: bool) {
+        *self.refusals.entry(candidate).or_default() += if is_failure { REFUSALS_PER_FAILURE } else { 1 };
+        self.last_refusal = now;
+    }
+
+    /// Whoever has the fewest is asked first, wherever it is, so in the end everybody is.
+    pub fn failures_of(&self, candidate: NodeId) -> u32 {
+        self.refusals.get(&candidate).map_or(0, |refusals| refusals / REFUSALS_PER_FAILURE)
+    }
+
+    /// For a group that is whole and has no seat on offer.
+    pub fn end_refusals(&mut self, now: Instant) {
+        if now - self.last_refusal > REFUSALS_END_AFTER {
+            self.refusals.clear();
+        }
     }
 
     pub fn note_own_progress(&mut self, now: Instant) {
@@ -112,9 +136,17 @@ impl FailedCatchUps {
         self.is_wary &= !is_well_spread;
     }
 
-    /// For how long the member has been stalled, if that is long enough to replace it.
-    pub fn overdue(&self, now: Instant, member: NodeId) -> Option<Duration> {
+    /// For how long the member has been stalled, if that is `times` as long as it takes to be replaced.
+    pub fn overdue(&self, now: Instant, member: NodeId, times: u32) -> Option<Duration> {
         let stalled_for = now - *self.stalled_since.get(&member)?;
-        (stalled_for >= PATIENCE * 2u32.saturating_pow(self.replacements)).then_some(stalled_for)
+        (stalled_for >= PATIENCE * times * 2u32.saturating_pow(self.replacements)).then_some(stalled_for)
+    }
+
+    /// The members that have been stalled for too long, and since when.
+    pub fn stuck_members(&self, now: Instant) -> impl Iterator<Item = (NodeId, Instant)> {
+        self.stalled_since
+            .iter()
+            .map(|(&node, &since)| (node, since))
+            .filter(move |&(_, it)| now - it >= PATIENCE)
     }
 }

@@ -1,0 +1,285 @@
+//! One fault lasts for good, and the ring must still regain its copies.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torc_checker::Request;
+use torc_protocol::config::Tuning;
+use torc_protocol::room::{Room, Space};
+use torc_protocol::{Kind, Lane, ReplyKind, RequestKind};
+use torc_sim::script::*;
+use torc_sim::{Envelope, Fate, Layout, MachineId, Scenario, Topology};
+
+/// A ring with a few segments of about 20 KB, which take no time to copy.
+pub fn filled(seed: u64, nodes: usize, sites: &'static [u8]) -> Scenario {
+    let tuning = Tuning {
+        sample_bytes: 1000,
+        min_segment_bytes: 30_000,
+        max_segment_bytes: 30_000,
+        ..Tuning::default()
+    };
+    let mut ring = Scenario::calm(seed, Layout { sites, ..Layout::even(nodes, 5) }, tuning);
+    let row = |attempt, n| put(&format!("k{n:04}"), format!("{attempt} {n:01000}"));
+    write(&mut ring, MachineId(0), |attempt| Request::of((0..150).map(|n| row(attempt, n))));
+    ring.run_for(60 * SECOND);
+    ring.settle();
+    ring
+}
+
+pub fn is_whole(ring: &Scenario) -> bool {
+    let topology = Topology::of(ring);
+    topology.groups.iter().all(|group| topology.demand_replicas(group, 5).is_ok())
+}
+
+/// Whether every group has five full voters within so many seconds of a fault.
+fn becomes_whole(ring: &mut Scenario, seconds: u64) -> bool {
+    ring.run_for(5 * SECOND);
+    (5..seconds).any(|_| {
+        ring.run_for(SECOND);
+        is_whole(ring)
+    })
+}
+
+/// Only one node at the third site has seats. Its twelve others have no room left, but are not over their limits.
+fn ring_with_a_roomless_site(seed: u64) -> Scenario {
+    let mut ring = filled(seed, 9, &[0, 0, 0, 0, 1, 1, 1, 1, 2]);
+    for _ in 0..12 {
+        let node = ring.add_machine_at(2);
+        ring.set_room(node, Room { spare: 1000, space: Space::Enough });
+    }
+    ring.run_for(60 * SECOND);
+    ring.settle();
+    ring
+}
+
+#[test]
+fn a_repair_passes_over_a_site_without_room() {
+    for seed in 1..=3 {
+        let mut ring = ring_with_a_roomless_site(seed);
+        ring.destroy(MachineId(8));
+        assert!(becomes_whole(&mut ring, 90), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leave_passes_over_a_site_without_room() {
+    for seed in 1..=3 {
+        let (mut ring, leaver) = (ring_with_a_roomless_site(seed), MachineId(8));
+        ring.leave(leaver);
+        ring.run_for(90 * SECOND);
+        assert!(Topology::of(&ring).groups.iter().all(|it| !it.machines().contains(&leaver)), "seed {seed}");
+        assert!(is_whole(&ring), "seed {seed}");
+    }
+}
+
+/// A member is away until thin members have its seats, and then comes back with a fault.
+fn is_repaired_beside_a_holder(seed: u64, spoil: impl FnOnce(&mut Scenario, MachineId)) -> bool {
+    let mut ring = filled(seed, 9, &[0, 1, 2]);
+    let members = Topology::of(&ring).group_of("k0070").machines();
+    ring.kill(members[3]);
+    ring.run_for(2 * SECOND);
+    write(&mut ring, members[0], |attempt| Request::of([put("k0070", format!("missed {attempt}"))]));
+    ring.run_for(SECOND);
+    spoil(&mut ring, members[3]);
+    ring.start(members[3]);
+    becomes_whole(&mut ring, 60)
+}
+
+#[test]
+fn a_holder_that_returns_with_a_full_disk_is_not_waited_for() {
+    for seed in 1..=3 {
+        let fill = |ring: &mut Scenario, holder| ring.set_room(holder, Room { spare: 0, space: Space::Low });
+        assert!(is_repaired_beside_a_holder(seed, fill), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_that_gets_no_bulk_data_is_not_waited_for() {
+    for seed in 1..=3 {
+        let deafen = |ring: &mut Scenario, holder| lose(ring, move |it| it.to == holder && it.lane.is_bulk());
+        assert!(is_repaired_beside_a_holder(seed, deafen), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_turns_from_a_source_that_sends_nothing() {
+    for seed in 1..=3 {
+        let mut ring = filled(seed, 5, &[0, 0, 1, 1, 2]);
+        lose(&mut ring, |it| it.from == MachineId(1) && it.lane == Lane::Copy);
+        ring.destroy(MachineId(0));
+        ring.add_machine_at(0);
+        assert!(becomes_whole(&mut ring, 30), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_catch_up_turns_from_a_source_that_sends_nothing() {
+    for bad in 0..4 {
+        let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+        ring.settle();
+        let learner = MachineId(4);
+        ring.crash(learner);
+        write(&mut ring, MachineId(0), |attempt| Request::of([put("k", format!("{attempt}"))]));
+        lose(&mut ring, move |it| it.from == MachineId(bad) && it.lane.is_bulk());
+        ring.start(learner);
+        // Each attempt then has something to fetch from each source.
+        let has_caught_up = (0..200).any(|step| {
+            let request = Request::of([put(&format!("k{step}"), format!("step {step}"))]);
+            ring.submit(MachineId((bad + 1) % 4), step, request, PROMISE);
+            ring.run_for(SECOND / 10);
+            is_whole(&ring)
+        });
+        assert!(has_caught_up, "the catch-up waits for n{bad}");
+    }
+}
+
+/// A new node has the emptiest disk, and so is the best candidate when a member at its site dies.
+fn ring_with_a_newcomer(seed: u64, rule: impl FnMut(&Envelope) -> Fate + 'static) -> Scenario {
+    let mut ring = filled(seed, 9, &[0, 1, 2]);
+    ring.intercept(rule);
+    assert_eq!(ring.add_machine_at(0), NEWCOMER);
+    ring.run_for(2 * SECOND);
+    ring
+}
+
+const NEWCOMER: MachineId = MachineId(9);
+
+fn losing(is_lost: impl Fn(&Envelope) -> bool) -> impl FnMut(&Envelope) -> Fate {
+    move |it| if is_lost(it) { Fate::Drop } else { Fate::Deliver }
+}
+
+#[test]
+fn a_repair_turns_from_a_candidate_that_gets_no_bulk_data() {
+    for seed in 1..=3 {
+        let mut ring = ring_with_a_newcomer(seed, losing(|it| it.to == NEWCOMER && it.lane.is_bulk()));
+        ring.destroy(MachineId(3));
+        assert!(becomes_whole(&mut ring, 30), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leave_turns_from_a_candidate_that_gets_no_bulk_data() {
+    for seed in 1..=3 {
+        let mut ring = ring_with_a_newcomer(seed, losing(|it| it.to == NEWCOMER && it.lane.is_bulk()));
+        ring.leave(MachineId(3));
+        ring.run_for(40 * SECOND);
+        assert!(!ring.running().contains(&MachineId(3)) && is_whole(&ring), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_repair_turns_from_a_candidate_whose_proposals_are_lost() {
+    for seed in 1..=3 {
+        let is_lost = |it: &Envelope| it.from == NEWCOMER && it.carries(RequestKind::PromiseView);
+        let mut ring = ring_with_a_newcomer(seed, losing(is_lost));
+        ring.destroy(MachineId(3));
+        assert!(becomes_whole(&mut ring, 60), "seed {seed}");
+    }
+}
+
+/// For how many of 60 seconds some group is short, from 90 s after a death on.
+fn short_seconds(seed: u64, rule: impl FnMut(&Envelope) -> Fate + 'static) -> usize {
+    let mut ring = ring_with_a_newcomer(seed, rule);
+    ring.destroy(MachineId(3));
+    ring.run_for(90 * SECOND);
+    let is_short = |_: &usize| {
+        ring.run_for(SECOND);
+        !is_whole(&ring)
+    };
+    (0..60).filter(is_short).count()
+}
+
+/// Each kind of message that the newcomer gets, or else sends, is lost in its turn. Eight sound nodes remain.
+fn sweep(seed: u64, is_incoming: bool) -> Vec<(Kind, usize)> {
+    let concerns = move |it: &Envelope| NEWCOMER == if is_incoming { it.to } else { it.from };
+    let seen = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = seen.clone();
+    let without_a_fault = short_seconds(seed, move |it| {
+        noted.borrow_mut().extend(it.kinds().filter(|_| concerns(it)));
+        Fate::Deliver
+    });
+    assert_eq!(without_a_fault, 0);
+    let play = |kind| (kind, short_seconds(seed, losing(move |it| concerns(it) && it.carries(kind))));
+    seen.take().into_iter().map(play).filter(|&(_, seconds)| seconds > 30).collect()
+}
+
+#[test]
+fn no_kind_of_message_that_a_node_never_gets_keeps_the_ring_short() {
+    assert_eq!(sweep(1, true), []);
+}
+
+#[test]
+fn no_kind_of_message_that_a_node_sends_in_vain_keeps_the_ring_short() {
+    assert_eq!(sweep(1, false), []);
+}
+
+/// The only spare at the first victim's site takes minutes over the copy.
+#[test]
+fn a_slow_copy_holds_up_no_other_seat() {
+    let tuning = Tuning { min_segment_bytes: 64 << 20, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout { sites: &[0, 0, 1, 1, 2], ..Layout::even(5, 5) }, tuning);
+    for n in 0..16 {
+        write(&mut ring, MachineId(0), |attempt| {
+            Request::of([put(&format!("k{n}"), format!("{n} {attempt}") + &"v".repeat(100_000))])
+        });
+    }
+    ring.run_for(2 * PROMISE);
+    assert_eq!(ring.settle().groups.len(), 1);
+    let sound = ring.add_machine_at(1);
+    ring.retune_later_starts(|tuning| tuning.copy_bandwidth = 10_000);
+    let slow = ring.add_machine_at(0);
+    ring.run_for(PROMISE);
+    ring.destroy(MachineId(0));
+    ring.run_for(PROMISE);
+    ring.destroy(MachineId(2));
+    ring.run_for(2 * PROMISE);
+    let topology = Topology::of(&ring);
+    let group = topology.group_of("k");
+    assert!(group.machines().contains(&sound));
+    assert_eq!(group.thin_machines(), [slow]);
+}
+
+#[test]
+fn a_group_that_needs_a_very_slow_disk_replaces_its_dead() {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    // A sync is three operations, and so takes four seconds.
+    ring.cap_disk(members[4], 0.75);
+    ring.run_for(PROMISE);
+    members[1..3].iter().for_each(|&member| ring.destroy(member));
+    assert!(becomes_whole(&mut ring, 120));
+}
+
+/// Every node in turn appends to a log.
+fn append(ring: &mut Scenario, span: Duration) {
+    const STEP: Duration = Duration::from_millis(5);
+    for _ in 0..span.as_micros() / STEP.as_micros() {
+        let (step, nodes) = ((ring.now().as_micros() / STEP.as_micros()) as usize, ring.running());
+        let put = put(&format!("tail/{step:09}"), format!("{step:0200}"));
+        ring.submit(nodes[step % nodes.len()], step, Request::of([put]), 5 * SECOND);
+        ring.run_for(STEP);
+    }
+}
+
+/// The log grows so fast that its older entries are split off before the member can be replaced.
+#[test]
+fn a_tail_that_keeps_splitting_replaces_a_member_that_cannot_catch_up() {
+    let tuning = Tuning { copy_bandwidth: 4 << 20, light_work: 100, ..Tuning::default() };
+    let mut ring = Scenario::calm(1, Layout::even(12, 5), tuning);
+    ring.settle();
+    ring.ignore_invariants();
+    ring.keep_packets_in_order();
+    append(&mut ring, 10 * SECOND);
+    let members = |ring: &Scenario| Topology::of(ring).group_of("tail/9").machines();
+    let member = members(&ring)[3];
+    lose(&mut ring, move |it| it.to == member && it.carries(ReplyKind::TxnStatePage));
+    ring.kill(member);
+    ring.start(member);
+    let is_replaced = (0..90).any(|_| {
+        append(&mut ring, SECOND);
+        !members(&ring).contains(&member)
+    });
+    assert!(is_replaced, "the member keeps its seat");
+}

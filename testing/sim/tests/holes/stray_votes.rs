@@ -82,8 +82,15 @@ fn play(seed: u64, disguise: Disguise) -> Option<[bool; 2]> {
     if disguise == Disguise::AbandonedMerge {
         // The offer, and then the pledge.
         ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (8192, 8192));
+        let epoch = |ring: &Scenario| Topology::of(ring).group_of("a").epoch;
+        let before = epoch(&ring);
         run_until(&mut ring, Event::ViewChosen);
         run_until(&mut ring, Event::ViewChosen);
+        // If balance has a seat of the neighbour on offer, there is no pledge, and the second view calls the merge off.
+        ring.run_for(SECOND / 10);
+        if epoch(&ring) != before + 1 {
+            return None;
+        }
         lose(&mut ring, |it| is_unwanted(it) || it.carries(RequestKind::PromiseView));
         ring.run_for(SECOND);
     }

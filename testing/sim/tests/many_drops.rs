@@ -1,7 +1,9 @@
 //! Range tombstones are held in memory, and one message may carry all those of a segment.
 
 use torc_checker::{Outcome, Request, Span};
+use torc_protocol::changes::{Follow, FollowFrom, Topic};
 use torc_protocol::config::Tuning;
+use torc_protocol::keys::KeyRange;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario};
 
@@ -75,4 +77,28 @@ fn segments_merge_only_once_one_can_hold_their_drops() {
     assert!(ring.settle().groups.len() > 1, "one segment has all the drops");
     ring.run_for(12 * PROMISE);
     assert_eq!(ring.settle().groups.len(), 1);
+}
+
+#[test]
+fn a_watch_between_distant_sites_gets_through_many_drops_in_few_round_trips() {
+    let mut ring = Scenario::calm(1, Layout::even(5, 5), Tuning::default());
+    let via = MachineId(0);
+    ring.settle();
+    write(&mut ring, via, |attempt| {
+        Request::of((0..600).map(|n| put(&format!("k{n:04}/"), format!("{attempt} {n}"))))
+    });
+    ring.run_for(SECOND);
+    let mut after = ring.report(via).expect("it runs").clock;
+    assert!((0..600).all(|number| has_dropped(&mut ring, number)));
+    ring.set_site_latency(SECOND / 20);
+    ring.run_for(SECOND);
+    let present = ring.report(via).expect("it runs").clock;
+    // One round trip for each drop would take a minute.
+    for _ in 0..5 {
+        let topic = Topic { range: KeyRange::new("k", "l"), with_previous: false, with_ranges: false };
+        ring.follow_unrecorded(via, Follow { topic, position: FollowFrom::PromptlyAfter(after) }, PROMISE);
+        ring.run_for(3 * SECOND);
+        after = ring.next_progress().map_or(after, |(_, until)| until);
+    }
+    assert!(after >= present, "the watch is still behind");
 }

@@ -42,6 +42,7 @@
 - [A donor's subdomains](donor-subdomains.md)
 - [A failed leave exited with 0, and SIGHUP killed a node](exit-codes-and-hangups.md)
 - [A flipped bit in a fresh manifest cost the whole store](fresh-manifests.md)
+- [A flipped bit under a cached page restarted the node for ever](damage-under-the-cache.md)
 - [A folder that had lost its last files restored an earlier moment without a word](lost-last-files.md)
 - [A follower could not make room on a full disk](follower-on-a-full-disk.md)
 - [A follower did not end when its keys were out of service](follower-in-a-long-outage.md)
@@ -266,6 +267,7 @@
 - [An orphan's read lock outlasted a restart](read-locks-after-a-restart.md)
 - [An outage of the leases' own rows counted](lease-ages-in-outage.md)
 - [An unfinished proposal waited for the worst moment](unfinished-views.md)
+- [An unreadable block kept a node from starting, or cost its sound neighbours](unreadable-blocks.md)
 - [Anti-entropy in small chunks ignored the limit on copies](unpaced-anti-entropy.md)
 - [Backups gave up where they could have gone on](backups-that-would-not-wait.md)
 - [Beside one broken link, a recovery stopped healthy ranges](recovery-beside-a-broken-link.md)
@@ -318,6 +320,7 @@
 - [Long lists of revocations flooded the links, and were then refused](long-lists-of-revocations.md)
 - [Machines that an old recovery gave up halted the live group](given-up-machines-halt-a-range.md)
 - [Many orphans were recovered too slowly](watchdog-backlog.md)
+- [Many small drops starved a watch](drops-starved-a-watch.md)
 - [Many spares wiped themselves, since each was missed by only a few members](many-leavers.md)
 - [Many splits at once kept nodes silent](many-splits.md)
 - [Many stalled watchers stopped a prompt one](stalled-watchers.md)
@@ -344,6 +347,7 @@
 - [One flipped bit in the manifest made a start spin for ever](manifest-loop.md)
 - [One full node stopped all writes, and all was called well](one-full-node.md)
 - [One gateway with a flaky link kept every lease in the ring](one-node-kept-every-lease.md)
+- [One half-broken node starved repairs](half-broken-nodes-starved-repairs.md)
 - [One key's history filled disk after disk](history-in-moves.md)
 - [One member has stored a commit that a recovery then aborts](commit-heard-by-one.md)
 - [One orphan ended a healthy range's whole history](gap-in-the-history.md)

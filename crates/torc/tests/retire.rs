@@ -1,7 +1,9 @@
 //! `torc retire`, on rings that clients are writing to.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use torc_cluster::Process;
 use crate::copy::lines;
 use crate::support::fleet::{Fleet, eventually, fresh_loopback_ip};
 use crate::support::receipts::Receipts;
-use crate::support::{said_by, torc};
+use crate::support::{TORC, said_by, torc};
 
 /// With TLS, `client` names the certificate.
 fn command(fleet: &Fleet, client: Option<&str>, line: &str) -> Command {
@@ -217,4 +219,29 @@ async fn a_cancellation_fails_for_a_silent_node_of_whose_leave_no_peer_would_hav
         assert!(said.contains(r#""shared": it does not answer"#), "{line}: {said}");
     }
     said_by(&mut command(&fleet, None, "retire --cancel node1")).unwrap();
+}
+
+#[tokio::test]
+async fn a_container_outlasts_its_retired_node_so_that_it_is_not_restarted() {
+    const ENTRYPOINT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/container-entrypoint");
+    let mut fleet = Fleet::found(5).await;
+    let (number, program) = (fleet.prepare(), fleet.folder().join("container"));
+    let folder_of_torc = Path::new(TORC).parent().unwrap().display();
+    fs::write(&program, format!("#!/bin/sh\nPATH='{folder_of_torc}':$PATH exec '{ENTRYPOINT}' \"$@\"\n"))
+        .unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    fleet[number].program = Some(program);
+    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+        fleet.start(number);
+        fleet.await_whole().await;
+        assert!(fleet[number].stop(signal).await.success(), "{signal}");
+    }
+    assert_eq!(fs::read_dir(fleet[number].data.join("store")).unwrap().count(), 0);
+
+    fleet.start(number);
+    fleet.await_whole().await;
+    said_by(&mut command(&fleet, None, "retire node5 --yes")).unwrap();
+    fleet[number].await_log("is not started again").await;
+    assert!(fleet[number].reap().unwrap().is_none());
+    assert!(fleet[number].stop(Signal::SIGINT).await.success());
 }

@@ -136,13 +136,15 @@ async fn prometheus_as_the_manual_sets_it_up_sees_the_requests_of_a_gateway() {
     let (_, rest) = MANUAL.split_once("torc status --endpoint 192.0.2.11:2379 --json").unwrap();
     let (filter, _) = rest.split_once("\nprometheus ").unwrap();
     let list = format!("{TORC} status --endpoint {} --json{filter}", fleet.endpoint());
-    eventually(async || {
+    fs::write(folder.join("nodes.json"), "").unwrap();
+    let gateway_address = gateway.client.to_string();
+    let write_list = async || {
         let files = torc_tls::Flags::VARIABLES.into_iter().zip(["ca.crt", "monitor.crt", "monitor.key"]);
         said_by(Command::new("sh").current_dir(folder).envs(files).args(["-c", &list]))?;
         let targets = fs::read_to_string(folder.join("nodes.json")).unwrap();
-        targets.contains(&gateway.client.to_string()).then_some(()).ok_or(targets)
-    })
-    .await;
+        targets.contains(&gateway_address).then_some(()).ok_or(targets)
+    };
+    eventually(write_list).await;
     fs::write(folder.join("alerts.yml"), ALERTS).unwrap();
     fs::write(folder.join("prometheus.yml"), PROMETHEUS.replace("interval: 30s", "interval: 2s")).unwrap();
     let address = format!("127.0.0.1:{}", free_ports(1));
@@ -165,4 +167,10 @@ async fn prometheus_as_the_manual_sets_it_up_sees_the_requests_of_a_gateway() {
         })
         .await;
     }
+
+    // The alert of a dead gateway needs it as a target.
+    drop(gateway);
+    eventually(async || (fleet.status()["gateways"][0].is_null()).then_some(()).ok_or("it is listed".into()))
+        .await;
+    write_list().await.unwrap();
 }

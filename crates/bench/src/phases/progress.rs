@@ -1,5 +1,6 @@
 //! A progress bar on a terminal, and a plain line now and then anywhere else. Both show the time left.
 
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
@@ -75,7 +76,8 @@ impl Progress {
             } else {
                 String::new()
             };
-            eprintln!("{}{left}", line.trim_end());
+            // Its reader may have gone.
+            _ = writeln!(io::stderr(), "{}{left}", line.trim_end());
         }
     }
 }

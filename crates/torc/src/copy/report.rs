@@ -1,7 +1,6 @@
 //! What a command has done to the keys of a ring, or in a dry run what it would do.
 
 use std::fmt;
-use std::io::{self, Write};
 
 use bytes::Bytes;
 use strum::{EnumCount, IntoEnumIterator};
@@ -36,7 +35,7 @@ impl Report {
         Self { is_dry_run: true, lists_keys, ..Self::default() }
     }
 
-    pub fn add(&mut self, changes: &[Change]) -> io::Result<()> {
+    pub fn add(&mut self, changes: &[Change]) {
         for Change { kind, key, .. } in changes {
             let Keys { count, examples } = &mut self.by_kind[*kind as usize];
             *count += 1;
@@ -47,10 +46,9 @@ impl Report {
                 examples.truncate(EXAMPLES);
             }
             if self.lists_keys && *kind != Kind::Same {
-                writeln!(io::stdout(), "{} {}", words(*kind).name, quote(key))?;
+                println!("{} {}", words(*kind).name, quote(key));
             }
         }
-        Ok(())
     }
 
     pub fn count(&self, kind: Kind) -> u64 {

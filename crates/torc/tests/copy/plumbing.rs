@@ -88,3 +88,25 @@ async fn neither_a_closed_pipe_nor_a_signal_leaves_the_sorted_changes_behind() {
     assert!(!restore.wait().await.unwrap().success());
     assert_eq!(left(), 0);
 }
+
+#[tokio::test]
+async fn a_command_finishes_its_work_although_the_reader_of_its_output_has_gone() {
+    let fleet = Fleet::found(5).await;
+    import(fleet.endpoint(), 0..10, 10).await.unwrap();
+    let at = format!("--endpoint={}", fleet.endpoint());
+    for line in [
+        format!("backup monday {at}"),
+        "restore monday --check".into(),
+        format!("delete-range --prefix k/ --yes {at}"),
+        format!("restore monday --dry-run --list {at}"),
+        format!("restore monday {at}"),
+        format!("safe-to-stop --dry-run --wait-secs=100 {at}"),
+        format!("retire --cancel {at}"),
+    ] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = torc();
+        command.current_dir(fleet.folder()).args(line.split(' ')).stdout(writer.try_clone().unwrap());
+        assert!(command.stderr(writer).status().unwrap().success(), "{line}");
+    }
+    assert_eq!(crate::copy::contents(fleet.endpoint(), 0).await.len(), 10);
+}

@@ -60,4 +60,3 @@ The machine was heavily overloaded.
 ## From the checks before 0.2.0
 
 - In a ring without a spare, a member that sends but hears nothing held up the collection of tombstones for at least 150 s in the simulator.
-- Behind a gateway for plain clients, the bulk commands first try `GET /node` without TLS at every node of a ring that has TLS. Each node logs a warning. A capture showed no key or value in those packets.

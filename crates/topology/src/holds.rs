@@ -17,14 +17,15 @@ pub struct OldestHold<'a> {
 }
 
 impl Topology {
+    /// How long the ring has run since a revision.
+    pub fn age_of(&self, at: Timestamp) -> Duration {
+        self.leaps.age_of(at, self.report_of_entrance().clock)
+    }
+
     pub fn oldest_hold(&self) -> Option<OldestHold<'_>> {
         let holds = self.nodes_and_gateways().filter_map(|node| node.vitals.oldest_hold.as_ref());
         let oldest = holds.min_by_key(|hold| (hold.at, hold.holder.is_none()))?;
-        Some(OldestHold {
-            at: oldest.at,
-            age: self.report_of_entrance().age_of(oldest.at),
-            holder: oldest.holder.as_deref(),
-        })
+        Some(OldestHold { at: oldest.at, age: self.age_of(oldest.at), holder: oldest.holder.as_deref() })
     }
 
     pub(crate) fn long_hold(&self) -> Option<Concern> {

@@ -30,6 +30,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use tokio::task::{JoinSet, spawn_blocking};
+use torc_protocol::era::Leaps;
 use torc_protocol::identity::{Location, NodeId};
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
@@ -71,6 +72,8 @@ pub struct Topology {
     pub rivals: Vec<Segment>,
     /// Key ranges that none of the nodes holds.
     pub uncovered: Vec<KeyRange>,
+    /// The spans that recoveries have skipped. No report has them, so whoever shows ages sets them.
+    pub leaps: Leaps,
     /// How many reports it took.
     pub reports: usize,
 }
@@ -159,6 +162,7 @@ impl Topology {
             segments,
             rivals,
             uncovered,
+            leaps: Leaps::default(),
             reports,
         };
         topology.forget_departed();

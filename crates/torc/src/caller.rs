@@ -13,6 +13,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use torc_protocol::digests::{DigestQuery, Digests};
+use torc_protocol::era::Leaps;
 use torc_protocol::identity::Era;
 use torc_protocol::keys::KeyRange;
 use torc_protocol::report::{ContactReport, Report};
@@ -24,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const RELAY_AFTER: Duration = Duration::from_secs(1);
 /// A node may have to wait for many silent ones while it collects the reports of a large ring.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
-const PORTS_AT_ONCE: usize = 128;
+pub const PORTS_AT_ONCE: usize = 128;
 
 #[derive(Clone)]
 pub struct Caller(pub Connector);
@@ -70,6 +71,7 @@ impl Caller {
     pub async fn look(&self, endpoints: &[String], only_once: bool) -> Result<Topology> {
         let (entrance, first) = self.choose_entrance(endpoints).await?;
         let ring = ring_of(&first);
+        let may_dial = self.may_dial_peers_of(&first);
         let relayed = Arc::new(Mutex::new(HashSet::new()));
         let ask = |contact: &ContactReport| {
             let caller = self.clone();
@@ -77,7 +79,7 @@ impl Caller {
             let contact = contact.clone();
             let relayed = relayed.clone();
             async move {
-                let (report, way) = caller.reach(&contact, &entrance, ring).await?;
+                let (report, way) = caller.reach(&contact, &entrance, ring, may_dial).await?;
                 if let Way::Relayed = way {
                     relayed.lock().expect("nothing panics with it").insert(report.peer.id);
                 }
@@ -113,12 +115,19 @@ impl Caller {
             }
         }
         let mut topology = chosen.ok_or_else(|| all_of(failures))?;
+        let may_dial = self.may_dial_peers_of(topology.report_of_entrance());
         let if_out_of_reach = async |node: &Report| {
-            soon(self.0.get(node.client_address, "/livez")).await.is_err().then_some(node.peer.id)
+            let is_in_reach = may_dial && soon(self.0.get(node.client_address, "/livez")).await.is_ok();
+            (!is_in_reach).then_some(node.peer.id)
         };
         let tries = stream::iter(&topology.nodes).map(if_out_of_reach).buffer_unordered(PORTS_AT_ONCE);
         topology.relayed = tries.filter_map(async |node| node).collect().await;
         Ok(topology)
+    }
+
+    /// A gateway may take plain clients for a ring with TLS. Whatever else answers those in plain text is not of that ring.
+    fn may_dial_peers_of(&self, entrance: &Report) -> bool {
+        self.0.scheme() == "https" || entrance.vitals.invitation_secs.is_none()
     }
 
     /// The first endpoint whose node is in touch with its ring, or else the first that answers at all.
@@ -155,6 +164,7 @@ impl Caller {
         contact: &ContactReport,
         entrance: &str,
         ring: Option<u64>,
+        may_dial: bool,
     ) -> Option<(Report, Way)> {
         let relay_path = format!("/node/{}", contact.peer.address);
         let mut contact = contact.clone();
@@ -165,8 +175,10 @@ impl Caller {
         let direct = async {
             // A private address may lead to quite another node from here, even to one with the same addresses in another ring.
             let is_ours = |report: &Report| report.peer.id == contact.peer.id || ring_of(report) == ring;
-            match self.report(contact.client_address, "/node").await {
-                Ok(report) if report.peer.address == contact.peer.address && is_ours(&report) => {
+            let report =
+                if may_dial { self.report(contact.client_address, "/node").await.ok() } else { None };
+            match report {
+                Some(report) if report.peer.address == contact.peer.address && is_ours(&report) => {
                     Ok((report, Way::Direct))
                 }
                 _ => {
@@ -205,6 +217,10 @@ impl Caller {
     /// The revision of the latest backup of all keys, if there has been one.
     pub async fn last_backup(&self, node: &str) -> Result<Option<u64>> {
         Ok(serde_json::from_slice(&soon(self.0.get(node, "/last-backup")).await?)?)
+    }
+
+    pub async fn leaps(&self, node: &str) -> Result<Leaps> {
+        Ok(serde_json::from_slice(&soon(self.0.get(node, "/leaps")).await?)?)
     }
 
     /// The node waits some seconds for the slowest replica.

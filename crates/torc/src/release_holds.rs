@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use clap::value_parser;
+use futures_util::{StreamExt, stream};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, PORTS_AT_ONCE};
 use crate::flags::Entrance;
 
 #[derive(clap::Args)]
@@ -19,6 +20,14 @@ pub async fn run(args: Args) -> Result<()> {
     let caller = Caller::new(&args.entrance.certificates)?;
     let (node, _) = caller.choose_entrance(&args.entrance.endpoint).await?;
     caller.tell(node, &format!("/release/{}", args.up_to.unwrap_or(u64::MAX))).await?;
+    // This releases nothing more, but has each node learn of the release while the ring can tell it.
+    if let Ok(topology) = caller.look(&args.entrance.endpoint, true).await {
+        let ports =
+            stream::iter(topology.nodes.iter().filter_map(|node| topology.client_port_of(node.peer.id)));
+        ports
+            .for_each_concurrent(PORTS_AT_ONCE, async |port| _ = caller.tell(&port, "/release/1").await)
+            .await;
+    }
     println!("Those holds can no longer be renewed, and end within five minutes.");
     Ok(())
 }

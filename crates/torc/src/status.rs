@@ -54,6 +54,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         topology => topology?,
     };
+    // A node of 0.2.0 does not tell.
+    topology.leaps = caller.leaps(topology.endpoint.as_deref().unwrap_or_default()).await.unwrap_or_default();
     if topology.verdict().severity == Severity::Well {
         let check = || caller.check_health(topology.endpoint.as_deref().unwrap_or_default());
         // One failure may be a moment's.
@@ -145,7 +147,7 @@ fn as_json(topology: &Topology, last_backup: Option<Timestamp>) -> Value {
         "gateways": Vec::from_iter(topology.gateways.iter().map(gateway)),
         "segments": Vec::from_iter(topology.segments.iter().map(segment)),
         "oldest_hold": topology.oldest_hold().map(|hold| json!({ "revision": hold.at.0, "age_seconds": hold.age.as_secs(), "holder": hold.holder })),
-        "last_backup": last_backup.map(|at| json!({ "revision": at.0, "age_seconds": topology.report_of_entrance().age_of(at).as_secs() })),
+        "last_backup": last_backup.map(|at| json!({ "revision": at.0, "age_seconds": topology.age_of(at).as_secs() })),
         "sites": topology.sites(),
         "failures": topology.failures(),
         "silent": Vec::from_iter(topology.silent.iter().map(|contact| contact.client_address)),
@@ -178,9 +180,8 @@ fn verdict(topology: &Topology) -> String {
 }
 
 fn backups(topology: &Topology, last_backup: Option<Timestamp>) -> Option<String> {
-    let describe = |at: Timestamp| {
-        format!("revision {}, which is {} old", at.0, HumanDuration(topology.report_of_entrance().age_of(at)))
-    };
+    let describe =
+        |at: Timestamp| format!("revision {}, which is {} old", at.0, HumanDuration(topology.age_of(at)));
     let backup = last_backup.map(|at| format!("The last backup of all keys is of {}.", describe(at)));
     let hold = topology.oldest_hold().map(|hold| {
         let holder = hold.holder.map(|name| format!(", and {name:?} has asked for it")).unwrap_or_default();

@@ -37,7 +37,7 @@ const OPEN_TO_ALL: [&str; 7] = [
     "/version",
 ];
 /// These show a monitor no key. The same goes for the files under `/page/`.
-const FOR_MONITORS: [&str; 5] = ["/metrics", "/last-backup", "/", "/ring", KEYLESS_REPORTS];
+const FOR_MONITORS: [&str; 6] = ["/metrics", "/last-backup", "/leaps", "/", "/ring", KEYLESS_REPORTS];
 /// Whoever may read keys may back them up.
 const FOR_BACKUPS: &[&str] =
     &["/hold/", "/given-up", "/eras", "/backed-up/", PAGES, BORDERS, PRESENT, CHANGES];

@@ -1,5 +1,6 @@
 //! `POST /hold/REVISION` keeps a revision readable throughout the ring for a while longer, as a backup needs.
 //! `POST /release/REVISION` ends the renewal of holds, and `POST /backed-up/REVISION` sets what `GET /last-backup` says.
+//! `GET /leaps` gives the spans that the age of such a revision leaves out.
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ pub fn routes(node: Handle) -> Router {
         .route("/release/{revision}", post(release))
         .route("/backed-up/{revision}", post(backed_up))
         .route("/last-backup", get(last_backup))
+        .route("/leaps", get(async |State(node): State<Handle>| Json(node.leaps())))
         .with_state(node)
 }
 
@@ -56,12 +58,12 @@ async fn hold(
         return Err((StatusCode::FORBIDDEN, "this certificate may not read that key"));
     }
     let at = Timestamp(revision);
-    if RELEASED.read(&node).await.is_ok_and(|released| Some(at) <= released) {
+    if Some(at) <= released(&node).await {
         return Err((StatusCode::GONE, COMPACTED));
     }
     if !node.rights().may_write(&CLIENT_KEYS) {
         let present = node.execute(Transaction::default(), READ_TIMEOUT).await.result.or(Err(CANNOT_READ))?;
-        if node.age_of(at, present.timestamp) > LONGEST_HOLD_OF_READER {
+        if node.leaps().age_of(at, present.timestamp) > LONGEST_HOLD_OF_READER {
             return Err((StatusCode::GONE, COMPACTED));
         }
     }
@@ -86,7 +88,13 @@ async fn hold(
 }
 
 async fn release(State(node): State<Handle>, Path(revision): Path<u64>) -> impl IntoResponse {
-    RELEASED.raise(&node, Timestamp(revision)).await.map_err(|_| CANNOT_WRITE)
+    let released = RELEASED.raise(&node, Timestamp(revision)).await;
+    released.map(|released| _ = node.meters.holders.note_release(Some(released))).map_err(|_| CANNOT_WRITE)
+}
+
+/// A hold must not depend on the row's segment, so the node goes by what it has read before if that is down.
+async fn released(node: &Handle) -> Option<Timestamp> {
+    node.meters.holders.note_release(RELEASED.read(node).await.ok().flatten())
 }
 
 async fn backed_up(State(node): State<Handle>, Path(revision): Path<u64>, uri: Uri) -> impl IntoResponse {
@@ -95,7 +103,7 @@ async fn backed_up(State(node): State<Handle>, Path(revision): Path<u64>, uri: U
     if !node.rights().may_write(&CLIENT_KEYS) {
         return Err((StatusCode::FORBIDDEN, "this certificate may not write all keys"));
     }
-    BACKED_UP.raise(&node, Timestamp(revision)).await.map_err(|_| CANNOT_WRITE)
+    BACKED_UP.raise(&node, Timestamp(revision)).await.map(drop).map_err(|_| CANNOT_WRITE)
 }
 
 async fn last_backup(State(node): State<Handle>) -> impl IntoResponse {

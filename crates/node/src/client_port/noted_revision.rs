@@ -38,9 +38,13 @@ impl NotedRevision {
         Ok((page.entries.first().map(|entry| Timestamp((&entry.value[..]).get_u64())), answer.timestamp))
     }
 
-    /// It goes no further than the present, since it could never be taken back.
-    pub async fn raise(&self, node: &Handle, to: Timestamp) -> Result<(), Refusal> {
-        let to = to.min(self.read_with_present(node, WRITE_TIMEOUT).await?.1);
+    /// It goes no further than the present, since it could never be taken back. Gives a revision that it has reached.
+    pub async fn raise(&self, node: &Handle, to: Timestamp) -> Result<Timestamp, Refusal> {
+        let (noted, present) = self.read_with_present(node, WRITE_TIMEOUT).await?;
+        let to = to.min(present);
+        if let Some(noted) = noted.filter(|&noted| noted >= to) {
+            return Ok(noted);
+        }
         let value = Value::copy_from_slice(&to.0.to_be_bytes());
         let operand = Operand::Value(value.clone());
         let raise = Transaction {
@@ -52,6 +56,6 @@ impl NotedRevision {
             then: Vec::new(),
             otherwise: vec![Operation::Put { key: Key::from_static(self.0), value }],
         };
-        node.for_own_use().execute(raise, WRITE_TIMEOUT).await.result.map(drop)
+        node.for_own_use().execute(raise, WRITE_TIMEOUT).await.result.map(|_| to)
     }
 }

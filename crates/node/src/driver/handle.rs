@@ -150,9 +150,9 @@ impl Handle {
         self.identity.get().map_or(&[], |(_, terms, _)| terms)
     }
 
-    /// Leaves out the spans by which recoveries have made the ring's time leap.
-    pub fn age_of(&self, at: Timestamp, now: Timestamp) -> Duration {
-        self.identity.get().map_or(&Leaps::default(), |(.., leaps)| leaps).age_of(at, now)
+    /// The spans by which recoveries have made the ring's time leap.
+    pub fn leaps(&self) -> Leaps {
+        self.identity.get().map(|(.., leaps)| leaps.clone()).unwrap_or_default()
     }
 
     pub async fn set_copy_bandwidth(&self, bytes_per_second: u64) {

@@ -127,11 +127,6 @@ pub enum Unfitness {
 }
 
 impl Report {
-    /// By the ring's time.
-    pub fn age_of(&self, at: Timestamp) -> Duration {
-        Duration::from_micros(self.clock.0.saturating_sub(at.0))
-    }
-
     /// What the node can still take, by its quota and its disk.
     pub fn room_left(&self) -> u64 {
         self.max_bytes.map_or(u64::MAX, |quota| quota.saturating_sub(self.bytes)).min(self.room.spare)

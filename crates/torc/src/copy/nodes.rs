@@ -13,7 +13,7 @@ use torc_etcd_api::pb::cluster_client::ClusterClient;
 use torc_etcd_api::pb::kv_client::KvClient;
 use torc_etcd_api::pb::lease_client::LeaseClient;
 use torc_etcd_api::pb::{MemberListRequest, MemberListResponse, ResponseHeader};
-use torc_tls::Connector;
+use torc_tls::{Connector, is_https};
 use torc_topology::Topology;
 
 use crate::caller::{Caller, ring_of};
@@ -34,21 +34,33 @@ const BETWEEN_CALM_SEARCHES: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub address: String,
-    channel: Channel,
-    /// A renewal must not wait behind megabytes of writes.
-    lease_channel: Channel,
+    connect: Box<dyn Fn() -> Channel>,
+    channels: RefCell<Channels>,
     /// Among those with the fewest calls, the node with the earliest time is asked next.
     turn: Cell<Instant>,
     /// None if it has answered since.
     failed_at: Cell<Option<Instant>>,
 }
 
+struct Channels {
+    main: Channel,
+    /// A renewal must not wait behind megabytes of writes.
+    leases: Channel,
+    made_at: Instant,
+}
+
+impl Channels {
+    fn new(connect: impl Fn() -> Channel) -> Self {
+        Self { main: connect(), leases: connect(), made_at: Instant::now() }
+    }
+}
+
 impl Node {
-    fn new(address: String, connect: impl Fn() -> Channel) -> Rc<Self> {
+    fn new(address: String, connect: impl Fn() -> Channel + 'static) -> Rc<Self> {
         Rc::new(Self {
             address,
-            channel: connect(),
-            lease_channel: connect(),
+            channels: Channels::new(&connect).into(),
+            connect: Box::new(connect),
             turn: Cell::new(Instant::now()),
             failed_at: Cell::new(None),
         })
@@ -56,30 +68,30 @@ impl Node {
 
     fn reach(connector: &Connector, address: String) -> Result<Rc<Self>> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(LIST_TIMEOUT);
-        Ok(Self::new(address, || connector.channel(&endpoint)))
+        let connector = connector.clone();
+        Ok(Self::new(address, move || connector.channel(&endpoint)))
     }
 
     pub fn channel(&self) -> Channel {
-        self.channel.clone()
+        self.channels.borrow().main.clone()
     }
 
     pub fn kv(&self) -> KvClient<Channel> {
-        KvClient::new(self.channel.clone()).max_decoding_message_size(MAX_PAGE_BYTES)
+        KvClient::new(self.channel()).max_decoding_message_size(MAX_PAGE_BYTES)
     }
 
     pub fn lease(&self) -> LeaseClient<Channel> {
-        LeaseClient::new(self.lease_channel.clone())
+        LeaseClient::new(self.channels.borrow().leases.clone())
     }
 
-    /// Its ring and era, and the client addresses that it knows of.
+    /// Its ring and era, and the client URLs that it knows of.
     async fn members(&self) -> Option<(ResponseHeader, Vec<String>)> {
-        let mut cluster = ClusterClient::new(self.channel.clone());
+        let mut cluster = ClusterClient::new(self.channel());
         let mut request = tonic::Request::new(MemberListRequest::default());
         request.metadata_mut().insert(torc_etcd_api::ALL_MEMBERS, "true".parse().ok()?);
         let answer = timeout(LIST_TIMEOUT, cluster.member_list(request)).await;
         let MemberListResponse { header, members } = answer.ok()?.ok()?.into_inner();
-        let urls = members.iter().flat_map(|member| &member.client_ur_ls);
-        Some((header?, urls.filter_map(|url| flags::endpoint(url).ok()).collect()))
+        Some((header?, members.into_iter().flat_map(|member| member.client_ur_ls).collect()))
     }
 }
 
@@ -95,8 +107,10 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn fixed(members: Vec<(String, Channel)>) -> Self {
-        let known = members.into_iter().map(|(address, channel)| Node::new(address, || channel.clone()));
+    pub fn fixed(members: Vec<(String, Endpoint)>) -> Self {
+        let known = members
+            .into_iter()
+            .map(|(address, endpoint)| Node::new(address, move || endpoint.connect_lazy()));
         Self::new(known.collect(), None)
     }
 
@@ -171,6 +185,14 @@ impl Nodes {
         self.wants_search.set(true);
     }
 
+    /// After a call that was `attempted` then has timed out. Whatever has silenced its connection, such as a router that has
+    /// restarted, may have silenced all that are as old. The calls that are under way keep theirs.
+    pub fn redial(&self, attempted: Instant) {
+        for node in self.known.borrow().iter().filter(|node| node.channels.borrow().made_at <= attempted) {
+            node.channels.replace(Channels::new(&node.connect));
+        }
+    }
+
     pub fn is_silent(&self, node: &Node) {
         self.has_failed(node);
         node.turn.set(Instant::now() + SILENT_AVOIDED_FOR);
@@ -229,8 +251,11 @@ impl Nodes {
 
     async fn adopt_listed(&self) {
         let Some(connector) = &self.connector else { return };
-        let (ours, mut addresses) = self.listed.borrow().clone();
-        addresses.retain(|address| !self.knows(address));
+        let (ours, mut urls) = self.listed.borrow().clone();
+        // A gateway may take plain clients for a ring with TLS.
+        urls.retain(|url| connector.scheme() == "https" || !is_https(url));
+        let addresses = urls.iter().filter_map(|url| flags::endpoint(url).ok());
+        let addresses = Vec::from_iter(addresses.filter(|address| !self.knows(address)));
         let vet = async |address| {
             let node = Node::reach(connector, address).ok()?;
             // It may be dead, and its address may even have passed to a node of another ring.

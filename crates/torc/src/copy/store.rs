@@ -14,7 +14,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
 use futures_util::stream;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::transport::Channel;
+use tonic::transport::Endpoint;
 use tonic::{Code, Request, Response, Status};
 use torc_bulk::{falls_silent, first_of};
 use torc_etcd_api::{REQUEST_ID, pb};
@@ -88,7 +88,7 @@ impl Store {
     }
 
     /// Takes at least one of etcd's members, as its address and a way to it.
-    pub fn of_etcd(members: Vec<(String, Channel)>) -> Self {
+    pub fn of_etcd(members: Vec<(String, Endpoint)>) -> Self {
         // All but one of them may hang.
         let time_limit = CALL_TIMEOUT * (1 << members.len().clamp(1, 5)) / 2;
         Self::new(Nodes::fixed(members), time_limit)
@@ -407,6 +407,9 @@ impl Store {
             let is_late = attempted.elapsed() >= patience;
             let alive = alive.into_inner();
             let seems_dead = !alive.is_empty() && !alive.contains(&node.address);
+            if is_late {
+                self.nodes.redial(attempted);
+            }
             if is_late && !seems_dead {
                 patience *= 2;
             }
@@ -486,8 +489,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_member_of_etcd_that_hangs_is_passed_over() {
-        let member =
-            |number: u8| (number.to_string(), Channel::from_static("http://127.0.0.1:1").connect_lazy());
+        let member = |number: u8| (number.to_string(), Endpoint::from_static("http://127.0.0.1:1"));
         let store = Store::of_etcd(Vec::from([0, 1, 2].map(member)));
         let call = async |address: &str| if address == "2" { Ok(()) } else { pending().await };
         store.at_any_node(call).await.unwrap();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,9 +10,13 @@ use std::time::Duration;
 
 use etcd_client::{Client, DeleteOptions, GetOptions, LeaseGrantOptions, PutOptions};
 use nix::sys::signal::Signal;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use torc_cluster::{Process, Sandbox, child_command};
 
+use crate::copy::taps::ring_behind;
 use crate::copy::{bank, contents};
 use crate::support::cuts::{cut, heal};
 use crate::support::fleet::{Fleet, eventually};
@@ -621,4 +626,46 @@ async fn leases_are_copied_although_a_node_that_still_answers_is_cut_off_as_root
         .await;
     heal();
     follower.end(Signal::SIGTERM).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_dials_again_when_a_router_forgets_its_connections() {
+    let forgettings = watch::Sender::new(());
+    let router = {
+        let forgettings = forgettings.clone();
+        move |mut client: TcpStream, server: SocketAddr| {
+            let mut forgetting = forgettings.subscribe();
+            async move {
+                let mut server = TcpStream::connect(server).await?;
+                tokio::select! {
+                    ending = copy_bidirectional(&mut client, &mut server) => ending,
+                    _ = forgetting.changed() => pending().await,
+                }
+            }
+        }
+    };
+    let (etcd, (fleet, to_ring)) = (Etcd::start(), ring_behind(&[], router.clone()).await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (to_etcd, source) = (listener.local_addr().unwrap(), etcd.endpoint);
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(router(client, source));
+        }
+    });
+    let mut client = connect(etcd.endpoint).await;
+    let mut follow = torc();
+    follow.args(["import", "--follow", &format!("--from={to_etcd}"), &format!("--endpoint={to_ring}")]);
+    let mut follower = Follower::start(&mut follow, fleet.folder()).await;
+    // The earlier rounds open connections to all the nodes.
+    for round in 0..12 {
+        if round == 11 {
+            forgettings.send_replace(());
+        }
+        put(&mut client, &round.to_string(), "", 0).await;
+        eventually(async || {
+            (entries(fleet.endpoint()).await.len() > round).then_some(()).ok_or(follower.said())
+        })
+        .await;
+    }
+    follower.end(Signal::SIGINT).await.unwrap();
 }

@@ -73,3 +73,23 @@ mod as_root {
         assert_eq!(dump(&[&file]).unwrap().len(), 1);
     }
 }
+
+#[tokio::test]
+async fn a_recovery_that_may_lose_writes_does_not_age_the_last_backup() {
+    let mut fleet = Fleet::found(5).await;
+    let node = fleet.endpoint();
+    bank::open(node).await;
+    run(node, &["backup", &fleet.folder().join("monday").display().to_string()]).await.unwrap();
+    // The note of the backup must be on the nodes that survive.
+    eventually(async || run(node, &["verify"]).await).await;
+    fleet.give_up(2..5, "").await;
+    let ages = eventually(async || {
+        let metrics = reqwest::get(format!("http://{node}/metrics")).await.unwrap().text().await.unwrap();
+        let exported =
+            metrics.lines().find_map(|it| it.strip_prefix("torc_last_backup_age_seconds ")?.parse().ok());
+        let shown = fleet.status()["last_backup"]["age_seconds"].as_u64();
+        exported.zip(shown).map(<[u64; 2]>::from).ok_or("no backup is known".into())
+    })
+    .await;
+    assert!(ages.iter().all(|&age| age < 3600), "{ages:?}");
+}

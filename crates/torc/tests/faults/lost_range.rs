@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 use torc_etcd_api::pb;
 use torc_etcd_api::pb::watch_request::RequestUnion;
 
 use crate::support::client::{Client, Request, Transport, everything, put, txn};
 use crate::support::fleet::{Fleet, eventually};
+use crate::support::{etcdctl, said_by, torc};
 use crate::watch::watcher::Watcher;
 
 fn members(segment: &Value) -> Vec<SocketAddr> {
@@ -47,10 +49,16 @@ async fn ring_with_victims() -> (Fleet, Vec<SocketAddr>, Value) {
 
 /// Kills a majority of the first segment. Gives a node and a key of one that has kept its own.
 async fn lose_first_segment() -> (Fleet, SocketAddr, Vec<u8>) {
+    lose_first_segment_after(|_| ()).await
+}
+
+/// `act` is given the client address of one of the victims.
+async fn lose_first_segment_after(act: impl FnOnce(SocketAddr)) -> (Fleet, SocketAddr, Vec<u8>) {
     let (mut fleet, victims, spared) = ring_with_victims().await;
     let node = members(&spared).into_iter().find(|member| !victims.contains(member)).unwrap();
     let (client, read) = (Client::new(node), Request::RequestRange(everything()));
     eventually(async || client.call(Transport::Grpc, &read).await.map_err(|it| it.message)).await;
+    act(victims[0]);
     let numbers =
         Vec::from_iter(fleet.running().filter(|it| victims.contains(&it.client)).map(|it| it.number));
     fleet.kill(numbers).await;
@@ -89,11 +97,60 @@ async fn a_watch_is_told_its_progress_while_the_first_segment_has_no_majority() 
 #[tokio::test]
 async fn healthy_keys_are_deleted_in_bulk_while_the_leases_have_no_majority() {
     let (_fleet, node, key) = lose_first_segment().await;
-    let mut command = tokio::process::Command::from(crate::support::torc());
+    let mut command = tokio::process::Command::from(torc());
     let key = format!("{}!", String::from_utf8(key).unwrap());
     let (client, write) = (Client::new(node), put(key.clone(), ""));
     eventually(async || client.call(Transport::Grpc, &write).await.map_err(|it| it.message)).await;
     command.args(["delete-range", "--yes", &format!("--endpoint={node}"), "--prefix", &key]);
     let ended = tokio::time::timeout(std::time::Duration::from_secs(15), command.kill_on_drop(true).output());
     assert!(ended.await.is_ok_and(|output| output.unwrap().status.success()), "it waits for its lease");
+}
+
+/// Like [`lose_first_segment`], after the holds up to a revision have been released. Also gives that.
+async fn release_and_lose_first_segment() -> (Fleet, SocketAddr, Vec<u8>, i64) {
+    let mut released = 0;
+    let (fleet, node, key) = lose_first_segment_after(|victim| {
+        let answer = said_by(etcdctl(victim).args(["put", "key", "value", "-w", "json"])).unwrap();
+        released = serde_json::from_str::<Value>(&answer).unwrap()["header"]["revision"].as_i64().unwrap();
+        said_by(torc().args([
+            "release-holds",
+            &format!("--up-to={released}"),
+            &format!("--endpoint={victim}"),
+        ]))
+        .unwrap();
+    })
+    .await;
+    (fleet, node, key, released)
+}
+
+/// The status of the first answer that is not about an outage.
+async fn hold(node: SocketAddr, revision: i64, key: &[u8]) -> u16 {
+    eventually(async || {
+        let hold = reqwest::Client::new().post(format!("http://{node}/hold/{revision}")).body(key.to_vec());
+        let status = hold.send().await.map_err(|it| it.to_string())?.status().as_u16();
+        Some(status).filter(|&it| it != 503).ok_or("it cannot read".into())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_released_hold_is_not_renewed_while_the_first_segment_has_no_majority_but_a_later_one_is() {
+    let (_fleet, node, key, released) = release_and_lose_first_segment().await;
+    assert_eq!([hold(node, released, &key).await, hold(node, released + 1, &key).await], [410, 200]);
+}
+
+/// An open bug: a node remembers a release only until it restarts.
+#[tokio::test]
+#[should_panic(expected = "the released hold is granted")]
+async fn a_node_that_has_restarted_knows_of_a_release_while_the_first_segment_has_no_majority() {
+    let (mut fleet, node, key, released) = release_and_lose_first_segment().await;
+    let number = fleet.running().find(|it| it.client == node).unwrap().number;
+    fleet[number].stop(Signal::SIGINT).await;
+    fleet.start(number);
+    // Until it has heard the ring's time, it may take the revision for one of the future.
+    eventually(async || {
+        (hold(node, released + 1, &key).await == 200).then_some(()).ok_or("it holds nothing".into())
+    })
+    .await;
+    assert_eq!(hold(node, released, &key).await, 410, "the released hold is granted");
 }

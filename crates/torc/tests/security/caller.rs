@@ -60,6 +60,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Monitor, "GET /ring", ""),
         (Monitor, "GET /ring/reports", ""),
         (Monitor, "GET /last-backup", ""),
+        (Monitor, "GET /leaps", ""),
         (SeeTheRing, "GET /ring/route?key=k", ""),
         (Enter, "GET /health", ""),
         (Monitor, "GET /metrics", ""),

@@ -278,3 +278,21 @@ async fn a_gateway_keeps_its_last_good_certificate_for_plain_clients_through_a_r
     fleet.give_up(2..5, "--cacert ca.crt --cert operator.crt --key operator.key").await;
     eventually(async || said_by(etcdctl(gateway.client).args(["put", "key", "value"]))).await;
 }
+
+#[tokio::test]
+async fn a_command_behind_a_gateway_for_plain_clients_calls_no_node_without_tls() {
+    let fleet = Fleet::found_with_tls(5).await;
+    let gateway = Gateway::for_plain_clients(&fleet).await;
+    fs::write(fleet.folder().join("lines"), crate::copy::lines(0..100, 10)).unwrap();
+    for line in ["import lines", "backup monday", "delete-range --prefix k/ --yes", "status"] {
+        let mut command = torc();
+        command
+            .current_dir(fleet.folder())
+            .args(line.split(' '))
+            .arg(format!("--endpoint={}", gateway.client));
+        eventually(async || said_by(&mut command)).await;
+        for node in fleet.running() {
+            assert!(!node.log().contains("closed the connection with"), "{line}: {}", node.log());
+        }
+    }
+}

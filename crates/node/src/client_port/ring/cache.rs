@@ -46,6 +46,7 @@ impl Cached {
         self.keyless.get_or_init(|| {
             let reports = self.topology.keyless_reports();
             let topology = Topology::from_keyless_reports(&reports).expect("they have just been written");
+            let topology = Topology { leaps: self.topology.leaps.clone(), ..topology };
             Keyless { reports: reports.into(), picture: Self::of(topology, self.lifetime).picture }
         })
     }
@@ -85,6 +86,7 @@ async fn collect_on_demand(node: Handle, wanted: Arc<Notify>, publish: watch::Se
         let Some(own) = node.inspect().await else { return };
         let topology =
             Topology::take(own.report, |contact| relay::report_of(node.clone(), contact.peer.address)).await;
+        let topology = Topology { leaps: node.leaps(), ..topology };
         let lifetime = SHORTEST_LIFETIME.max(LIFETIME_PER_REPORT * topology.reports as u32);
         let Ok(cached) = spawn_blocking(move || Cached::of(topology, lifetime)).await else { return };
         publish.send_replace(Some(Arc::new(cached)));

@@ -43,7 +43,7 @@ impl Source {
                 None if is_https(member.trim()) => bail!("{member} needs --from-cacert"),
                 None => Endpoint::from_shared(format!("http://{address}"))?,
             };
-            Ok((address, endpoint.connect_lazy()))
+            Ok((address, endpoint))
         };
         let mut etcd = Store::of_etcd(self.from.iter().map(reach).collect::<Result<_>>()?);
         if let Some((name, file)) = self.from_user.clone().zip(self.from_password_file.as_ref()) {

@@ -10,6 +10,8 @@
 | Comparing without the values | A restored etcd gives the same revisions to other values. |
 | Mending every difference | A difference means that clients already use the ring, or that etcd has lost writes. In both cases mending destroys the only copy. |
 
+**A first version** also failed on every key that only the ring had. The script of another bug wrote a probe to the ring during the import, as a health check would, and so had its whole move refused at the moment of the switch. Such a key must still be told from one that a restored etcd has lost. So the command remembers a hash of each key that it has taken from etcd, which needs up to about 20 bytes of memory. It only counts a key that is not among those and was created after it began.
+
 **The cost.** With `--follow`, the comparison falls into the time in which the clients are stopped. With 100,000 keys of 2,000 bytes, and etcd, five nodes and the command on three cores of a crowded machine, the command took 8.2, 9.8 and 9.6 seconds from the signal to its exit, nearly all of it for the comparison. It used to take [about two](moving-from-etcd.md), whatever the size.
 
 Without `--follow`, etcd must keep the copied revision for three passes instead of two. An import into an empty range now fails if a client of the ring changes one of the keys meanwhile, unless it has `--missing-only`.

@@ -501,7 +501,6 @@ async fn it_fails_if_the_ring_is_not_like_etcd_in_the_end() {
         ("key", None, "the ring lacks the key"),
         ("key", Some(("other", 1)), "has another value"),
         ("key", Some(("value", 0)), "has another lease"),
-        ("more", Some(("", 0)), "which etcd lacks"),
     ] {
         let mut follow = import(&etcd, &fleet, "--follow --overwrite --yes");
         let mut follower = Follower::start(&mut follow, fleet.folder()).await;
@@ -512,12 +511,18 @@ async fn it_fails_if_the_ring_is_not_like_etcd_in_the_end() {
         let said = follower.end(Signal::SIGINT).await.unwrap_err();
         assert!(said.contains(complaint) && said.contains("move no client"), "{said}");
     }
+
+    let mut follower =
+        Follower::start(&mut import(&etcd, &fleet, "--follow --overwrite --yes"), fleet.folder()).await;
+    put(&mut ring, "health check", "", 0).await;
+    let said = follower.end(Signal::SIGINT).await.unwrap();
+    assert!(said.contains("also has 1 key that its own clients"), "{said}");
 }
 
 #[tokio::test]
 async fn it_fails_if_etcd_is_restored_from_a_snapshot_meanwhile() {
     // With more writes than were lost, etcd's revision does not give it away.
-    for (writes, complaint) in [(1, "etcd has gone back"), (9, "the ring is not like etcd")] {
+    for (writes, complaint) in [(1, "etcd has gone back"), (9, "which etcd lacks")] {
         let (folder, fleet) = (tempfile::tempdir().unwrap(), Fleet::found(5).await);
         let (endpoint, peer) = (free_ports(2), |port: u16| format!("http://127.0.0.1:{}", port + 1));
         let (peer, endpoint) = (peer(endpoint), SocketAddr::from(([127, 0, 0, 1], endpoint)));
@@ -562,7 +567,7 @@ async fn it_fails_if_etcd_is_restored_from_a_snapshot_meanwhile() {
         in_folder(etcdctl(endpoint).args(["snapshot", "restore", "snapshot"]).args(member("restored")))
             .unwrap();
         let _restored = serve("restored").await;
-        (0..writes).for_each(|number| _ = write(format!("new/{number}")));
+        (0..writes).for_each(|_| _ = write("kept".into()));
         follower.process.signal(Signal::SIGINT).unwrap();
         let said = follower.end(Signal::SIGCONT).await.unwrap_err();
         assert!(said.contains(complaint), "{said}");

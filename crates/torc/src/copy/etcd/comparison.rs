@@ -33,6 +33,7 @@ struct Findings {
     keys: u64,
     leased: u64,
     ended: u64,
+    foreign: u64,
     places: Vec<Place>,
 }
 
@@ -42,8 +43,9 @@ pub async fn run(import: &Import<'_>, revision: i64) -> Result<()> {
     let (progress, mut all) = (Progress::new("compare", keys), Findings::default());
     let pages = pages_at(import.etcd, import.wanted.clone(), revision);
     let mut pages = pin!(pages.map_ok(|page| compare(import, page)).try_buffered(PAGES_AT_ONCE));
-    while let Some(Findings { keys, leased, ended, places }) = pages.try_next().await? {
+    while let Some(Findings { keys, leased, ended, foreign, places }) = pages.try_next().await? {
         (all.keys, all.leased, all.ended) = (all.keys + keys, all.leased + leased, all.ended + ended);
+        all.foreign += foreign;
         all.places.extend(places);
         progress.show(all.keys, String::new());
     }
@@ -56,6 +58,12 @@ pub async fn run(import: &Import<'_>, revision: i64) -> Result<()> {
         println!(
             "Left out {} whose leases have ended since, and that etcd has deleted.",
             count_keys(all.ended)
+        );
+    }
+    if all.foreign > 0 {
+        println!(
+            "The ring also has {} that its own clients have created meanwhile.",
+            count_keys(all.foreign)
         );
     }
     Ok(())
@@ -86,7 +94,13 @@ async fn compare(import: &Import<'_>, Page { range, pairs }: Page<pb::KeyValue>)
         for copy in pairs {
             let key = || quote(&copy.key);
             let Some(original) = expected.remove(&copy.key) else {
-                ensure!(import.keeps_own_keys, "the ring has the key {}, which etcd lacks", key());
+                let is_foreign = import.is_foreign(&copy);
+                ensure!(
+                    is_foreign || import.keeps_own_keys,
+                    "the ring has the key {}, which etcd lacks",
+                    key()
+                );
+                findings.foreign += u64::from(is_foreign);
                 continue;
             };
             ensure!(

@@ -10,7 +10,8 @@ mod queues;
 pub mod snapshot;
 mod source;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -21,6 +22,7 @@ use torc_bench::Progress;
 use torc_bulk::Sizes;
 use torc_etcd_api::pb;
 use torc_protocol::keys::KeyRange;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{Change, Kind};
 use super::loader::{Loader, Mode};
@@ -80,6 +82,10 @@ struct Import<'a> {
     /// With `--missing-only`, the ring may have further keys, and other values.
     keeps_own_keys: bool,
     leases: Leases<'a>,
+    /// The ring's revision before the first write.
+    began_at: i64,
+    /// The hashes of the keys that it has taken from etcd, and has not deleted since.
+    taken: RefCell<HashSet<u64>>,
 }
 
 /// Of the wanted keys at one revision.
@@ -112,7 +118,16 @@ pub async fn run(
     }
 
     let leases = Leases::new(etcd, loader.ring(), wanted.clone());
-    let import = Import { etcd, loader, wanted, flags, keeps_own_keys, leases };
+    let import = Import {
+        etcd,
+        loader,
+        wanted,
+        flags,
+        keeps_own_keys,
+        leases,
+        began_at: in_ring.revision,
+        taken: RefCell::default(),
+    };
     let work = async {
         import.inherit_leases().await?;
         if flags.overwrite && import.copies_leases() && import.wanted != EVERY_KEY {
@@ -155,6 +170,11 @@ pub async fn run(
 impl Import<'_> {
     fn copies_leases(&self) -> bool {
         !(self.flags.skip_leased || self.flags.keep_leased)
+    }
+
+    /// Whether a client of the ring has created the key meanwhile, as a health check may.
+    fn is_foreign(&self, entry: &pb::KeyValue) -> bool {
+        entry.create_revision > self.began_at && !self.taken.borrow().contains(&xxh3_64(&entry.key))
     }
 
     /// Those that an earlier run has left, and with `--overwrite` of all keys, all of the ring's.
@@ -221,6 +241,7 @@ impl Import<'_> {
                 pairs.into_iter().filter(|it| it.lease == 0 || !self.flags.skip_leased).map(Pair::from)
             {
                 pair.check()?;
+                self.taken.borrow_mut().insert(xxh3_64(&pair.key));
                 survey.sizes.add(&pair.key, pair.size() as u64);
             }
             progress.show(keys, String::new());
@@ -272,6 +293,8 @@ impl Import<'_> {
             // A lease that was not copied is unwanted, or has ended. The comparison sees to a key that has left it before.
             let pair = entry.filter(|_| lease == 0 || self.leases.has(lease)).map(Pair::from);
             pair.iter().try_for_each(Pair::check)?;
+            let (mut taken, hash) = (self.taken.borrow_mut(), xxh3_64(&key));
+            _ = if pair.is_some() { taken.insert(hash) } else { taken.remove(&hash) };
             let (kind, value) = pair.map_or((Kind::Delete, None), |pair| (Kind::Add, Some(pair.value)));
             changes.push(Change { kind, key, value, lease, seen_at: 0, since: 0 });
         }

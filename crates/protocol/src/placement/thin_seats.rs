@@ -140,11 +140,10 @@ impl<'a, 'b> Group<'a, 'b> {
             // A holder that has taken another seat cannot return to this one.
             None if self.is_being_copied(arc) || self.replica.view.arc_of(thin.holder.id).is_some() => true,
             None => {
-                // One that sends heartbeats but answers no probes is never invited.
-                let last_heard = self.reconciler.last_heard(thin.holder.id);
-                let lost_at =
-                    detector.suspected_since(thin.holder.id).map_or(last_heard, |at| at.min(last_heard));
-                io.now - lost_at >= io.tuning.repair_after
+                // One that goes on sending heartbeats but answers no probes is never invited.
+                let lost_at = self.reconciler.talking_since(self.cx, thin.holder.id);
+                io.now - lost_at.unwrap_or(self.reconciler.last_heard(thin.holder.id))
+                    >= io.tuning.repair_after
                     && away_for >= self.patience(load)
                     && !self.waits_for_site(&thin.holder_location.site, away_for)
             }

@@ -36,6 +36,8 @@ const PROPOSAL_DROPPED_AFTER: Duration = Duration::from_secs(10);
 struct Heard {
     /// Until then it says something about its sender's health.
     expires: Instant,
+    /// When the unbroken series of its sender's heartbeats began.
+    since: Instant,
     from: Sender,
     heartbeat: Heartbeat,
 }
@@ -289,7 +291,8 @@ impl Reconciler {
             + cx.peers.detector.tick_overrun_of(from.peer.id)
             // The next one waits for its sender's sync, which may find another under way.
             + 2 * cx.peers.detector.sync_overrun_of(from.peer.id);
-        self.heard.insert(from.peer.id, Heard { expires, from, heartbeat });
+        let since = self.talking_since(cx, from.peer.id).unwrap_or(now);
+        self.heard.insert(from.peer.id, Heard { expires, since, from, heartbeat });
     }
 
     /// The member has been heard from in a later view.
@@ -336,6 +339,10 @@ impl Reconciler {
             let due = heard.expires + io.disk.overrun_of(2);
             io.now < due || io.now < due + cx.lateness_of(node)
         })
+    }
+
+    pub fn talking_since(&self, cx: &Context, node: NodeId) -> Option<Instant> {
+        self.heard.get(&node).filter(|_| self.is_talking(cx, node)).map(|heard| heard.since)
     }
 
     pub fn hears_of_quiescence(&self, node: NodeId) -> bool {

@@ -82,15 +82,8 @@ fn play(seed: u64, disguise: Disguise) -> Option<[bool; 2]> {
     if disguise == Disguise::AbandonedMerge {
         // The offer, and then the pledge.
         ring.retune(|tuning| (tuning.min_segment_bytes, tuning.max_segment_bytes) = (8192, 8192));
-        let epoch = |ring: &Scenario| Topology::of(ring).group_of("a").epoch;
-        let before = epoch(&ring);
         run_until(&mut ring, Event::ViewChosen);
         run_until(&mut ring, Event::ViewChosen);
-        // If balance has a seat of the neighbour on offer, there is no pledge, and the second view calls the merge off.
-        ring.run_for(SECOND / 10);
-        if epoch(&ring) != before + 1 {
-            return None;
-        }
         lose(&mut ring, |it| is_unwanted(it) || it.carries(RequestKind::PromiseView));
         ring.run_for(SECOND);
     }
@@ -112,7 +105,11 @@ fn play(seed: u64, disguise: Disguise) -> Option<[bool; 2]> {
     if disguise == Disguise::AbandonedMerge {
         ring.resume(collector);
         // The collector proposes the merge, and nobody hears that it has been chosen.
-        run_until(&mut ring, Event::SegmentsMerged);
+        // Balance keeps that from happening for as long as it has a seat of the neighbour on offer.
+        let merges = ring.events().get(Event::SegmentsMerged);
+        if !ring.step_until(60 * SECOND, |ring| ring.events().get(Event::SegmentsMerged) > merges) {
+            return None;
+        }
         lose(&mut ring, move |it| is_unwanted(it) || spreads_views(it));
         run_until(&mut ring, Event::ViewChosen);
     } else {

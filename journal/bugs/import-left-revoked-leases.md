@@ -10,6 +10,8 @@
 
 A lease with a fixed id that refuses a second import was proposed. It would forbid following two etcds into one ring, which works. This fix also differs from [the one that was taken out](../decisions/moving-from-etcd.md), which looked again at the end of the import and so could end the session of a client that had only released its lock meanwhile.
 
+A script that killed and repeated an import while leases were granted and revoked without pause left a revoked lease in 3 of 25 rounds with 0.2.0, and in none of 100 with the fixes.
+
 **The cost.** One more listing of the ring's leases.
 
 **The tests** are `a_copy_of_a_lease_that_a_killed_run_has_granted_late_is_revoked` and `a_revoked_lease_that_two_killed_imports_share_is_revoked_when_they_are_repeated_together`. The latter replaces an expected failure that imitated the second import by a client's delete. That is exactly the client whose lease has to stay. The race between the two questions has no test, since the second question is gone.

@@ -307,3 +307,39 @@ fn a_clock_that_was_wrong_for_a_moment_misplaces_no_other_time() {
     }
     assert!(backups.find(&["--until=1970-01-01 01:00:00"]).unwrap_err().contains("does not reach"));
 }
+
+/// The ring's time is right throughout. The machine is paused with its clock, once or twice, and later has that set right.
+#[test]
+fn a_clock_that_was_behind_for_a_while_lets_no_later_write_in() {
+    for (second_pause, has_later_full) in [(0, false), (20, false), (0, true)] {
+        let backups = Backups::new();
+        let read =
+            |seconds: std::ops::Range<i64>, behind: i64| Vec::from_iter(seconds.map(|it| (it, it - behind)));
+        backups.full(10);
+        backups.changes(10, 60, &[read(11..20, 0), read(50..60, 30)].concat());
+        if has_later_full {
+            let page = PackedPage::new(Page { range: EVERY_KEY, pairs: Vec::new() }, 0).unwrap();
+            backups.full_with(Origin { unix_seconds: 30, ..Backups::origin(60) }, page);
+        }
+        backups.changes(60, 100, &read(60 + second_pause..100, 30 + second_pause));
+        backups.changes(100, 110, &read(100..110, 0));
+        for second in 12..110 {
+            let found =
+                backups.find(&[&format!("--until=1970-01-01 00:{:02}:{:02}", second / 60, second % 60)]);
+            let was_read = !(20..=50).contains(&second) && !(60..=60 + second_pause).contains(&second);
+            assert!(found.clone().unwrap_or(0) <= second * SECOND, "{found:?} at {second}");
+            assert!(!was_read || found == Ok(second * SECOND), "{found:?} at {second}");
+        }
+    }
+}
+
+/// These readings are also those of a ring that stood still for 30 seconds.
+#[test]
+#[should_panic(expected = "a later write is restored")]
+fn a_clock_that_was_behind_from_the_first_backup_on_lets_no_later_write_in() {
+    let backups = Backups::new();
+    let page = PackedPage::new(Page { range: EVERY_KEY, pairs: Vec::new() }, 0).unwrap();
+    backups.full_with(Origin { unix_seconds: 10, ..Backups::origin(40) }, page);
+    backups.changes(40, 45, &[(41, 11), (42, 12), (43, 13), (44, 44), (45, 45)]);
+    assert!(backups.find(&["--until=1970-01-01 00:00:12"]).is_err(), "a later write is restored");
+}

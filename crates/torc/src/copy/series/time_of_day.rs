@@ -10,6 +10,50 @@ const CLOSE_MICROS: i64 = 1_500_000;
 /// A follower that is served leaves no more between its readings, even if a node fails to answer.
 const LONGEST_READ_MICROS: i64 = 12_000_000;
 
+/// By how much the machine's clock has gained on the ring's between two readings, if that is more than a late answer explains.
+fn step(before: ClockReading, after: ClockReading) -> Option<i64> {
+    let lead = |it: ClockReading| it.unix_micros.saturating_sub(it.revision);
+    Some(lead(after).saturating_sub(lead(before))).filter(|step| step.saturating_abs() > CLOSE_MICROS)
+}
+
+pub fn has_forward_step(readings: &[ClockReading]) -> bool {
+    readings.windows(2).any(|pair| step(pair[0], pair[1]) > Some(0))
+}
+
+/// Corrects the times of day that were read while the machine's clock was behind, and says whether there were any.
+///
+/// A step by itself may be a jump or a standstill of the ring's time. But if the machine's clock loses some time, and later gains
+/// as much, then it was wrong in between. A gain that it loses again is a late answer or a clock that was ahead, and moves nothing.
+pub fn correct_slow_spells(readings: &mut [ClockReading]) -> bool {
+    let steps = Vec::from_iter(
+        (1..readings.len()).filter_map(|at| Some((at, step(readings[at - 1], readings[at])?))),
+    );
+    let (mut open, mut has_corrected) = (Vec::<(usize, i64)>::new(), false);
+    for (end, step) in steps {
+        let undoes = |earlier: i64| {
+            earlier.saturating_add(step).saturating_abs() <= CLOSE_MICROS.max(step.saturating_abs() / 16)
+        };
+        // One step may make up for several, such as two pauses.
+        let mut sum = 0_i64;
+        let several = open.iter().rposition(|&(_, earlier)| {
+            sum = sum.saturating_add(earlier);
+            undoes(sum)
+        });
+        let one = open.iter().rposition(|&(_, earlier)| undoes(earlier)).map(|at| at..at + 1);
+        let Some(undone) = several.map(|first| first..open.len()).or(one) else {
+            open.push((end, step));
+            continue;
+        };
+        for (start, lost) in open.drain(undone).filter(|&(_, earlier)| earlier < 0) {
+            readings[start..end]
+                .iter_mut()
+                .for_each(|it| it.unix_micros = it.unix_micros.saturating_sub(lost));
+            has_corrected = true;
+        }
+    }
+    has_corrected
+}
+
 /// The last reading before a time of day, and the first one after it.
 #[derive(Clone, Copy)]
 pub struct Bracket {

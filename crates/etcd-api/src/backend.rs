@@ -11,7 +11,7 @@ use torc_protocol::keys::{Key, KeyRange};
 use torc_protocol::time::Timestamp;
 use torc_protocol::trace::Trace;
 
-use crate::{QuietRanges, Rights};
+use crate::{QuietRanges, Restores, Rights};
 
 /// A cheap handle to a node.
 pub trait Backend: Clone + Send + Sync + 'static {
@@ -68,6 +68,11 @@ pub trait Backend: Clone + Send + Sync + 'static {
 
     /// Where watches report that their ranges are quiet, if the node keeps notes of that.
     fn quiet_ranges(&self) -> Option<&QuietRanges> {
+        None
+    }
+
+    /// Where watches hear of restores, if the node follows those.
+    fn restores(&self) -> Option<&Restores> {
         None
     }
 

@@ -54,4 +54,4 @@ pub use timing::ServerTiming;
 pub use torc_leases::{Backlog, Spared};
 pub use torc_protocol::atomic::{Atomic, parse_number};
 pub use torc_protocol::keys::prefix_range;
-pub use watch::QuietRanges;
+pub use watch::{QuietRanges, Restores, note_restore};

@@ -20,6 +20,15 @@ pub const PAGES: &str = "/pages";
 pub const PRESENT: &str = "/present";
 /// Its items are the [`Changes`] above `after` and up to `until`.
 pub const CHANGES: &str = "/changes";
+pub const RESTORED: &str = "/restored";
+
+/// Says that a restore or an import of `range` has ended.
+#[derive(Serialize, Deserialize)]
+pub struct Restored {
+    pub range: KeyRange,
+    /// Whether reads of any keys at earlier revisions are to be refused too. That needs the right to write every key.
+    pub compacts: bool,
+}
 pub const BORDERS: &str = "/borders";
 
 /// Of zstd. A caller who wants a higher one spends its own processor on that.

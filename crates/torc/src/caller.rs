@@ -12,6 +12,7 @@ use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
+use torc_node::backup_calls::{RESTORED, Restored};
 use torc_protocol::digests::{DigestQuery, Digests};
 use torc_protocol::era::Leaps;
 use torc_protocol::identity::Era;
@@ -235,6 +236,12 @@ impl Caller {
         ensure!(terms.contains(&term), "the node is not of the same era");
         terms.retain(|&earlier| earlier < term);
         Ok(terms)
+    }
+
+    pub async fn end_restore(&self, node: &str, ring: RingInEra, call: &Restored) -> Result<()> {
+        let path = format!("{RESTORED}?{ring}");
+        let answer = self.0.post(node, &path, "application/json", serde_json::to_vec(call)?);
+        timeout(4 * TIMEOUT, answer).await?.map(drop)
     }
 
     /// When an operator last gave up writes to some of these keys, or zero.

@@ -7,10 +7,12 @@
 mod cursor;
 mod quiet;
 mod responses;
+mod restores;
 mod session;
 mod unchanged;
 mod watcher;
 
 pub use cursor::Cursor;
 pub use quiet::QuietRanges;
+pub use restores::{Restores, note_restore};
 pub use session::watch;

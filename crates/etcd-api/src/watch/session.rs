@@ -9,7 +9,7 @@ use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abor
 use futures_util::stream::{self, FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use torc_protocol::api::{Detail, Operation, Read, Refusal};
@@ -19,6 +19,7 @@ use torc_protocol::time::Timestamp;
 
 use super::cursor::follow;
 use super::responses::{RESPONSE_BYTES, first_part, with_events};
+use super::restores::{Restored, Restores};
 use super::watcher::{NO_WATCH, Watcher};
 use crate::backend::Backend;
 use crate::error::{COMPACTED, Reply, no_leader};
@@ -62,6 +63,7 @@ pub fn watch<B: Backend>(
     call: Streaming<B, pb::WatchRequest>,
 ) -> impl Stream<Item = Reply<pb::WatchResponse>> + Send + use<B> {
     let session = Session {
+        restored: call.backend.restores().map(Restores::subscribe),
         call,
         has_requests: true,
         preparing: FuturesOrdered::new(),
@@ -105,6 +107,8 @@ struct Watch {
     watcher: Watcher,
     /// The client has been given every change up to here.
     after: Timestamp,
+    /// It is cancelled for a restore that ends after this.
+    began_after: Timestamp,
     /// The revision of its last event, or the one after which it began.
     quiet_after: Timestamp,
     /// The revision of the last barrier that it has failed to reach in time.
@@ -164,6 +168,7 @@ type Followed = (i64, Reply<Result<Arc<ChangeBatch>, FollowError>>, Option<Charg
 
 struct Session<B> {
     call: Streaming<B, pb::WatchRequest>,
+    restored: Option<watch::Receiver<Restored>>,
     has_requests: bool,
     preparing: FuturesOrdered<BoxFuture<'static, Reply<Prepared>>>,
     turns: Arc<Semaphore>,
@@ -204,7 +209,11 @@ impl<B: Backend> Session<B> {
                 let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
                 (turn, self.call.requests.next().await)
             };
+            let next_restore = OptionFuture::from(self.restored.as_mut().map(watch::Receiver::changed));
             tokio::select! {
+                Some(Ok(())) = next_restore, if !self.watches.is_empty() => {
+                    Vec::from_iter(self.watches.keys().copied()).into_iter().for_each(|id| self.cancel_if_restored(id));
+                }
                 (turn, request) = next_request, if takes_requests => match request {
                     Some(request) => self.prepare(request?, turn),
                     None => self.has_requests = false,
@@ -293,7 +302,7 @@ impl<B: Backend> Session<B> {
         match prepared {
             Prepared::Create { watcher, after, compaction } => {
                 match (self.create(*watcher, after, compaction.is_err()), compaction) {
-                    (Ok(_), Ok(None) | Err(_)) => {}
+                    (Ok(id), Ok(None) | Err(_)) => self.cancel_if_restored(id),
                     (Ok(id), Ok(Some(revision))) => self.cancel(id, COMPACTED.to_owned(), revision),
                     (Err(reason), _) => self.refuse(reason),
                 }
@@ -308,6 +317,18 @@ impl<B: Backend> Session<B> {
                 self.raise_barrier(present.max(self.last_event.next()).max(self.last_header))
             }
             Prepared::Nothing => {}
+        }
+    }
+
+    fn last_restore_of(&self, watcher: &Watcher) -> Timestamp {
+        self.restored.as_ref().map_or(Timestamp::ZERO, |it| it.borrow().latest_in(&watcher.topic.range))
+    }
+
+    fn cancel_if_restored(&mut self, id: i64) {
+        let Some(watch) = self.watches.get(&id) else { return };
+        let restored_at = self.last_restore_of(&watch.watcher);
+        if watch.began_after < restored_at {
+            self.cancel(id, COMPACTED.to_owned(), restored_at.next());
         }
     }
 
@@ -343,12 +364,14 @@ impl<B: Backend> Session<B> {
         if watcher.after.is_none() {
             self.last_header = self.last_header.max(after);
         }
+        let began_after = watcher.after.unwrap_or_else(|| after.max(self.last_restore_of(&watcher)));
         let last_told = Instant::now();
         self.watches.insert(
             id,
             Watch {
                 watcher,
                 after,
+                began_after,
                 quiet_after: after,
                 missed: Timestamp::ZERO,
                 may_be_compacted,

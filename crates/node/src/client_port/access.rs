@@ -20,15 +20,16 @@ use torc_tls::{Certificate, FROM_COMMAND, Role};
 use torc_topology::KEYLESS_REPORTS;
 
 use super::STOP_CLAIM;
-use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT};
+use crate::backup_calls::{BORDERS, CHANGES, PAGES, PRESENT, RESTORED};
 use crate::gate::Trust;
 
 /// Enough for 350,000 revocations, or for the renewals of several thousand invitations while two authorities sign them.
 const MAX_SIGNED_BYTES: usize = 16 << 20;
-const OPEN_TO_ALL: [&str; 7] = [
-    // These two judge each call by the keys in it.
+const OPEN_TO_ALL: [&str; 8] = [
+    // These three judge each call by the keys in it.
     "/v3",
     "/presplit",
+    RESTORED,
     // A list is believed for its signature, whoever brings it.
     "/revocations",
     "/health",

@@ -17,6 +17,7 @@ mod operator;
 mod presplit;
 mod recover;
 mod relay;
+mod restored;
 mod retire;
 mod ring;
 mod stop_claim;
@@ -103,7 +104,8 @@ pub async fn serve(
                 .merge(hold::routes(node.clone()))
                 .merge(presplit::routes(node.clone()))
                 .merge(backup::routes(node.clone()))
-                .merge(given_up::routes(node.clone()));
+                .merge(given_up::routes(node.clone()))
+                .merge(restored::routes(node.clone()));
             access::guard(by_rights.merge(pages.clone()), routes)
         };
         let routes = by_access.lock().entry((access, plain_url)).or_insert_with(build).clone();

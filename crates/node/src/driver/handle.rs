@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use torc_etcd_api::{Backend, Backlog, Executed, Identity, Member, Overview, QuietRanges, Rights};
+use torc_etcd_api::{Backend, Backlog, Executed, Identity, Member, Overview, QuietRanges, Restores, Rights};
 use torc_protocol::Kind;
 use torc_protocol::api::{Answer, Refusal, Transaction, Upkeep};
 use torc_protocol::changes::{ChangeBatch, Follow, FollowError, SweepRequest};
@@ -95,6 +95,7 @@ pub struct Handle {
     member_checks: Arc<MemberChecks>,
     backlog: Backlog,
     quiet_ranges: Option<Arc<QuietRanges>>,
+    restores: Option<Arc<Restores>>,
     /// Only a gateway has any.
     pub coordinators: Arc<Coordinators>,
     pub meters: Arc<Meters>,
@@ -119,6 +120,7 @@ impl Handle {
             member_checks: Arc::default(),
             backlog: Backlog::default(),
             quiet_ranges: None,
+            restores: None,
             rights: Arc::new(Rights::everything()),
             own_url: None,
             coordinators: Arc::default(),
@@ -127,10 +129,12 @@ impl Handle {
         }
     }
 
-    pub(super) fn with_notes_of_quiet_ranges(self, history: Duration) -> Self {
+    pub(super) fn with_notes_for_watches(self, history: Duration) -> Self {
         let quiet_ranges = Arc::new(QuietRanges::new(history));
         tokio::spawn(quiet_ranges.clone().keep_notes(self.for_own_use()));
-        Self { quiet_ranges: Some(quiet_ranges), ..self }
+        let restores = Arc::new(Restores::default());
+        tokio::spawn(restores.clone().keep_up(self.for_own_use()));
+        Self { quiet_ranges: Some(quiet_ranges), restores: Some(restores), ..self }
     }
 
     pub fn on_behalf_of(&self, rights: Rights) -> Self {
@@ -379,6 +383,10 @@ impl Backend for Handle {
 
     async fn lacks_space(&self) -> bool {
         lacks_space(self).await
+    }
+
+    fn restores(&self) -> Option<&Restores> {
+        self.restores.as_deref()
     }
 
     fn quiet_ranges(&self) -> Option<&QuietRanges> {

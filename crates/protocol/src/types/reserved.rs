@@ -21,6 +21,8 @@ pub const LEASES: &[u8] = b"\0\0lease/";
 pub const RENEWALS: &[u8] = b"\0\0renewal/";
 /// One row for each watched range that has long had no change.
 pub const QUIET_RANGES: &[u8] = b"\0\0quiet/";
+/// One row for each range that has lately been restored or imported.
+pub const RESTORED: &[u8] = b"\0\0restored/";
 /// The revision of the latest backup of all keys, and the one up to which an operator has released the holds.
 pub const BACKED_UP: &[u8] = b"\0\0backed-up";
 pub const RELEASED: &[u8] = b"\0\0released";

@@ -8,13 +8,13 @@ use futures_util::StreamExt;
 use torc_bench::Progress;
 use torc_protocol::keys::KeyRange;
 
-use super::Page;
 use super::input::{LANES, on_own_thread, with_changes};
 use super::lines_file::LinesFile;
 use super::loader::Loader;
 use super::part::Part;
 use super::selection::describe;
 use super::series::Overlay;
+use super::{Page, history};
 
 pub const ADVICE: &str = "--missing-only adds just the keys that it lacks, and so resumes an import";
 pub const STOPPED: &str = "stopped with only a part of the keys in the ring; \
@@ -50,6 +50,7 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
     println!("Importing {}.", describe(&wanted));
     let progress = || Progress::new("import", survey.tally.keys / part.of as u64);
     let report = loader.spread_and_load(segments, pages.collect(), progress).await.context(STOPPED)?;
+    history::end(loader.ring(), survey.range.as_ref().unwrap_or(&wanted), None).await?;
     report.conclude()?;
     if part == Part::WHOLE && report.steps() < survey.tally.keys {
         println!(

@@ -13,6 +13,7 @@ mod effects;
 mod etcd;
 mod fetch;
 mod full;
+mod history;
 pub mod import;
 mod import_lines;
 mod input;

@@ -11,7 +11,6 @@ use torc_bench::Progress;
 use torc_bulk::Sizes;
 use torc_protocol::keys::KeyRange;
 
-use super::Page;
 use super::archive::Summary;
 use super::input::{Input, Reader, pages, pages_to_load};
 use super::loader::{self, Loader, Mode};
@@ -19,6 +18,7 @@ use super::part::Part;
 use super::sample::Sample;
 use super::selection::{Selection, describe};
 use super::series::{Moment, Overlay, Past, check_folder};
+use super::{Page, history};
 use crate::confirm::confirm;
 
 const ADVICE: &str =
@@ -196,7 +196,9 @@ pub async fn run(args: Args) -> Result<()> {
     let segments = loader.segments(&wanted, &sizes.unwrap_or_default(), part);
     let pages = pages_to_load(reader, changes.clone(), &wanted);
     let report = loader.spread_and_load(segments, pages, || progress("restore")).await;
-    report.context(STOPPED)?.conclude()
+    let report = report.context(STOPPED)?;
+    history::end(loader.ring(), &whole, origin.map(|origin| origin.ring)).await?;
+    report.conclude()
 }
 
 fn sort_changes(past: &Past, wanted: &KeyRange) -> Result<Arc<Overlay>> {

@@ -12,6 +12,7 @@ mod links;
 mod merges;
 mod model;
 pub mod moves;
+mod other_rings;
 mod outages;
 mod plumbing;
 mod restore;

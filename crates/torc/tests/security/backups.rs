@@ -50,9 +50,14 @@ pub async fn succeed(mut command: Command) -> String {
 
 #[tokio::test]
 async fn a_reader_can_neither_claim_a_backup_nor_hold_a_revision_for_days() {
-    let fleet = ring_with_clients(&["--history-secs=100000"]).await;
+    const HOUR: u128 = 3_600_000_000;
+    let mut fleet = ring_with_clients(&["--history-secs=100000"]).await;
+    // A ring has no revisions from before its founding.
+    let present = UNIX_EPOCH.elapsed().unwrap().as_micros() + 26 * HOUR;
+    fleet.restart_at_time(0, present as i64).await;
+    fleet.await_whole().await;
     let post = async |name, path: &str, hours_ago: u128| {
-        let revision = UNIX_EPOCH.elapsed().unwrap().as_micros() - hours_ago * 3_600_000_000;
+        let revision = present - hours_ago * HOUR;
         let line = format!("POST /{path}/{revision}");
         eventually(async || {
             match Caller::client(&fleet, name).http(fleet.endpoint(), &line, "", "").await.unwrap() {

@@ -53,7 +53,7 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
     // The order that asks a node what it holds.
     let survey = String::from_iter([char::from(torc_protocol::formats::WIRE.newest), '\0', '\0']);
     // Only a recent revision can be held, and a new ring's count the wall clock's microseconds.
-    let hold = format!("POST /hold/{}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() - 30_000_000);
+    let hold = format!("POST /hold/{}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
     let http = [
         (Monitor, "GET /", ""),
         (Monitor, "GET /page/main.js", ""),
@@ -73,6 +73,11 @@ pub fn routes(fleet: &Fleet) -> Vec<(Right, Route)> {
         (Read, &*hold.leak(), ""),
         (Read, "GET /eras", ""),
         (Read, "POST /given-up", r#"{"start": [107], "end": {"Before": [107, 0]}}"#),
+        (
+            Write,
+            "POST /restored",
+            r#"{"range": {"start": [107], "end": {"Before": [107, 0]}}, "compacts": false}"#,
+        ),
         (Administer, "POST /recover", &survey),
         (Read, "POST /v3/kv/range", key),
         (Enter, "POST /v3/kv/txn", ""),

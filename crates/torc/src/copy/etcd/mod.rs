@@ -139,6 +139,7 @@ pub async fn run(
         } else {
             import.finish(revision).await?;
         }
+        super::history::end(loader.ring(), &import.wanted, None).await?;
         import.leases.ensure_none_is_lost()?;
         loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
     };

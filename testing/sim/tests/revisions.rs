@@ -101,12 +101,18 @@ fn writers_tie_if_all_sequencers_share_residues() {
 
 /// How many revisions are shared by puts at the two ends of the keys.
 fn ties_between_segments(seed: u64, layout: Layout) -> usize {
-    let mut ring = ring(seed, Layout { sites: &[0], ..layout }, None);
-    assert_ne!(Topology::of(&ring).group_of("a").range, Topology::of(&ring).group_of("z").range);
+    ties_between(ring(seed, Layout { sites: &[0], ..layout }, None), ["a", "z"])
+}
+
+fn ties_between(mut ring: Scenario, prefixes: [&str; 2]) -> usize {
+    assert_ne!(
+        Topology::of(&ring).group_of(prefixes[0]).range,
+        Topology::of(&ring).group_of(prefixes[1]).range
+    );
     let mut calls = Vec::new();
     for round in 0..200 {
         for (client, via) in ring.running().into_iter().cycle().take(30).enumerate() {
-            let key = format!("{}{client}", ["a", "z"][via.0 % 2]);
+            let key = format!("{}{client}", prefixes[via.0 % 2]);
             calls.push(ring.submit(via, client, Request::of([put(&key, round.to_string())]), PROMISE));
         }
         ring.run_for(SECOND / 10);
@@ -131,4 +137,44 @@ fn writers_of_different_groups_never_tie() {
         let ties = ties_between_segments(seed, Layout::even(NODES, 3));
         assert_eq!(ties, 0, "writers of different groups share a revision");
     }
+}
+
+/// Here every key counts as one of Kubernetes'.
+#[test]
+fn writers_of_the_distinct_prefix_never_tie() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let tuning = Tuning { distinct_prefix: b"", ..small_and_forgetful() };
+        let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(NODES, 3) }, tuning);
+        write(&mut ring, MachineId(0), filler);
+        ring.settle();
+        assert_eq!(ties_between(ring, ["a", "z"]), 0);
+    });
+}
+
+/// Puts at one end of the keys wait for their paused replicas, and go on together with later ones at the other end.
+#[test]
+fn the_writers_of_one_coordinator_never_tie() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut ring = ring(seed, Layout { sites: &[0], ..Layout::even(NODES, 3) }, None);
+        let stalled = Topology::of(&ring).group_of("a").machines();
+        let via = ring.running().into_iter().find(|node| !stalled.contains(node)).expect("there are others");
+        let mut calls = Vec::new();
+        for round in 0..150 {
+            stalled.iter().for_each(|&node| ring.pause(node));
+            for client in 0..40 {
+                if client == 30 {
+                    stalled.iter().for_each(|&node| ring.resume(node));
+                }
+                let key = format!("{}{client}", if client < 6 { "a" } else { "z" });
+                calls.push(ring.submit(via, client, Request::of([put(&key, round.to_string())]), PROMISE));
+                ring.run_for(if (6..30).contains(&client) { SECOND / 500 } else { SECOND / 100_000 });
+            }
+            ring.run_for(SECOND / 10);
+        }
+        let revision = |&call| match ring.outcome(call) {
+            Some(Outcome::Answered(response)) => response.revision,
+            other => panic!("a put gets {other:?}"),
+        };
+        assert_eq!(BTreeSet::from_iter(calls.iter().map(revision)).len(), calls.len());
+    });
 }

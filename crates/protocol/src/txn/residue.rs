@@ -1,13 +1,13 @@
-//! Keeps apart the revisions of all transactions that create a key with a lease, in whichever segments they write.
+//! Keeps apart the revisions of all transactions that create a key with a lease or write one of Kubernetes', in whichever segments they write.
 //!
-//! The queue of a lock may lie in several segments, and replicas lock residues only within one. So each such attempt also
+//! The queue of a lock, or a resource, may lie in several segments, and replicas lock residues only within one. So each such attempt also
 //! writes the row that stands for its residue, which locks that for the whole ring.
 
 use crate::types::reserved::RESIDUES;
 use crate::types::{Key, LeaseId, Timestamp};
-use crate::wire::{Residue, Write};
+use crate::wire::{Residue, TxnPart, Write};
 
-/// So many leased keys can be in the making at once. All the nodes of a ring must use the same number.
+/// So many such transactions can commit at once. All the nodes of a ring must use the same number.
 const ROWS: u16 = 1024;
 const LEAST_ROWS_TO_CHOOSE_FROM: u64 = 128;
 
@@ -23,11 +23,12 @@ impl ResidueRow {
         Self(((now.0 + third + rng.u64(..third)) / 2 % u64::from(ROWS)) as u16)
     }
 
-    /// Adds the tombstone in this row to `writes`, which are in key order.
-    pub fn claim(self, writes: &mut Vec<Write>) {
-        let key = Key::joined(RESIDUES, &self.0.to_be_bytes());
-        let place = writes.partition_point(|write| write.key < key);
-        writes.insert(place, Write::new(key, LeaseId::NONE, None));
+    /// Adds a tombstone in this row to the writes.
+    pub fn added_to(self, part: &TxnPart) -> TxnPart {
+        let (mut part, key) = (part.clone(), Key::joined(RESIDUES, &self.0.to_be_bytes()));
+        let place = part.writes.partition_point(|write| write.key < key);
+        part.writes.insert(place, Write::new(key, LeaseId::NONE, None));
+        part
     }
 
     pub fn residue(self) -> Residue {

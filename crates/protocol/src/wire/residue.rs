@@ -61,6 +61,12 @@ impl Residue {
         (self.0 ^ other.0).is_multiple_of(self.modulus().min(other.modulus()))
     }
 
+    /// Two residues overlap just if their spans do, since the timestamps that leave one agree in their lowest bits.
+    pub fn span(self) -> std::ops::Range<u32> {
+        let start = u32::from(self.remainder().reverse_bits());
+        start..start + (1 << u16::BITS) / u32::from(self.modulus())
+    }
+
     /// The first timestamp from `at` on that leaves this residue.
     pub fn raise(self, at: Timestamp) -> Timestamp {
         Timestamp(at.0 + u64::from(self.remainder()).wrapping_sub(at.0) % u64::from(self.modulus()))
@@ -120,6 +126,8 @@ mod tests {
         for (one, its) in &all {
             for (other, others) in &all {
                 assert_eq!(one.overlaps(*other), !its.is_disjoint(others), "{one:?} and {other:?}");
+                let (span, theirs) = (one.span(), other.span());
+                assert_eq!(one.overlaps(*other), span.start < theirs.end && theirs.start < span.end);
                 assert!(one.low_bits() == other.low_bits() || !one.overlaps(*other), "{one:?} and {other:?}");
             }
         }

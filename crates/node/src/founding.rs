@@ -7,8 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use torc_storage::{Folder, Sizes};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::driver::birth;
+use crate::driver::{BOOT_ID, birth};
 use crate::start::open_store;
 use crate::{Error, Settings, Surroundings, memory};
 
@@ -32,7 +33,8 @@ pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
     }
     File::create(data.join(PERMIT_FILE))?.sync_all()?;
     let mut known = surroundings.known.lock();
-    (known.site, known.birth_at_founding) = (Some(settings.location.site.to_string()), birth_of(data));
+    known.site = Some(settings.location.site.to_string());
+    known.birth_at_founding = birth_of(data).map(|birth| birth ^ this_boot());
     drop(known);
     surroundings.save();
 
@@ -43,9 +45,20 @@ pub fn found(settings: &Settings, replicas: u8) -> Result<(), Error> {
 }
 
 /// Whether these are other files than [`found`] has prepared. The originals may have begun the ring since.
-/// A folder that cannot show which it has is taken for a copy.
+/// A folder that cannot show which it has is taken for a copy. So is one from an earlier boot or another machine, since a
+/// snapshot of a whole volume keeps the files' births.
 pub(crate) fn is_copy(data: &Path, surroundings: &Surroundings) -> bool {
-    surroundings.known.lock().birth_at_founding.is_none_or(|birth| birth_of(data) != Some(birth))
+    !is_original(surroundings.known.lock().birth_at_founding, birth_of(data), this_boot())
+}
+
+/// Release 0.2.0 noted no boot.
+fn is_original(noted: Option<u64>, birth: Option<u64>, boot: u64) -> bool {
+    noted.zip(birth).is_some_and(|(noted, birth)| [birth ^ boot, birth].contains(&noted))
+}
+
+/// It is the same in all the containers of a machine. A node that cannot read it does not start.
+fn this_boot() -> u64 {
+    xxh3_64(&fs::read(BOOT_ID).unwrap_or_default())
 }
 
 /// To be called once the disk says that the node belongs to a ring.

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::birth::{self, LASTING_FILE};
 
 const MEMORY: &str = "/dev/shm";
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const PREFIX: &str = "torc-";
 /// The path of the data folder follows the token.
 const TOKEN_BYTES: usize = 16;

@@ -3,14 +3,14 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
-use std::process::{Output, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
 use crate::support::fleet::Fleet;
 use crate::support::receipts::Receipts;
-use crate::support::torc;
+use crate::support::{TORC, torc};
 
 /// Several of the ticks at which a founder would draw the first view.
 const TIME_TO_FOUND: Duration = Duration::from_secs(4);
@@ -99,6 +99,24 @@ async fn put_a_prepared_folder_back(kept: &[&str], lost: &[&str]) {
     (1..5).for_each(|number| fleet.start(number));
     fleet.await_whole().await;
     receipts.assert_honoured(&fleet).await;
+}
+
+/// The files are the same in every way, as in a snapshot of their volume. Only the kernel's id of the boot differs.
+#[tokio::test]
+async fn a_prepared_volume_founds_nothing_in_another_boot() {
+    let mut fleet = Fleet::without_nodes(&[]);
+    fleet.prepare();
+    let boot_id = fleet.folder().join("boot_id");
+    fs::write(&boot_id, "00000000-0000-4000-8000-000000000000\n").unwrap();
+    let script = r#"mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@""#;
+    let mut in_other_boot = Command::new("unshare");
+    in_other_boot.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(boot_id).arg(TORC);
+    let output = in_other_boot.args(command("found", &fleet[0].data).get_args()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    fleet[0].start(&[]);
+    assert_founds_nothing(&mut fleet).await;
+    assert!(fleet[0].log().contains("the machine has rebooted"));
 }
 
 #[tokio::test]

@@ -17,9 +17,8 @@ fn keys_seen_by(ring: &mut Scenario, via: MachineId) -> Vec<String> {
 }
 
 /// The early joiner has missed the first view, and the founder has forgotten it. Nothing can tell them and a
-/// newcomer that they are not the first, so they found a ring. It must be another one.
-#[test]
-fn a_second_founding_makes_another_ring() {
+/// newcomer that they are not the first, so they found a ring. Gives the nodes of each founding.
+fn found_twice() -> (Scenario, [MachineId; 2], [MachineId; 3]) {
     let (mut ring, [founder, early], copy) = gathering();
     lose(&mut ring, move |envelope| [envelope.from, envelope.to].contains(&early));
     ring.run_for(3 * SECOND);
@@ -35,8 +34,22 @@ fn a_second_founding_makes_another_ring() {
 
     heal(&mut ring);
     ring.run_for(3 * PROMISE);
+    (ring, first, second)
+}
+
+#[test]
+fn a_second_founding_makes_another_ring() {
+    let (mut ring, first, second) = found_twice();
     first.into_iter().for_each(|via| assert_eq!(keys_seen_by(&mut ring, via), ["first"]));
     second.into_iter().for_each(|via| assert_eq!(keys_seen_by(&mut ring, via), ["second"]));
+}
+
+/// A limit: the driver can tell a snapshot of the founder's volume only if the machine has rebooted.
+#[test]
+#[should_panic(expected = "a second ring answers")]
+fn a_founder_whose_volume_is_rolled_back_founds_nothing() {
+    let (mut ring, _, [founder, ..]) = found_twice();
+    assert!(keys_seen_by(&mut ring, founder).contains(&"first".to_owned()), "a second ring answers");
 }
 
 #[test]

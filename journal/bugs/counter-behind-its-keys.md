@@ -1,5 +1,7 @@
 # `next` failed for good after its counter had lost writes
 
+[A refusal](next-repeats-a-number.md) has since replaced the catching up that this describes.
+
 **Who found it.** A model testing lossy recoveries at 363cd6d6. The limits had admitted it.
 
 **How it showed.** The counter's range lost its last writes, and the numbered keys in another range stayed. Every `next` was then refused, since its number was taken.

@@ -23,14 +23,18 @@ impl Evaluator<'_> {
         let stored =
             before.as_ref().filter(|row| row.version.at != AT_COMMIT && matches!(atomic, Atomic::Append(_)));
         self.implied_bytes += stored.map_or(0, |row| row.value.len());
-        let mut value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
+        let value = apply(atomic, before.as_ref().map(|row| &row.value[..]))?;
         if matches!(atomic, Atomic::PutNext(_))
             && let Some(loss) = self.loss_since_write(key, stored_or_deleted)
         {
+            // Later numbers may have been given out, and left no trace. Only a client can say where to go on.
+            if before.is_some() {
+                return Err(Refusal::NumberTaken);
+            }
             let Some((last, created)) = self.last_number(key) else { return Ok(Page::default()) };
-            let was_deleted = before.is_none() && created >= loss;
-            if !was_deleted && last > 0 && Some(last) >= parse_number(&value) {
-                value = apply(atomic, Some(last.to_string().as_bytes()))?;
+            // With a younger key or none, the counter is taken to be deleted or new, and not lost.
+            if last > 0 && created < loss {
+                return Err(Refusal::NumberTaken);
             }
         }
         self.put(key, Some(&value), before.is_none().then_some(LeaseId::NONE));

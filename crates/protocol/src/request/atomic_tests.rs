@@ -161,9 +161,9 @@ fn counter_beside_subkeys(
         let Some(need) = evaluation.missing.first().cloned() else {
             return evaluation.result.clone().map(|_| written(&evaluation).remove(0));
         };
-        let last = numbered_key(b"n", last_key);
+        let last = numbered_key(b"n", last_key.max(1));
         let key = need.range.only_key().unwrap_or(&last);
-        let (_, mut seen) = fact_about(key, (*key <= last).then_some(STORED));
+        let (_, mut seen) = fact_about(key, (last_key > 0 && *key <= last).then_some(STORED));
         if need.range.only_key().is_none() {
             let subkey = |it| Key::joined(&last, format!("/{it:04}").as_bytes());
             let rows = (0..subkeys).rev().map(|it| Row { key: subkey(it), ..seen.rows[0].clone() });
@@ -177,35 +177,40 @@ fn counter_beside_subkeys(
     }
 }
 
-/// A limit: the numbers 9 to 11 were given out, and have left no trace (`journal/bugs/counter-behind-its-keys.md`).
+/// The numbers 9 to 11 may have been given out, whatever keys are left.
 #[test]
-#[should_panic(expected = "numbers are given again")]
 fn a_counter_gives_no_number_again_whose_key_is_gone() {
-    assert_ne!(counter_after(Some("8"), 8, 6).unwrap(), "n=10", "numbers are given again");
-}
-
-#[test]
-fn a_counter_that_a_recovery_has_set_back_goes_on_after_its_last_key() {
-    assert_eq!(counter_after(Some("8"), 11, 6).unwrap(), "n=13");
-    assert_eq!(counter_after(None, 11, 6).unwrap(), "n=13");
-    assert_eq!(counter_after(Some("8"), 3, 6).unwrap(), "n=10");
-    assert_eq!(counter_after(Some("8"), 11, 4), Err(Refusal::NumberTaken));
-}
-
-#[test]
-fn a_counter_that_was_set_back_finds_its_last_key_among_others() {
-    for subkeys in [7, 8, 15, 16, 200_000] {
-        let counter = counter_beside_subkeys(two_nexts(), facts([(b"n", Some("8"))]), 11, 6, subkeys);
-        assert_eq!(counter.unwrap(), "n=13");
+    for last_key in [0, 3, 8, 11] {
+        assert_eq!(counter_after(Some("8"), last_key, 6), Err(Refusal::NumberTaken));
     }
 }
 
 #[test]
-fn a_counter_that_was_set_back_goes_on_after_keys_that_have_been_restored() {
-    let (need, mut seen) = fact_about(&"n".into(), Some(Version { at: Timestamp(1), ..STORED }));
-    seen.rows[0].value = "8".into();
-    let facts = Facts::from_iter([(need.with_values().unwrap(), seen)]);
-    assert_eq!(counter_after_running(two_nexts(), facts, 11, STORED.created.0).unwrap(), "n=13");
+fn a_counter_goes_on_once_it_has_been_written_after_the_recovery() {
+    assert_eq!(counter_after(Some("8"), 8, 4).unwrap(), "n=10");
+    assert_eq!(counter_after(Some("8"), 11, 4), Err(Refusal::NumberTaken));
+
+    let mut sets = two_nexts();
+    sets.then.insert(0, Operation::Atomic { key: "n".into(), atomic: Atomic::Max(20) });
+    assert_eq!(counter_after_running(sets, facts([(b"n", Some("8"))]), 11, 6).unwrap(), "n=22");
+}
+
+/// A consumer has deleted the first key, so only the search shows that the counter is not new.
+#[test]
+fn a_counter_that_was_lost_is_told_from_a_new_one_by_its_last_key_among_others() {
+    let facts = || facts([(&b"n"[..], None), (&numbered_key(b"n", 1), None), (&numbered_key(b"n", 2), None)]);
+    for subkeys in [0, 7, 8, 15, 16, 200_000] {
+        assert_eq!(counter_beside_subkeys(two_nexts(), facts(), 11, 6, subkeys), Err(Refusal::NumberTaken));
+    }
+    assert_eq!(counter_after_running(two_nexts(), facts(), 0, 6).unwrap(), "n=2");
+}
+
+/// A limit: the counter has been lost together with all its keys.
+#[test]
+#[should_panic(expected = "numbers are given again")]
+fn a_counter_that_has_left_no_trace_gives_no_number_again() {
+    let facts = facts([(&b"n"[..], None), (&numbered_key(b"n", 1), None), (&numbered_key(b"n", 2), None)]);
+    assert!(counter_after_running(two_nexts(), facts, 0, 6).is_err(), "numbers are given again");
 }
 
 #[test]

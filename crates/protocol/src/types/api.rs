@@ -421,7 +421,9 @@ pub enum Refusal {
     Overflow,
     #[error("the append would make the value longer than {MAX_APPENDED_BYTES} bytes; nothing was changed")]
     AppendTooLong,
-    #[error("the key with the counter's next number exists already; nothing was changed")]
+    #[error(
+        "the key with the counter's next number exists already, or a recovery may have lost it; put the last number into the counter; nothing was changed"
+    )]
     NumberTaken,
     #[error(
         "the range has been written since that revision, or that is too long ago to tell, or too many ranges near it were deleted lately"

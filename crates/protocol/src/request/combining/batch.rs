@@ -108,18 +108,19 @@ impl Batch {
         }
         self.lacked_a_view |= writer.keys.iter().any(|key| views.view_at(key).is_none());
         let was_recovered = |key: &Key| views.view_at(key).is_some_and(|it| !it.ancestry.gap().is_empty());
-        if writer.keys.iter().any(was_recovered)
-            && !evaluate_without(
-                &writer.request.transaction,
+        let fares_otherwise = || {
+            let transaction = &writer.request.transaction;
+            let informed = evaluate_without(
+                transaction,
                 &facts,
                 &Default::default(),
                 Some(views),
                 Timestamp::ZERO,
                 Default::default(),
-            )
-            .missing
-            .is_empty()
-        {
+            );
+            !informed.missing.is_empty() || informed.result.as_ref().err() != result.as_ref().err()
+        };
+        if writer.keys.iter().any(was_recovered) && fares_otherwise() {
             self.set_back.get_or_insert(place);
         }
         for Row { key, version, value } in rows {

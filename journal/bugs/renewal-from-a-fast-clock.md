@@ -7,3 +7,5 @@ A certificate began a day before its signer's present. That date protects nothin
 Release 0.2.0 may have signed such certificates already. So a node and the authority both pass over one that has not begun.
 
 `what_the_authority_signs_under_a_fast_clock_is_good_at_once` and `a_renewal_that_has_not_begun_is_passed_over_and_signed_anew` show it.
+
+The first fix harmed nodes that boot with a slow clock, as a model testing it showed. One kept an expired certificate of 0.2.0 after its clock was set, and one for which no certificate had begun exited. A node now starts with such a certificate, and reads its invitation again every two seconds while its own is not valid. No test in the repository has that scene.

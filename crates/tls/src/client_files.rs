@@ -29,7 +29,6 @@ impl ClientFiles {
             let certificate = Certificate::parse(&der)?;
             ensure!(certificate.role != Role::Node, "it is an invitation, not a client's certificate");
             ensure!(!certificate.time_left().is_zero(), "it has expired");
-            ensure!(certificate.has_begun(), "it is not valid yet");
             ensure!(!revocations.contains(&certificate), "it has been revoked");
             Ok((certificate, signed.public_key().subject_public_key.data.to_vec()))
         })?;

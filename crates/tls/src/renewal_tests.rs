@@ -204,3 +204,12 @@ fn a_renewal_is_appended_in_the_encoding_of_the_file() {
         assert!(Invitation::read(&file).unwrap().certificate.time_left() > YEAR - HOUR);
     }
 }
+
+#[test]
+fn every_edition_after_a_farewell_says_that_the_successor_stands_alone() {
+    let (_folder, authority) = authority();
+    let alice = invite(&authority, "alice");
+    let both = authority.name_successor().unwrap();
+    both.farewell().unwrap();
+    assert_eq!(alice.with_news_in(&renew(&both, YEAR)).unwrap().authorities.names().len(), 1);
+}

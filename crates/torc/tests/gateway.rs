@@ -349,3 +349,15 @@ async fn safe_to_stop_does_not_take_a_gateway_on_the_usual_port_for_this_machine
     eventually(async || said_by(etcdctl("127.0.0.1:2379").args(["put", "key", "value"]))).await;
     assert!(said_by(torc().arg("safe-to-stop")).unwrap_err().contains("is a gateway"));
 }
+
+#[tokio::test]
+async fn member_list_does_not_wait_for_the_closed_client_port_of_another_site() {
+    let mut fleet = Fleet::found(5).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let distant = fleet.prepare();
+    (fleet[distant].site, fleet[distant].advertised_client) = (1, Some(silent.local_addr().unwrap()));
+    fleet.start(distant);
+    fleet.await_meeting().await;
+    eventually(async || said_by(etcdctl(fleet[0].client).args(["--command-timeout=1s", "member", "list"])))
+        .await;
+}

@@ -112,8 +112,6 @@ impl TlsState {
             Some("has been revoked")
         } else if !self.authorities.contains(&certificate.authority) {
             Some("is from an authority that has been replaced")
-        } else if !certificate.has_begun() {
-            Some("is not valid yet")
         } else {
             certificate.time_left().is_zero().then_some("has expired")
         }
@@ -365,8 +363,10 @@ impl Trust {
             let version = self.version_of_invitation().await;
             let is_warning_due = next_warning <= Instant::now();
             let is_news = std::mem::replace(&mut last_seen, version) != version || is_warning_due;
-            // A file can become good without a change, as when it is made readable.
-            if is_news || has_failed {
+            // A file can become good without a change, as when it is made readable. And a clock that has been set may
+            // call for another of its certificates.
+            let own = self.tls().certificate.clone();
+            if is_news || has_failed || !own.has_begun() || own.time_left().is_zero() {
                 let renewal = self.renew().await;
                 has_failed = renewal.is_err();
                 if is_news && let Err(error) = renewal {
@@ -405,11 +405,12 @@ impl Trust {
         self.replace_tls(|tls| {
             ensure!(invitation.is_for_ring_of(&tls.invitation), "the new invitation is to another ring");
             let mut invitation = invitation.with_news_in(&tls.invitation.text)?;
+            let renewals = tls.renewals.as_ref().and_then(|it| take_up(&it.pem, &mut invitation));
             if invitation.certificate == tls.certificate && invitation.authorities.names() == tls.authorities
             {
                 return Ok(None);
             }
-            let renewals = tls.renewals.as_ref().and_then(|it| take_up(&it.pem, &mut invitation));
+            ensure!(invitation.certificate.has_begun(), "the new invitation is not valid yet");
             TlsState::of(invitation, &self.addresses, Some(tls.revocations.clone()), renewals).map(Some)
         })
     }

@@ -26,7 +26,8 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// What a donor's link carries.
 const BYTES_PER_SECOND: f64 = 12e6;
 /// The peers that ask one node for its lists spread their questions over the time that this many answers take.
-const CROWD: f64 = 50.0;
+const CROWD: u32 = 50;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 impl Notice {
     pub fn announce(trust: &Trust, outbox: &Outbox) {
@@ -95,7 +96,7 @@ impl Notices {
             let bytes = self.trust.tls().revocations.pem().len();
             let one_way = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
             // The first node with a new list tells all its peers at once. Those who wait longer have more to choose from.
-            sleep(one_way.mul_f64(CROWD * fastrand::f64())).await;
+            sleep((CROWD * one_way).min(LONGEST_WAIT).mul_f64(fastrand::f64())).await;
             if let Some(outbox) = self.take_dissenter() {
                 outbox.notify(&self.lists());
                 sleep(ASK_EVERY + 2 * one_way).await;

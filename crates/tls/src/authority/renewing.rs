@@ -19,6 +19,12 @@ impl Authority {
     /// Makes each invitation good for at least `lifetime` with every authority that counts, unless it has been revoked or
     /// has expired. The keys come from this folder's records, and from nowhere else.
     pub fn renew(&self, lifetime: Duration) -> Result<Vec<Certificate>> {
+        // Some node may have the farewell, and a later edition takes that one's place everywhere.
+        let has_said_farewell = self.renewals()?.is_some_and(|it| self.farewell_in(&it.pem).is_some());
+        self.sign_renewals(lifetime, has_said_farewell)
+    }
+
+    fn sign_renewals(&self, lifetime: Duration, is_farewell: bool) -> Result<Vec<Certificate>> {
         let (revocations, shared_name) = (self.revocations()?, self.shared_name()?);
         let mut invitations = BTreeMap::<_, Vec<Record>>::new();
         for (certificate, der) in self.records()? {
@@ -33,7 +39,11 @@ impl Authority {
             }
         }
         let expires = SystemTime::now() + lifetime;
-        let (mut renewed, mut blocks) = (Vec::new(), self.steps()?);
+        let mut blocks = match self.authorities.successor().filter(|_| is_farewell) {
+            Some(successor) => [self.successions()?, vec![step(successor, true)]].concat(),
+            None => self.steps()?,
+        };
+        let mut renewed = Vec::new();
         for records in invitations.values() {
             let latest = self.sign_anew(records, expires)?;
             blocks.extend(latest.iter().map(|(_, der)| Pem::new(RENEWAL, &der[..])));
@@ -133,12 +143,9 @@ impl Authority {
 
     /// Renewals that say that the successor stands alone. This folder believes it once it has [followed](Self::follow) them.
     pub fn farewell(&self) -> Result<Renewals> {
-        let successor = self.authorities.successor().expect("it has named a successor");
-        self.renew(Duration::ZERO)?;
-        let former = self.renewals()?.expect("it has just signed them");
-        let mut blocks = [self.successions()?, vec![step(successor, true)]].concat();
-        blocks.extend(blocks_in(&former.pem).into_iter().filter(|block| block.tag() == RENEWAL));
-        Renewals::sign(blocks, former.edition + 1, self.newest_issuer().key())
+        assert!(self.authorities.successor().is_some(), "it has named a successor");
+        self.sign_renewals(Duration::ZERO, true)?;
+        Ok(self.renewals()?.expect("it has just signed them"))
     }
 
     /// Every step from the ring's first authority to here.

@@ -37,10 +37,14 @@ pub async fn catch_up(mut authority: Authority, nodes: &[String]) -> Result<Auth
         Ok((get("/renewals").await?, get("/revocations").await?))
     };
     for (renewals, revocations) in call_all(nodes, ask).await.context("nothing was changed")? {
-        if let Some(edition) = authority.farewell_in(&renewals) {
-            await_farewell(&authority, edition, nodes).await?;
+        let spread = match authority.farewell_in(&renewals) {
+            Some(edition) => await_farewell(&authority, edition, nodes).await,
+            None => Ok(()),
+        };
+        match spread {
+            Ok(()) => authority = authority.follow(&renewals)?,
+            Err(error) => eprintln!("warning: {error:#}"),
         }
-        authority = authority.follow(&renewals)?;
         authority.catch_up_with(&revocations)?;
     }
     Ok(authority)
@@ -103,7 +107,10 @@ pub async fn finish_replacement(authority: Authority, nodes: &[String], is_force
 async fn await_farewell(authority: &Authority, edition: u64, nodes: &[String]) -> Result<()> {
     let heard = async {
         let topology = await_edition(authority, edition, nodes).await?;
-        ensure!(topology.nodes_and_gateways().count() > topology.silent.len(), "most nodes do not answer");
+        ensure!(
+            topology.nodes.len() > silent(authority, &topology)?.len(),
+            "half of the nodes do not answer; bring them back, or revoke those that are gone for good"
+        );
         Ok(())
     };
     heard.await.context("the old authority may still count; run `replace --finish` again, at any node")
@@ -132,7 +139,7 @@ fn obstacles(authority: &Authority, topology: &Topology) -> Result<Vec<String>> 
         ),
         (
             "Nodes that do not answer, and may not have heard of the new authority",
-            silent(authority, topology)?,
+            silent(authority, topology)?.join(", "),
         ),
     ];
     let kinds = kinds.into_iter().filter(|(_, names)| !names.is_empty());
@@ -169,7 +176,7 @@ async fn await_edition(authority: &Authority, edition: u64, nodes: &[String]) ->
                 "All {} nodes and gateways that answer have heard.",
                 topology.nodes_and_gateways().count()
             );
-            let silent = silent(authority, &topology)?;
+            let silent = silent(authority, &topology)?.join(", ");
             if !silent.is_empty() {
                 eprintln!("These do not answer, and hear when they are back: {silent}");
             }
@@ -189,7 +196,7 @@ fn names_of(topology: &Topology, is_meant: impl Fn(&Report) -> bool) -> String {
 }
 
 /// Without those whose host is named like an invitation that has been revoked, since they will not be back.
-fn silent(authority: &Authority, topology: &Topology) -> Result<String> {
+fn silent(authority: &Authority, topology: &Topology) -> Result<Vec<String>> {
     let (issued, revocations) = (authority.issued()?, authority.revocations()?);
     let is_revoked = |host: &str| {
         let mut its =
@@ -198,7 +205,7 @@ fn silent(authority: &Authority, topology: &Topology) -> Result<String> {
     };
     let awaited = topology.silent.iter().filter(|node| !is_revoked(&node.location.host));
     let names = awaited.map(|node| format!("{} ({})", node.location.host, node.client_address));
-    Ok(Vec::from_iter(names).join(", "))
+    Ok(names.collect())
 }
 
 /// One is enough, but any of them may be cut off from the ring.

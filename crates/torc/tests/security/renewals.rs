@@ -316,3 +316,16 @@ async fn a_replacement_can_be_finished_although_the_only_node_that_had_heard_is_
         assert_eq!(reception(&thief, node).await, Reception::ShutOut);
     }
 }
+
+#[tokio::test]
+async fn a_replacement_is_finished_once_the_silent_half_of_the_ring_has_been_revoked() {
+    let mut fleet = Fleet::found_with_tls(6).await;
+    let endpoint = format!("--endpoint {}", fleet[0].client);
+    fleet.authority(&format!("replace {endpoint}"));
+    fleet.kill(3..6).await;
+    let finish = format!("replace --finish --force {endpoint}");
+    assert!(authority(&fleet, &finish).unwrap_err().contains("half of the nodes do not answer"));
+    fleet.authority(&format!("renew {endpoint}"));
+    fleet.authority(&format!("revoke node3 node4 node5 {endpoint}"));
+    fleet.authority(&finish);
+}

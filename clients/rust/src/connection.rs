@@ -107,12 +107,12 @@ impl Connection {
         FIRST_PATIENCE.min(self.timeout / self.endpoints.len().min(2) as u32)
     }
 
-    /// Turns to an endpoint that serves. A whole site falls silent together, so they cannot be tried in turn.
-    async fn leave_silent(&self, silent: usize, deadline: Instant) {
+    /// Turns all calls from `shared` to an endpoint that serves. A silent site has too many to try in turn.
+    async fn leave_silent(&self, silent: usize, shared: usize, deadline: Instant) {
         let Ok(_probing) = self.probing.try_lock() else { return drop(self.probing.lock().await) };
         let others = (0..self.endpoints.len()).filter(|&index| index != silent);
         let probed = fastrand::choose_multiple(others, PROBES);
-        if self.current.load(Relaxed) != silent || probed.len() < 2 {
+        if self.current.load(Relaxed) != shared || probed.len() < 2 {
             return;
         }
         let patience = self.first_patience().min((deadline - Instant::now()) / 2);
@@ -166,7 +166,7 @@ impl Connection {
             if began.elapsed() > patience / 2 {
                 patience *= 2;
                 message.lighten();
-                _ = timeout_at(deadline, self.leave_silent(index, deadline)).await;
+                _ = timeout_at(deadline, self.leave_silent(index, shared, deadline)).await;
             }
             let current = self.current.load(Relaxed);
             index = if current == shared { (index + 1) % self.endpoints.len() } else { current };

@@ -75,15 +75,15 @@ class Connection:
             "A ring with TLS needs certificates, or a gateway with --plain-cert"
         )
 
-    def _leave_silent(self, silent: int, deadline: float) -> None:
-        """Turns to an endpoint that serves. A whole site falls silent together, so they cannot be tried in turn."""
+    def _leave_silent(self, silent: int, shared: int, deadline: float) -> None:
+        """Turns all calls from `shared` to an endpoint that serves. A silent site has too many to try in turn."""
         # One thread asks for all. A lock would stay held in a forked child.
         if time.monotonic() < self._probing_until:
-            while self._current == silent and time.monotonic() < min(self._probing_until, deadline):
+            while self._current == shared and time.monotonic() < min(self._probing_until, deadline):
                 time.sleep(0.01)
             return
         others = [index for index in range(len(self.endpoints)) if index != silent]
-        if self._current != silent or len(others) < 2:
+        if self._current != shared or len(others) < 2:
             return
         verdicts: SimpleQueue[int | None] = SimpleQueue()
         until = self._probing_until = time.monotonic() + min(self._first_patience, (deadline - time.monotonic()) / 2)
@@ -132,7 +132,7 @@ class Connection:
                 patience *= 2
                 if "limit" in request:
                     request = request | {"limit": max(request["limit"] // 8, 1)}
-                self._leave_silent(index, deadline)
+                self._leave_silent(index, shared, deadline)
             index = (index + 1) % len(self.endpoints) if self._current == shared else self._current
             shared = self._current
         if name and may_have_run:

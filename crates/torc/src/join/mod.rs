@@ -125,7 +125,12 @@ pub async fn run(args: Args) -> Result<()> {
     let earlier = if args.replace { earlier_settings(&layout.settings)? } else { toml::Table::new() };
     let earlier_text = |name| earlier.get(name).and_then(toml::Value::as_str);
     // The whole folder of --dir may have been moved, with the data in it.
-    if let Some(data) = earlier_text("data").filter(|it| Path::new(it).exists() || !has_data(&layout.data)) {
+    let former_dir = earlier_text("invitation").and_then(|it| Path::new(it).parent());
+    let has_moved_along = |data: &str| {
+        args.dir.is_some()
+            && former_dir.is_some_and(|dir| !dir.exists() && Path::new(data).parent() == Some(dir))
+    };
+    if let Some(data) = earlier_text("data").filter(|data| !has_moved_along(data)) {
         layout.data = data.into();
     }
     layout.check(&invitation, args.replace)?;

@@ -42,7 +42,10 @@ async fn a_function_starts_over_if_its_endpoint_passes_to_another_ring() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_function_gets_past_a_whole_site_of_silent_endpoints() {
     let ring = Ring::start(5);
-    for language in LANGUAGES {
+    // The first of them may refuse its connections instead.
+    let firsts = [None, Some(([127, 0, 0, 1], 1).into())];
+    for (language, first) in LANGUAGES.into_iter().flat_map(|language| firsts.map(|first| (language, first)))
+    {
         let mut silent = Vec::new();
         for _ in 0..6 {
             silent.push(Switchboard::to(ring.endpoints[0]).await);
@@ -50,7 +53,8 @@ async fn a_function_gets_past_a_whole_site_of_silent_endpoints() {
         let endpoints = silent.iter().map(|board| board.address.clone());
         let endpoints = Vec::from_iter(endpoints.chain([ring.endpoints[1].to_string()]));
         let mut runner = Runner::with_timeout(language, &endpoints, 100).await;
-        let steps = silent.iter().map(|board| board.switch(None)).chain([get("key"), put("key", "")]);
+        let steps = silent.iter().map(|board| board.switch(None));
+        let steps = steps.chain([silent[0].switch(first), get("key"), put("key", "")]);
         runner.run(&Vec::from_iter(steps)).await;
     }
 }

@@ -134,6 +134,8 @@ fn a_data_folder_that_was_moved_by_hand_outlasts_a_replacement() {
     let settings = || fs::read_to_string(folder.join("home/torc.toml")).unwrap();
     succeed(&mut torc_in(folder, &join));
     fs::write(folder.join("home/torc.toml"), settings().replace("home/data", "larger-disk")).unwrap();
+    // That disk is not mounted, and an old copy has been left behind.
+    fs::write(folder.join("home/data/FORMAT"), "").unwrap();
     succeed(&mut torc_in(folder, &format!("{join} --replace")));
     assert!(settings().contains("larger-disk"), "{}", settings());
 }

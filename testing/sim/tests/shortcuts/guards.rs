@@ -114,16 +114,18 @@ fn a_nested_guard_covers_its_own_keys_and_no_others() {
     }
 }
 
+/// Another put comes between the guarded one's read and its prepares.
 #[test]
 fn writers_that_collide_below_their_guards_are_not_refused() {
-    let (mut stage, nodes, _) = Casting::new(0, None).trio(|_| {});
-    let ahead = guarded_put(&mut stage, nodes[0]).unchanged_since.unwrap() + 4_000_000;
-    for since in [ahead, i64::MAX] {
-        let calls = nodes.map(|via| {
-            let put = Request { unchanged_since: Some(since), ..Request::of([stage.write("k")]) };
-            stage.submit(via, 0, put, 5 * SECOND)
-        });
-        calls.into_iter().for_each(|call| stage.finish(call));
-        assert!(calls.iter().all(|&call| matches!(stage.outcome(call), Some(Outcome::Answered(_)))));
-    }
+    let (mut stage, [a, ..], [gateway, ..]) = Casting::new(0, None).trio(|_| {});
+    let mut put = guarded_put(&mut stage, gateway);
+    put.unchanged_since = put.unchanged_since.map(|since| since + 4_000_000);
+    let prepares = stage.hold(move |packet| packet.from == gateway && packet.carries(RequestKind::Prepare));
+    let call = stage.submit(gateway, 1, put, 5 * SECOND);
+    stage.await_catch(&prepares);
+    stage.put(a, "k");
+    stage.run_for(SECOND / 5);
+    stage.lift(prepares);
+    stage.finish(call);
+    assert!(matches!(stage.outcome(call), Some(Outcome::Answered(_))), "{:?}", stage.outcome(call));
 }

@@ -13,7 +13,7 @@
 
 **Other designs.** A fixed share of the residues for each coordinator needs a registry of coordinators, and raises every timestamp by their number. A row for every write, or for every compare-and-swap, would make the whole ring depend on one segment. Cancelling a watch that meets a tie would cost writers nothing, but a watch cannot tell a tie from one transaction with two keys.
 
-**The cost.** The main job pays an insertion into a small map for each attempt. A write under `/registry/` locks a second segment, gives up the direct commit, and stops while the segment with those rows has no majority. At most 1,024 of them commit at once.
+**The cost.** The main job pays an insertion into a small map for each attempt. A write under `/registry/` locks a second segment, gives up the direct commit, and stops while the segment with those rows has no majority. At most 1,024 of them commit at once. On twelve nodes that shared three crowded cores, the median of one client's puts was 5.7 to 7.1 ms under that prefix, and 5.1 to 5.7 ms elsewhere. It was not measured between sites, nor at its highest rate.
 
 **What is left.** With another `--etcd-prefix`, only the first part applies. A transaction that writes many objects gives them one revision, as in etcd. That is what `torc delete-range` and the end of a lease do.
 

@@ -51,6 +51,7 @@ mod seeds;
 mod shortcuts;
 mod sick;
 mod stalls;
+mod stuck_segments;
 mod succession;
 mod tail_members;
 mod thin_voters;

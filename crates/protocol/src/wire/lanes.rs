@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 /// Each lane has a connection of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Probes, heartbeats and reports of waiting renewals, but only while the main lane to their peer is backed up.
-    /// Otherwise they share its packets.
+    /// Probes, heartbeats, reports of waiting renewals, changes of view and roll calls, but only while the main lane to
+    /// their peer is backed up. Otherwise they share its packets.
     Liveness,
     Main,
     /// Large packets that are in no hurry. Their senders wait for answers before they send more, so they never expire.

@@ -2,10 +2,11 @@
 
 use super::message::Message;
 use super::packet::Packet;
+use super::reply::Reply;
 use super::traits::Priority;
 
 impl Packet {
-    /// Moves its probes and heartbeats, if it has any, into a packet of their own.
+    /// Moves its probes, heartbeats and other urgent messages, if it has any, into a packet of their own.
     pub fn split_off_liveness(&mut self) -> Option<Self> {
         if !self.messages.iter().any(shows_liveness) {
             return None;
@@ -20,6 +21,10 @@ impl Packet {
 fn shows_liveness(message: &Message) -> bool {
     match message {
         Message::Request { request, .. } => request.traits().priority == Priority::Urgent,
+        // A group without a majority gets one back by these, so they must not be dropped with the requests that wait for it.
+        Message::Reply { reply, .. } => {
+            matches!(reply, Reply::PromisedView(_) | Reply::AcceptedView { .. } | Reply::SourceStatus(_))
+        }
         _ => matches!(
             message,
             Message::Probe(_) | Message::ProbeReply(_) | Message::Heartbeats(_) | Message::Alerts(_)

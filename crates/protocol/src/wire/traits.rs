@@ -124,10 +124,10 @@ impl Request {
 
             Self::CoverActivity(_) => (Voter, Begun, Light, Unnamed, false, Disk),
 
-            Self::PromiseView { .. } => (Witnessed, Begun, Light, Unnamed, false, Disk),
-            Self::AcceptView { .. } => (Witnessed, Begun, Light, Unnamed, false, Disk),
+            Self::PromiseView { .. } => (Witnessed, Urgent, Light, Unnamed, false, Disk),
+            Self::AcceptView { .. } => (Witnessed, Urgent, Light, Unnamed, false, Disk),
 
-            Self::SourceStatus => (Witnessed, Begun, Light, Unnamed, false, Disk),
+            Self::SourceStatus => (Witnessed, Urgent, Light, Unnamed, false, Disk),
             Self::TxnState(TxnStateCursor::Intents(_)) => (Member, Begun, Light, Unnamed, false, Disk),
             Self::TxnState(_) => (Member, Begun, Walk, Unnamed, false, Disk),
             Self::Pull(cursor) if matches!(cursor.from, PullPosition::ChangeIndex(_)) => {

@@ -9,6 +9,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::{CopyReport, Purpose};
+use torc_sim::scenes::first_scene;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -63,9 +64,9 @@ fn a_steward_that_is_wrongly_suspected_keeps_its_job() {
 }
 
 /// A newcomer has just begun to copy a segment for balance, at a few rows a second.
-fn ring_that_balances_slowly(chunk_rows: usize) -> (Scenario, MachineId, CopyReport) {
+fn ring_that_balances_slowly(seed: u64, chunk_rows: usize) -> (Scenario, MachineId, CopyReport) {
     let tuning = Tuning { copy_bandwidth: 500, chunk_rows, ..small_and_forgetful() };
-    let mut ring = Scenario::calm(1, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
+    let mut ring = Scenario::calm(seed, Layout { sites: &[0], ..Layout::even(5, 5) }, tuning);
     for batch in 0..4 {
         let row = |attempt, n| put(&format!("k{batch}/{n}"), format!("{attempt} {batch} {n:040}"));
         write(&mut ring, MachineId(0), |attempt| Request::of((0..32).map(|n| row(attempt, n))));
@@ -84,7 +85,10 @@ fn copies(ring: &Scenario, node: MachineId) -> Vec<CopyReport> {
 
 #[test]
 fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
-    let (mut ring, newcomer, first) = ring_that_balances_slowly(2);
+    // The newcomer has room for only two of the leaver's segments at a time, and is offered the lowest two first.
+    let is_offered_first = |copy: &CopyReport| copy.start[..] <= b"k0/2"[..];
+    let (mut ring, newcomer, first) =
+        first_scene(|seed| Some(ring_that_balances_slowly(seed, 2)).filter(|it| is_offered_first(&it.2)));
     let members = Topology::of(&ring).group_of("k0").machines();
     ring.leave(members[(usize::from(first.arc) + 1) % 5]);
     ring.run_for(3 * SECOND);
@@ -95,7 +99,7 @@ fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
 /// A chunk for balance is charged for its rows too, and the charge holds up the node's other copies.
 #[test]
 fn one_chunk_for_balance_does_not_keep_a_repair_waiting() {
-    let (mut ring, _, first) = ring_that_balances_slowly(16);
+    let (mut ring, _, first) = ring_that_balances_slowly(1, 16);
     ring.run_for(SECOND);
     let members = Topology::of(&ring).group_of("k0").machines();
     ring.destroy(members[(usize::from(first.arc) + 1) % 5]);

@@ -116,6 +116,25 @@ fn a_node_goes_on_if_memory_runs_out_while_a_commit_awaits_its_timestamp() {
     ring.judge().unwrap();
 }
 
+fn read_after_a_slip_in_the_account(mut ring: Scenario) {
+    fill(&mut ring, 7);
+    ring.miscount_readers_memory(VIA);
+    assert!(matches!(ring.call(VIA, Request::of([range("a", "z")]), PROMISE), Outcome::Answered(_)));
+}
+
+#[test]
+fn a_slip_in_the_account_stops_no_node() {
+    let mut ring = ring(Tuning::default());
+    ring.ignore_invariants();
+    read_after_a_slip_in_the_account(ring);
+}
+
+#[test]
+fn the_simulator_notices_a_slip_in_the_account() {
+    let slip = std::panic::catch_unwind(|| read_after_a_slip_in_the_account(ring(Tuning::default())));
+    assert!(slip.unwrap_err().downcast_ref::<String>().is_some_and(|it| it.contains("has miscounted")));
+}
+
 fn revision_of_a_write(ring: &mut Scenario, key: &str, value: String) -> Timestamp {
     let Outcome::Answered(response) = ring.call(VIA, Request::of([put(key, value)]), PROMISE) else {
         panic!("the write has failed");

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::io::Io;
 use crate::types::Instant;
+use crate::types::transitions::Transition;
 use crate::wire::TaskId;
 
 /// A reader that holds no more than this share of the budget is bounded by the number of readers instead.
@@ -35,6 +36,8 @@ pub(crate) struct ReadMemory {
     total: usize,
     /// How many bytes values have grown by in this turn.
     unpacked: usize,
+    /// The account is only a hint, so only the simulator takes this for a failure.
+    pub has_slipped: bool,
 }
 
 impl ReadMemory {
@@ -94,6 +97,15 @@ impl ReadMemory {
         let oldest = self.oldest(io);
         let others = self.holdings.iter().filter(|&(&task, _)| Some(task) != oldest);
         others.max_by_key(|(_, holding)| holding.bytes).map(|(&task, _)| task)
+    }
+
+    /// A task that still seems to hold something is struck off, or it would be evicted for ever.
+    pub fn note_eviction(&mut self, io: &mut Io, task: TaskId) {
+        let Some(&HeldBytes { bytes, .. }) = self.holdings.get(&task) else { return };
+        self.note(io, task, 0);
+        if !std::mem::replace(&mut self.has_slipped, true) {
+            io.log(Transition::ReadMemoryMiscounted { bytes });
+        }
     }
 
     fn exceeds(&self, io: &Io, limit: usize) -> bool {

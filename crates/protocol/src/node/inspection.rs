@@ -5,7 +5,7 @@ use crate::invariants::{LastCheck, check};
 use crate::io::Fact;
 use crate::replica::{Replica, Server, versions};
 use crate::types::{Era, Key, KeyRange, NodeId, RingId, Timestamp, Tuning, Value};
-use crate::wire::{Intent, Packet};
+use crate::wire::{Intent, Packet, TaskId};
 
 /// A node, and the incarnation of one of its runs.
 type Run = (NodeId, u64);
@@ -14,6 +14,9 @@ impl Node {
     /// Returns the facts since the last call, or the invariant that is broken. The first call
     /// should come before the node's first turn, and each run needs a `memory` of its own.
     pub fn check_invariants(&mut self, memory: &mut LastCheck) -> Result<Vec<Fact>, String> {
+        if self.cx.flow.read_memory.has_slipped {
+            return Err("it has miscounted its readers' memory".into());
+        }
         check(&mut self.cx.io, &self.server, memory)
     }
 
@@ -107,6 +110,13 @@ impl Node {
     /// What the requests and feeds in progress have read, and still keep.
     pub fn bytes_held_by_readers(&self) -> usize {
         self.tasks.bytes_held()
+    }
+
+    /// Makes a slip in the account of that, by charging far too much to tasks that do not exist.
+    pub fn miscount_readers_memory(&mut self) {
+        for task in [TaskId(u64::MAX - 1), TaskId(u64::MAX)] {
+            self.cx.flow.read_memory.note(&self.cx.io, task, 1 << 40);
+        }
     }
 
     /// How often maintenance has looked at all the segments in this run.

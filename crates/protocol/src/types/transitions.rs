@@ -88,6 +88,10 @@ pub enum Transition {
         txn: TxnName,
         unconfirmed: Vec<KeyRange>,
     },
+    /// The account of its readers' memory was wrong by so much, and has been put right. Only the first time is reported.
+    ReadMemoryMiscounted {
+        bytes: usize,
+    },
     /// No node of another site answers any more.
     SiteAway {
         site: Arc<str>,
@@ -306,6 +310,7 @@ impl Transition {
             | Self::Halted { .. }
             | Self::CommitRecovered { .. }
             | Self::CommitRetained { .. }
+            | Self::ReadMemoryMiscounted { .. }
             | Self::SiteAway { .. }
             | Self::SiteBack { .. }
             | Self::CutOff
@@ -372,6 +377,12 @@ impl fmt::Display for Transition {
             }
             Self::CommitRetained { txn, unconfirmed } => {
                 write!(f, "left {txn} with its managers: {unconfirmed:?} did not confirm the commit in time")
+            }
+            Self::ReadMemoryMiscounted { bytes } => {
+                write!(
+                    f,
+                    "counted {bytes} bytes for a reader that could not let go of them; please report this bug"
+                )
             }
             Self::Sealed { era } => write!(f, "paused for a recovery, which is to begin era {era}"),
             Self::SealReleased { era } => write!(f, "the recovery for era {era} has been called off"),

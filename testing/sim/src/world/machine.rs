@@ -287,6 +287,10 @@ impl World {
         self.feed(id, Input::UsurpSequencer);
     }
 
+    pub fn miscount_readers_memory(&mut self, id: MachineId) {
+        self.machines[id.0].process.iter_mut().for_each(|process| process.node.miscount_readers_memory());
+    }
+
     /// Forces a running node's own clock `skew` ahead of the true time.
     pub fn force_clock(&mut self, id: MachineId, skew: Duration) {
         self.feed(id, Input::ForceClock(WALL_CLOCK_AT_ZERO + self.now + skew));

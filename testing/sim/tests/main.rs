@@ -15,6 +15,7 @@ mod crowding;
 mod crowds;
 mod damaged_timelines;
 mod days;
+mod floods;
 mod full_links;
 mod full_members;
 mod gateways;

@@ -16,6 +16,11 @@ pub(crate) struct WriteSpeed {
 }
 
 impl WriteSpeed {
+    /// How long so many bytes would take at the best speed.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f32(bytes as f32 / self.best.max(1.0))
+    }
+
     /// Notes a sync, and returns whether it wrote at least half as fast as the disk has lately shown that it can.
     pub fn is_near_best(&mut self, now: Instant, wait: Duration, bytes: usize) -> bool {
         let speed = bytes as f32 / wait.as_secs_f32().max(0.001);

@@ -51,6 +51,7 @@ struct Arrival {
     /// window of a quarter admits one request in four.
     draw: f32,
     purpose: Purpose,
+    permit: Option<Box<Permit>>,
 }
 
 /// Only a client's request needs room in a window.
@@ -175,11 +176,10 @@ impl AdmissionQueue {
                 admitted.add(cx, arrival, [RENEWALS_WINDOW].into());
             } else if !arrival.reserve_memory(cx) {
                 arrival.refuse(cx, RefusalReason::BulkMemory, answers);
-            } else if let Some(permit) = Permit::for_bulk(&mut cx.io, &arrival.transaction, arrival.deadline)
+            } else if arrival.waits_for_permit(cx)
+                || arrival.transaction.bulk_file().is_some() && !cx.flow.has_clients(now)
             {
-                admitted.add_bulk(cx, arrival, Some(permit));
-            } else if arrival.transaction.bulk_file().is_some() && !cx.flow.has_clients(now) {
-                admitted.add_bulk(cx, arrival, None);
+                admitted.add_bulk(cx, arrival);
             } else {
                 match arrival.find_room(cx) {
                     Ok(segments) => admitted.add(cx, arrival, segments),
@@ -217,7 +217,14 @@ impl Arrival {
             // Multiples of the golden ratio are spread more evenly than random numbers.
             draw: (request.0 as f64 * GOLDEN_RATIO).fract() as f32,
             purpose: Purpose::Client,
+            permit: None,
         }
+    }
+
+    /// A large write that is spread too thinly for that keeps its `Permit` all the same, since that also paces its uploads.
+    fn waits_for_permit(&mut self, cx: &mut Context) -> bool {
+        self.permit = Permit::for_bulk(&mut cx.io, &self.transaction, self.deadline).map(Box::new);
+        self.permit.as_ref().is_some_and(|permit| !permit.is_needless(cx, &self.transaction))
     }
 
     /// Whether it only looks up leases, or only renews them.
@@ -332,19 +339,20 @@ impl Admitted {
         }
         match Fetch::of(now, arrival.request, &arrival.transaction, arrival.deadline, queued) {
             Some(fetch) => self.fetches.push(fetch),
-            None => self.add_client_request(now, arrival, None),
+            None => self.add_client_request(now, arrival),
         }
     }
 
     /// A bulk write takes no place in a window. It waits for its permit instead, or for the members to take its file.
-    fn add_bulk(&mut self, cx: &mut Context, arrival: Arrival, permit: Option<Permit>) {
+    fn add_bulk(&mut self, cx: &mut Context, arrival: Arrival) {
         cx.flow.open_requests.enter_as_bulk(arrival.request);
-        self.add_client_request(cx.io.now, arrival, permit);
+        self.add_client_request(cx.io.now, arrival);
     }
 
-    fn add_client_request(&mut self, now: Instant, arrival: Arrival, permit: Option<Permit>) {
+    fn add_client_request(&mut self, now: Instant, arrival: Arrival) {
         let queued = arrival.queued(now);
-        let Arrival { request, transaction, deadline, .. } = arrival;
+        let Arrival { request, transaction, deadline, permit, .. } = arrival;
+        let permit = permit.map(|permit| *permit);
         let admitted = ClientRequest::for_client(now, request, transaction, deadline, queued, permit);
         self.client_requests.push(Box::new(admitted));
     }

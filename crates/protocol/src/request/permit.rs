@@ -53,6 +53,12 @@ impl Permit {
         Some(Self { id, key, asked_in: None, call: None, grant: None, queued_until: None, came, deadline })
     }
 
+    /// Whether it brings so little to its segment that no member will be asked. Only the windows then hold it back.
+    pub fn is_needless(&self, cx: &Context, transaction: &Transaction) -> bool {
+        let view = cx.peers.views.view_at(&self.key);
+        view.is_some_and(|view| bulk_cost_in(&cx.io, transaction, view).is_none())
+    }
+
     pub fn waits_until(&self, cx: &Context) -> Instant {
         cx.flow.upload_window.latest_start(self.came, self.deadline)
     }
@@ -62,11 +68,7 @@ impl Permit {
         while self.grant.is_none() {
             let Some((call, cost)) = &mut self.call else {
                 let view = ready!(cx.view_of(&self.key));
-                let here = puts(&cx.io, transaction).filter(|(key, _)| view.range.contains(key));
-                let cost = here.map(|(_, cost)| cost).sum();
-                if cost < cx.io.tuning.bulk_write_bytes {
-                    break;
-                }
+                let Some(cost) = bulk_cost_in(&cx.io, transaction, &view) else { break };
                 self.call = Some((self.ask(cx, &view, cost), cost));
                 self.asked_in = Some(view);
                 continue;
@@ -146,6 +148,12 @@ impl Permit {
             }
         }
     }
+}
+
+/// What the transaction costs the segment, if that makes it a bulk write there.
+fn bulk_cost_in(io: &Io, transaction: &Transaction, view: &View) -> Option<usize> {
+    let here = puts(io, transaction).filter(|(key, _)| view.range.contains(key));
+    Some(here.map(|(_, cost)| cost).sum()).filter(|&cost| cost >= io.tuning.bulk_write_bytes)
 }
 
 fn median_key<'a>(io: &Io, transaction: &'a Transaction, total_cost: usize) -> Option<&'a Key> {

@@ -30,8 +30,16 @@ impl Sickness {
         self.cause
     }
 
-    /// `is_alone` says whether the trouble is this node's own, and not one that many share.
-    pub fn tick(&mut self, now: Instant, sick_after: Duration, ailment: Option<Ailment>, is_alone: bool) {
+    /// `is_alone` says whether the trouble is this node's own, and not one that many share. A node that `is_recovering`
+    /// has shed enough of its load already, so it falls sick only if the trouble comes back.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        sick_after: Duration,
+        ailment: Option<Ailment>,
+        is_alone: bool,
+        is_recovering: bool,
+    ) {
         let elapsed = (now - self.last_tick).min(MAX_TICK);
         self.last_tick = now;
         if ailment.is_some() {
@@ -47,7 +55,8 @@ impl Sickness {
         } else {
             self.slow_for = self.slow_for.saturating_sub(elapsed);
         }
-        if self.slow_for >= sick_after {
+        self.slow_for = self.slow_for.min(sick_after);
+        if self.slow_for == sick_after && !is_recovering {
             let longest = sick_after * MAX_PROBATION;
             let is_relapse = now - self.recovered_at < longest;
             self.probation =
@@ -62,12 +71,18 @@ impl Sickness {
 mod tests {
     use super::*;
 
-    /// Each sign is a second, in which the node is slow (x), is slow together with many others (=), or is well.
+    /// Each sign is a second, in which the node is slow (x), is slow together with many others (=), is recovering (r), or is well.
     fn course(signs: &str) -> String {
         let mut sickness = Sickness::default();
         let states = (1..).zip(signs.chars()).map(|(second, sign)| {
             let ailment = (sign != '.').then_some(Ailment::SlowDisk);
-            sickness.tick(Instant(second * 1_000_000), Duration::from_secs(3), ailment, sign == 'x');
+            sickness.tick(
+                Instant(second * 1_000_000),
+                Duration::from_secs(3),
+                ailment,
+                sign != '=',
+                sign == 'r',
+            );
             if sickness.cause().is_some() { 'S' } else { '.' }
         });
         states.collect()
@@ -76,6 +91,11 @@ mod tests {
     #[test]
     fn only_lasting_trouble_of_its_own_makes_a_node_sick() {
         assert_eq!(course("xx..xx=====xx.xx"), "...............S");
+    }
+
+    #[test]
+    fn a_node_that_is_recovering_falls_sick_only_if_its_trouble_comes_back() {
+        assert_eq!([course("xxrr.."), course("xxrrx")], ["......", "....S"]);
     }
 
     #[test]

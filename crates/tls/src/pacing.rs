@@ -4,7 +4,7 @@
 //! only a ceiling for TCP's own congestion control, whichever that is.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,7 +29,9 @@ const WINDOW_BYTES: u32 = 3 << 19;
 pub struct TcpState {
     _state_to_rcv_mss: [u32; 6],
     unacked: u32,
-    _sacked_to_rcv_ssthresh: [u32; 10],
+    _sacked_to_last_data_recv: [u32; 7],
+    last_ack_recv: u32,
+    _pmtu_and_rcv_ssthresh: [u32; 2],
     rtt: u32,
     _rttvar_to_rcv_space: [u32; 7],
     total_retrans: u32,
@@ -55,6 +57,13 @@ pub fn widen_receive_buffer(socket: &OwnedFd) -> io::Result<()> {
 /// The kernel undoes this whenever the packets' size changes.
 pub fn clamp_window(socket: &OwnedFd) -> io::Result<()> {
     Ok(setsockopt(socket, WindowClamp, &WINDOW_BYTES)?)
+}
+
+/// Whether the socket has bytes to deliver, and has had no acknowledgement of any kind for so long.
+pub fn is_unacknowledged_for(socket: &impl AsFd, span: Duration) -> bool {
+    getsockopt(socket, TcpInfo).is_ok_and(|state| {
+        (state.unacked > 0 || state.notsent_bytes > 0) && u128::from(state.last_ack_recv) >= span.as_millis()
+    })
 }
 
 /// Paces a socket for as long as it is kept.

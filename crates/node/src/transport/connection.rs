@@ -52,18 +52,27 @@ pub async fn run<P: Payload>(
             Side::Dialling { agree } => (agree(Hello::read(&mut reader).await?)?, None),
         };
         outbox.speak(version);
+        outbox.silence.lock().may_lack_receipts = true;
         let mut buffer = Vec::with_capacity(LEAST_READ_BYTES);
-        let mut room = None;
+        let (mut room, mut is_first_frame) = (None, true);
         let mut fronts = FrontCoding::default();
         while let count @ 1.. = match &mut room {
             Some(room) => read_more_of_large_frame(&mut reader, &mut buffer, inbox, room).await?,
             None => read_more(&mut reader, &mut buffer).await?,
         } {
-            used.store(true, Relaxed);
+            let is_used = !wire::has_only_receipts(&buffer);
+            used.fetch_or(is_used, Relaxed);
+            outbox.silence.lock().note_read(is_used);
+            outbox.silence.lock().is_busy = true;
+            scopeguard::defer!(outbox.silence.lock().is_busy = false);
             traffic.bytes_received.inc_by(count as u64);
             let mut unread = &buffer[..];
             while let Some(frame) = wire::take_frame(&mut unread, version, &mut fronts)? {
                 let room = room.take();
+                // The first receipt says that more will follow.
+                if std::mem::take(&mut is_first_frame) {
+                    outbox.send_receipt();
+                }
                 match frame {
                     Frame::Packet(packet) => {
                         traffic.packets_received.inc();
@@ -73,6 +82,7 @@ pub async fn run<P: Payload>(
                         inbox.put(packet, room).await?;
                     }
                     Frame::Notice(notice) => notices.ok_or(io::ErrorKind::InvalidData)?.heed(notice, outbox),
+                    Frame::Receipt => outbox.silence.lock().may_lack_receipts = false,
                     Frame::InAnotherVersion => {}
                 }
             }
@@ -88,6 +98,8 @@ pub async fn run<P: Payload>(
                 None => buffer.reserve((2 * count).clamp(LEAST_READ_BYTES, KEPT_BUFFER_BYTES / 2)),
             }
         }
+        // The peer has closed its direction, so no receipt can come.
+        outbox.silence.lock().may_lack_receipts = true;
         retire();
         io::Result::Ok(())
     };
@@ -96,7 +108,9 @@ pub async fn run<P: Payload>(
         let mut buffer = Vec::new();
         let mut fronts = FrontCoding::default();
         while outbox.take_into(&mut buffer).await {
-            used.store(true, Relaxed);
+            let is_used = !wire::has_only_receipts(&buffer);
+            used.fetch_or(is_used, Relaxed);
+            outbox.silence.lock().note_write(is_used);
             wire::shorten_frames(&mut buffer, &mut fronts);
             writer.write_all(&buffer).await?;
             writer.flush().await?;

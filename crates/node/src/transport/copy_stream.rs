@@ -13,13 +13,13 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::io::InspectReader;
-use torc_tls::Stream;
 use torc_tls::pacing::{Competition, clamp_window, keep_pacing, widen_receive_buffer};
 use zstd::bulk::decompress;
 use zstd::zstd_safe::compress_bound;
 
 use super::Traffic;
 use super::link_users::{Activity, LinkUsers};
+use super::shared_stream::SharedStream;
 use crate::compression;
 
 /// Before compression.
@@ -32,17 +32,17 @@ const SIGNAL: u8 = 0xFF;
 /// Carries the bytes of `plain` over `stream`, in both directions, until both have ended.
 pub async fn carry(
     plain: DuplexStream,
-    stream: Stream,
+    stream: SharedStream<'_>,
     traffic: &Traffic,
     users: &watch::Sender<LinkUsers>,
     on_read: impl FnMut(&[u8]),
 ) -> io::Result<()> {
     // The kernel must not run dry while the next block is being compressed.
-    stream.socket().set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
-    let socket = stream.socket().as_fd().try_clone_to_owned()?;
+    stream.0.lock().socket().set_tcp_notsent_lowat(BLOCK_BYTES as u32)?;
+    let socket = stream.0.lock().socket().as_fd().try_clone_to_owned()?;
     widen_receive_buffer(&socket)?;
-    let is_encrypted = stream.is_encrypted();
-    let ((outgoing, incoming), (reader, writer)) = (split(plain), split(stream));
+    let is_encrypted = stream.0.lock().is_encrypted();
+    let ((outgoing, incoming), (reader, writer)) = (split(plain), (stream, stream));
     let end = End { traffic: traffic.clone(), ..End::default() };
     let both_ways = async {
         tokio::try_join!(

@@ -18,6 +18,7 @@ use torc_protocol::Lane;
 use torc_protocol::config::SpareMemory;
 use torc_protocol::formats::Versioned;
 
+use super::silence::Silence;
 use super::slack::unless_wasteful;
 use super::wire::{self, Notice};
 
@@ -61,6 +62,8 @@ pub struct Outbox {
     changed: Notify,
     lane: Lane,
     pub packs: bool,
+    /// That of its present connection.
+    pub silence: Mutex<Silence>,
     /// Counts the packets that were queued and never left.
     dropped: Counter,
 }
@@ -174,7 +177,14 @@ impl Outbox {
     pub fn new(lane: Lane, unsent: Arc<Unsent>, dropped: Counter) -> Self {
         let mut state = State::default();
         state.unsent = unsent;
-        Self { state: state.into(), changed: Notify::new(), lane, packs: true, dropped }
+        Self {
+            state: state.into(),
+            changed: Notify::new(),
+            lane,
+            packs: true,
+            silence: Mutex::default(),
+            dropped,
+        }
     }
 
     /// Says whether the packet was queued.
@@ -200,6 +210,15 @@ impl Outbox {
         let mut state = self.state.lock();
         if state.notices.len() < wire::MAX_PACKET_BYTES {
             wire::append_notice(&mut state.notices, notice);
+            state.recount();
+            self.changed.notify_one();
+        }
+    }
+
+    pub fn send_receipt(&self) {
+        let mut state = self.state.lock();
+        if !state.notices.ends_with(&wire::RECEIPT) && !state.closed {
+            state.notices.extend(wire::RECEIPT);
             state.recount();
             self.changed.notify_one();
         }

@@ -1,5 +1,4 @@
-//! TCP connections that fail early. TCP's own retries back off to minutes, so after a partition a
-//! fresh connection works long before an old one would.
+//! TCP connections that open quickly after a partition, and hold little that has not been sent.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -16,7 +15,8 @@ use crate::listener::socket_for;
 /// The kernel waits a second before it repeats a lost SYN; overlapping attempts are quicker.
 const NEXT_ATTEMPT_AFTER: Duration = Duration::from_millis(200);
 const ATTEMPTS: usize = 10;
-const LONGEST_STALL_MS: u32 = 2000;
+/// `silence` gives most dead connections up far sooner. This is for one that is stuck in only one direction.
+const LONGEST_STALL_MS: u32 = 20_000;
 /// The kernel would take megabytes, which can neither expire nor be seen to wait. This does not limit the bytes in flight.
 const MOST_UNSENT_BYTES: u32 = 32 << 10;
 

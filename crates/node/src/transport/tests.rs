@@ -1,7 +1,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use torc_protocol::formats::Versions;
 use torc_protocol::identity::{Era, RingId};
 use torc_protocol::packing::Codec;
@@ -226,6 +227,63 @@ async fn a_dead_peer_is_reached_once_it_returns() {
     let mut b = Peer::at(address);
     a.send(address, "welcome back");
     while b.receive().await != "welcome back" {}
+}
+
+/// Passes connections on to `to`. Those that are open when the result is notified go on taking bytes, and deliver none.
+fn forwarder(to: SocketAddr) -> (SocketAddr, Arc<Notify>) {
+    let (listener, forgets) = (Listener::bind(anywhere()).unwrap(), Arc::new(Notify::new()));
+    let result = (listener.address(), forgets.clone());
+    tokio::spawn(async move {
+        loop {
+            let ((mut near, _), forgets) = (listener.accept().await, forgets.clone());
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(to).await.unwrap();
+                tokio::select! {
+                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                    () = forgets.notified() => drop(copy(&mut near, &mut sink()).await),
+                }
+            });
+        }
+    });
+    result
+}
+
+#[tokio::test]
+async fn a_connection_that_takes_bytes_and_delivers_none_is_replaced() {
+    let on_lane = async |lane| {
+        let (a, mut b) = (Peer::new(), Peer::new());
+        let (peer, forgets) = forwarder(b.address());
+        let send = |text: &'static str| a.transport.send(Route { peer, lane }, Plain(text.into()));
+        send("before");
+        assert_eq!(b.receive().await, "before");
+        while a.transport.traffic.bytes_received.get() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        forgets.notify_waiters();
+        sleep(Duration::from_millis(100)).await;
+        while timeout(Duration::from_millis(200), b.arrivals.recv()).await.is_err() {
+            send("after");
+        }
+        assert_eq!(a.connections(), 2);
+    };
+    soon(async { tokio::join!(on_lane(Lane::Main), on_lane(Lane::Liveness), on_lane(Lane::Bulk)) }).await;
+}
+
+#[tokio::test]
+async fn a_connection_is_kept_although_its_peer_answers_nothing_or_is_too_busy_to_read() {
+    let (a, mut quiet, mut busy) = (Peer::new(), Peer::new(), Peer::new());
+    let large = vec![0; 4 << 20];
+    let count = 2 * inbox::LARGE_FRAMES_BYTES / large.len();
+    for number in 0..count.max(120) {
+        a.send(quiet.address(), "news");
+        assert_eq!(quiet.receive().await, "news");
+        if number < count {
+            a.transport.send(Route { peer: busy.address(), lane: Lane::Bulk }, Plain(large.clone().into()));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(busy.receive().await.len(), large.len());
+    assert_eq!(a.connections(), 2);
 }
 
 #[tokio::test]

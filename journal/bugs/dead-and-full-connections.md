@@ -18,6 +18,7 @@ And on a link of 10 Mbit/s that was merely full, the kernel aborted 51 and 80 co
 The failure detector's word would not have done. It knows nothing of the single lanes, and hears a peer whose own connection to this node works.
 
 **The format.** A receipt is a frame in version 0, which release 0.2.0 skips like any frame in another version. So `WIRE` has stayed. The second case applies only once a peer has sent a receipt, which it does after the first frame.
+A ring of three nodes of 0.2.0 and two with receipts served 412 puts, and opened no further connection in 40 s.
 
 **The tests** are `a_connection_that_takes_bytes_and_delivers_none_is_replaced` and `a_connection_is_kept_although_its_peer_answers_nothing_or_is_too_busy_to_read`.
 With the finders' scripts, the ring behind the forwarders served again after 7.6 s, and the kernel aborted no connection on the full link. That script does not count those which a node gives up by itself.

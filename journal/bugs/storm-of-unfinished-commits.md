@@ -28,6 +28,9 @@ Each transaction is a Paxos instance of its own, so what a voter must have is un
 | Recoveries, for a roll call | 174%, and 6,273 | 3%, and none |
 | The first write after a reboot with those retained commits | Not within 10 s | 5.1 s, and all are released after 8.3 s |
 
+On real processes, the first finder's script passed twice: all edits were on time 20 s after the rush, and the listing served 7 and 8 s after the reboot. During the rush, in which the gateways also stall, hardly any edit was on time.
+The second finder's flood left no retained commit in one run, since [admission now sees it](wide-writes-escaped-admission.md).
+
 **The cost.** More than 64 recoveries in one segment of one node take one or two more rounds, each with a sync.
 
 **A story that passed by luck.** `a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment` failed with 14 of 30 salts before this change, and with 13 after it, now including its own seed.

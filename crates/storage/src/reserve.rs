@@ -13,13 +13,14 @@ use std::time::{Duration, Instant};
 
 use nix::fcntl::posix_fallocate;
 use nix::sys::statvfs::fstatvfs;
+use nix::unistd::syncfs;
 use parking_lot::Mutex;
 use torc_protocol::room::{Room, Space};
-use torc_wal::{Contents, DirectFile, Lsn, Writer, files};
+use torc_wal::{Contents, DirectFile, GROWTH_BYTES, Lsn, Writer, files};
 
 use crate::open_error::OpenError;
 use crate::quota::Quota;
-use crate::wal_reserve::{self, WalReserve};
+use crate::wal_reserve::WalReserve;
 
 pub const BALLAST_FILE: &str = "RESERVE";
 
@@ -40,8 +41,6 @@ const WAL_FILE_DIVISOR: u64 = 16;
 /// If some of these bytes stay free for so long, no other program is waiting to write.
 const PROBE_BYTES: u64 = 16 << 10;
 const PROBE_TIME: Duration = Duration::from_millis(100);
-/// While checkpoints lack room, the last files that are kept for the WAL are for the marks of reads.
-const FILES_FOR_READS: usize = wal_reserve::FILES / 4;
 /// While checkpoints lack room, the WAL stays in memory too. Deletes stop when it has so many bytes.
 const MOST_PENDING: u64 = 256 * MIB;
 /// A checkpoint makes some files for each table, and their parity.
@@ -210,7 +209,7 @@ impl Reserve {
         {
             return Ok(true);
         }
-        ballast.shrink_by(lacking)?;
+        ballast.free_up(lacking)?;
         drop(ballast);
         thread::sleep(PROBE_TIME);
         let (ballast, now) = (&mut *self.0.lock(), Instant::now());
@@ -242,19 +241,45 @@ impl Reserve {
     /// Sees to it that so many bytes are free, as far as the ballast reaches.
     pub fn lend(&self, bytes: u64) -> io::Result<Loan<'_>> {
         let ballast = &mut *self.0.lock();
-        ballast.shrink_by(ballast.lacking(bytes)?)?;
+        ballast.free_up(ballast.lacking(bytes)?)?;
         ballast.lent += bytes;
         Ok(Loan(self, bytes))
     }
 
-    /// For a write that has just failed for want of room.
+    /// For a write of the WAL, or of a note, that has just failed for want of room.
     pub fn release(&self, bytes: u64) -> io::Result<()> {
-        self.0.lock().shrink_by(bytes)
+        let ballast = &mut *self.0.lock();
+        let lacking = bytes.saturating_sub(ballast.length);
+        ballast.shrink_by(bytes)?;
+        if ballast.can_only_delete() {
+            ballast.for_wal.delete_some(lacking);
+        }
+        Ok(())
+    }
+
+    /// Where the files that are kept for the WAL cannot be used as they are, a start turns one into free room.
+    pub fn prepare_start(&self) -> io::Result<()> {
+        let ballast = &mut *self.0.lock();
+        if ballast.can_only_delete() && ballast.length < STEP {
+            let lacking = (STEP / 2).saturating_sub(ballast.free_and_total()?.0);
+            ballast.for_wal.delete_some(lacking);
+        }
+        Ok(())
     }
 
     /// Returns whether the next file of the WAL will have room for so many bytes, whatever other programs do.
     pub fn hand_file_to_wal(&self, bytes: u64) -> io::Result<bool> {
-        self.0.lock().for_wal.hand_over(bytes)
+        let ballast = &mut *self.0.lock();
+        if ballast.for_wal.hand_over(bytes)? {
+            return Ok(true);
+        }
+        // It is of more use to one large write than to checkpoints that cannot run.
+        let takes_ballast = ballast.length >= bytes && bytes > GROWTH_BYTES;
+        if takes_ballast {
+            files::keep_as_spare(ballast.path.parent().expect("it lies in the store"), &ballast.path)?;
+            ballast.length = 0;
+        }
+        Ok(takes_ballast)
     }
 
     pub fn pack_wal_file(&self, contents: &Contents, more: u64) -> io::Result<Option<Writer<DirectFile>>> {
@@ -276,7 +301,7 @@ impl Reserve {
         let ballast = &mut *self.0.lock();
         let (free, total) = ballast.free_and_total()?;
         let has_files_for_deletes =
-            ballast.for_wal.files_left() > FILES_FOR_READS && holdings.pending < MOST_PENDING;
+            ballast.for_wal.has_files_for_deletes() && holdings.pending < MOST_PENDING;
         let lacks_inodes = ballast.lacks_inodes()?;
         if lacks_inodes && !ballast.has_lacked_inodes {
             tracing::error!("the disk has hardly any free inodes; only reads and deletes go on");
@@ -327,9 +352,18 @@ impl Ballast {
         Ok((self.lent + bytes).saturating_sub(self.free_and_total()?.0))
     }
 
+    /// Btrfs frees an extent only as a whole, so there each step is an extent of its own.
     fn grow_by(&mut self, bytes: u64) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(&self.path);
-        let grown = file.and_then(|file| Ok(posix_fallocate(&file, self.length as i64, bytes as i64)?));
+        let grown = file.and_then(|file| {
+            let (mut start, end) = (self.length, self.length + bytes);
+            while start < end {
+                let next = if self.for_wal.is_on_btrfs { end.min((start + 1).next_multiple_of(STEP)) } else { end };
+                posix_fallocate(&file, start as i64, (next - start) as i64)?;
+                start = next;
+            }
+            Ok(())
+        });
         // Another program may have been quicker, and then the file has grown by less.
         self.length = length_of(&self.path);
         match grown {
@@ -338,14 +372,25 @@ impl Ballast {
         }
     }
 
+    /// Btrfs counts the room as free only once it has committed, which it may not do for half a minute.
+    fn free_up(&mut self, bytes: u64) -> io::Result<()> {
+        let former = self.length;
+        self.shrink_by(bytes)?;
+        if self.length < former && self.for_wal.is_on_btrfs && !self.quota.is_near() {
+            _ = syncfs(&self.store);
+        }
+        Ok(())
+    }
+
     fn shrink_by(&mut self, bytes: u64) -> io::Result<()> {
-        if bytes > 0 && self.quota.is_near() {
+        if bytes > 0 && self.can_only_delete() {
             return self.replace_with_smaller(bytes);
         }
         if bytes == 0 || self.length == 0 {
             return Ok(());
         }
-        let length = self.length.saturating_sub(bytes.next_multiple_of(torc_wal::BLOCK_BYTES as u64));
+        let unit = if self.for_wal.is_on_btrfs { STEP } else { torc_wal::BLOCK_BYTES as u64 };
+        let length = self.length.saturating_sub(bytes) / unit * unit;
         let shrunk = File::options().write(true).open(&self.path).and_then(|file| file.set_len(length));
         self.length = length_of(&self.path);
         match shrunk {
@@ -358,18 +403,17 @@ impl Ballast {
         }
     }
 
-    /// At its quota btrfs neither shortens nor renames a file, but still deletes one. It also needs some room for its own records.
+    /// At its quota btrfs neither shortens nor renames a file, but still deletes one.
+    fn can_only_delete(&self) -> bool {
+        self.for_wal.is_on_btrfs && self.quota.is_near()
+    }
+
+    /// Btrfs also needs some room for its own records.
     fn replace_with_smaller(&mut self, bytes: u64) -> io::Result<()> {
-        let (freed, former) = (bytes + STEP, self.length);
+        let kept = self.length.saturating_sub(bytes + STEP);
         _ = fs::remove_file(&self.path);
         self.length = length_of(&self.path);
-        match former.checked_sub(freed) {
-            Some(kept) => self.grow_by(kept - kept % STEP),
-            None => {
-                self.for_wal.delete_some(freed - former);
-                Ok(())
-            }
-        }
+        if kept < STEP { Ok(()) } else { self.grow_by(kept - kept % STEP) }
     }
 }
 
@@ -395,6 +439,47 @@ mod tests {
         }
     }
 
+    /// How long the WAL's next file is, once it has been given room for so many bytes in a store with such tables.
+    fn kept_room_for(bytes: u64, tables: u64) -> u64 {
+        let store = tempfile::tempdir().unwrap();
+        let reserve = Reserve::open(store.path()).unwrap();
+        reserve.measure(Holdings { tables, ..Holdings::default() }).unwrap();
+        assert!(reserve.hand_file_to_wal(bytes).unwrap(), "no kept file is long enough");
+        reserve.create_wal_file(store.path(), 0).unwrap();
+        length_of(&files::path(store.path(), 0))
+    }
+
+    #[test]
+    fn a_write_takes_the_shortest_kept_file_that_will_do_and_then_the_ballast() {
+        assert!(kept_room_for(MIB / 16, 0) < MIB);
+        assert_eq!([kept_room_for(MIB, 0), kept_room_for(8 * MIB, 14 * MIB)], [2 * MIB, 16 * MIB]);
+    }
+
+    /// Shows an open bug: a member that starts must store an open commit's intent, and waits for room if nothing kept takes it.
+    #[test]
+    #[should_panic(expected = "no kept file is long enough")]
+    fn a_small_store_keeps_room_for_the_largest_request() {
+        kept_room_for(torc_protocol::api::MAX_REQUEST_BYTES as u64, 0);
+    }
+
+    #[test]
+    fn as_root_the_ballast_frees_its_room_at_once_on_btrfs() {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).expect("this test needs root");
+        let dir = tempfile::tempdir().unwrap();
+        let run = |script| std::process::Command::new("sh").args(["-c", script]).current_dir(&dir).output().unwrap().status;
+        let mount = "mount --make-rprivate / && mkdir disk && truncate -s 200M image && mkfs.btrfs --quiet image && \
+                     mount -o loop image disk";
+        assert!(run(mount).success());
+        let reserve = Reserve::open(&dir.path().join("disk")).unwrap();
+        reserve.measure(Holdings::default()).unwrap();
+        run("for _ in 1 2; do dd if=/dev/zero bs=64k >> disk/films; sync -f disk; done");
+        let was_full = !reserve.has_free(PROBE_BYTES).unwrap();
+        let is_lent = reserve.lend_unless_contested(MIB).unwrap().is_some();
+        let is_written = run("dd if=/dev/zero of=disk/table bs=64k count=12 conv=fsync").success();
+        run("umount --lazy disk");
+        assert_eq!([was_full, is_lent, is_written], [true; 3]);
+    }
+
     #[test]
     fn the_reserve_shrinks_with_the_store() {
         let store = tempfile::tempdir().unwrap();
@@ -404,6 +489,6 @@ mod tests {
             let files = store.path().read_dir().unwrap();
             files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / MIB
         };
-        assert_eq!([0, 14 * MIB, 0].map(mib_after), [3, 20, 3]);
+        assert_eq!([0, 14 * MIB, 0].map(mib_after), [4, 21, 4]);
     }
 }

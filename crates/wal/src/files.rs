@@ -105,6 +105,8 @@ fn start_in_name(name: &str) -> Option<Lsn> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use torc_protocol::store::Table;
     use xxhash_rust::xxh3::xxh3_128;
 
@@ -137,22 +139,30 @@ mod tests {
         assert_eq!((&is[..3], is.last_chunk::<2>()), (&was[..3], was.last_chunk()));
     }
 
-    /// A limit: each start adopts a new view, whose pedigree is a row of a new name. No packing gives that room back.
+    /// Each start adopts a new view, whose pedigree is a row of a new name that takes the place of the last.
     #[test]
-    #[should_panic(expected = "the starts have used the file up")]
     fn the_smallest_kept_file_takes_a_day_of_restarts() {
         let folder = tempfile::tempdir().unwrap();
         let (folder, mut entries, mut contents) =
             (folder.path(), EntryBuffer::default(), Contents::default());
-        for second in (0..24 * 3600_u32).step_by(3) {
-            let view = xxh3_128(&second.to_le_bytes()).to_le_bytes();
-            let key = &[&b"pedigree/"[..], &view].concat();
-            entries.add(Entry { action: Action::Create, table: Table::Meta, key, operand: &[] });
+        let key_at =
+            |second: u32| [&b"pedigree/"[..], &xxh3_128(&second.to_le_bytes()).to_le_bytes()].concat();
+        for second in (3..=24 * 3600).step_by(3) {
+            let (table, key) = (Table::Meta, &key_at(second));
+            entries.add(Entry { action: Action::Create, table, key, operand: key });
+            entries.add(Entry { action: Action::Delete, table, key: &key_at(second - 3), operand: &[] });
         }
         contents.take_from(&mut entries);
         create(folder, 0).unwrap();
         fs::write(folder.join("kept"), [0; 128 << 10]).unwrap();
         let packed = pack(folder, &contents, &folder.join("kept"), 0).unwrap();
         assert!(packed.is_some(), "the starts have used the file up");
+
+        let (stored, first, last) = (read(folder, 0).unwrap(), key_at(0), key_at(24 * 3600));
+        let mut rows = BTreeMap::from([(&first[..], &first[..])]);
+        for Entry { action, key, operand, .. } in stored.entries() {
+            _ = if action == Action::Delete { rows.remove(key) } else { rows.insert(key, operand) };
+        }
+        assert_eq!((stored.end(), rows), (contents.end(), BTreeMap::from([(&last[..], &last[..])])));
     }
 }

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use torc_protocol::store::Table;
 
 use crate::block_file::BLOCK_BYTES;
-use crate::frame::{self, Entry, EntryBuffer, Lsn};
+use crate::frame::{self, Action, Entry, EntryBuffer, Lsn};
 
 /// One file of the WAL, up to its first flaw that is more than a flipped bit.
 #[derive(Default)]
@@ -14,6 +14,13 @@ pub struct Contents {
     start: Lsn,
     entries: Vec<u8>,
     corrected: u64,
+}
+
+/// The first and the last change of one row in a file, and the number of the last.
+struct Life {
+    first: Action,
+    last: Action,
+    end: usize,
 }
 
 impl Contents {
@@ -66,16 +73,27 @@ impl Contents {
     }
 
     /// Entries of the same size and effect, which compress far better if the node has mostly rewritten its own few rows, as it does
-    /// for reads. The values that those have had before are made zeros.
+    /// for reads and starts. The values that those have had before are made zeros. Rows that have come and gone
+    /// all get the key of the first such row that is as long.
     pub(crate) fn to_buffer(&self) -> EntryBuffer {
-        let is_own_row = |entry: &Entry| entry.table == Table::Meta && entry.action.is_put();
-        let puts = self.entries().enumerate().filter(|(_, entry)| is_own_row(entry));
-        let mut last = BTreeMap::new();
-        last.extend(puts.map(|(index, entry)| (entry.key, index)));
+        let is_own_row = |entry: &Entry| {
+            entry.table == Table::Meta && (entry.action.is_put() || entry.action == Action::Delete)
+        };
+        let mut lives = BTreeMap::new();
+        for (index, entry) in self.entries().enumerate().filter(|(_, entry)| is_own_row(entry)) {
+            let life =
+                lives.entry(entry.key).or_insert(Life { first: entry.action, last: entry.action, end: 0 });
+            (life.last, life.end) = (entry.action, index);
+        }
         let mut buffer = EntryBuffer(Vec::with_capacity(self.entries.len()));
-        for (index, entry) in self.entries().enumerate() {
+        let mut passing_keys = BTreeMap::new();
+        for (index, mut entry) in self.entries().enumerate() {
+            let life = lives.get(entry.key).filter(|_| is_own_row(&entry));
+            if let Some(Life { first: Action::Create, last: Action::Delete, .. }) = life {
+                entry.key = *passing_keys.entry(entry.key.len()).or_insert(entry.key);
+            }
             buffer.add(entry);
-            if is_own_row(&entry) && index < last[entry.key] {
+            if life.is_some_and(|life| index < life.end) {
                 let end = buffer.size();
                 buffer.0[end - entry.operand.len()..].fill(0);
             }
@@ -103,7 +121,6 @@ impl Contents {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::Action;
 
     #[test]
     fn any_one_bit_of_a_frame_may_flip() {

@@ -313,10 +313,8 @@ mod as_root {
     async fn nodes_serve_and_open_when_another_program_has_used_their_quotas_up_on_btrfs() {
         let mut ring = SmallDisks::found_under_quotas(5).await;
         ring.write_batches(8).await;
-        // A program that still writes when a node frees its ballast gets that too, which is the open bug below.
-        (0..5).for_each(|number| ring.take_every_byte_unnoticed(number));
-        let mut starts_without_room = [0; 3];
-        for (round, filled) in starts_without_room.iter_mut().enumerate() {
+        (0..5).for_each(|number| ring.take_every_byte(number));
+        for round in 0..3 {
             // A checkpoint frees the WAL's room, which may be enough for more writes. Those must not hide a loss.
             eventually(async || {
                 ring.fill_from(8, 16 << 10).await;
@@ -325,27 +323,17 @@ mod as_root {
             })
             .await;
             ring.delete(key(round, 0), key(round + 1, 0)).await;
-            for number in 0..5 {
-                ring.fleet[number].stop(Signal::SIGKILL).await;
-                // So does one that takes the room which a node had lent to some work when it was killed.
-                let ballast = fs::metadata(ring.disks[number].join("data/store/RESERVE"));
-                if ballast.is_ok_and(|file| file.len() >= 1 << 20) {
-                    ring.take_every_byte(number);
-                    *filled += 1;
-                }
-                ring.fleet.start(number);
-            }
+            ring.restart_all().await;
             for batch in 0..8 {
                 assert_eq!(ring.rows_in(batch).await, if batch <= round { 0 } else { 16 }, "batch {batch}");
             }
         }
-        assert!(starts_without_room.iter().any(|&nodes| nodes >= 3), "no majority has kept its ballast");
         ring.disks.iter().for_each(|disk| fs::remove_file(disk.join("films")).unwrap());
         eventually(async || ring.call(&put("more", "value")).await).await;
         ring.fleet.await_whole().await;
     }
 
-    /// Shows an open bug: at its quota btrfs overwrites no file, so the room for a start cannot be kept in one.
+    /// At its quota btrfs overwrites no file, so the room for a start has to be freed, and others can take it.
     async fn starts_under_a_quota_after<Kept>(take: impl FnOnce(&SmallDisks) -> Kept) {
         let mut ring = SmallDisks::found_under_quotas(5).await;
         ring.write_batches(8).await;
@@ -374,7 +362,6 @@ mod as_root {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the nodes cannot start")]
     async fn nodes_open_although_the_room_that_they_had_lent_was_taken_on_btrfs() {
         starts_under_a_quota_after(|ring| {
             for (node, disk) in ring.fleet.nodes.iter().zip(&ring.disks) {
@@ -454,8 +441,6 @@ mod as_root {
     async fn the_first_start_of_a_new_release_needs_no_free_block_either() {
         let mut ring = SmallDisks::found(5).await;
         ring.write_batches(2).await;
-        // The next test has a commit that is still under way.
-        ring.fleet.await_rest().await;
         ring.fleet.kill(0..5).await;
         let formats = Vec::from_iter(ring.disks.iter().map(|disk| disk.join("data/FORMAT")));
         for format in &formats {
@@ -475,9 +460,8 @@ mod as_root {
         }
     }
 
-    /// Shows an open bug: a member that starts must store the others' open intents, and this one fits in no kept file.
+    /// A member that starts must store the others' open intents, and this one fits only in the longest kept file.
     #[tokio::test]
-    #[should_panic(expected = "a member has used its reserve up")]
     async fn nodes_open_without_a_free_block_although_they_were_killed_during_a_large_commit() {
         // A round shows nothing if the kill comes too late.
         for _ in 0..20 {

@@ -15,3 +15,5 @@ The WAL is read with zeros for its bad sectors, and is not written. If that leav
 **Tests.** `crates/storage/tests/devices.rs` flips bits in the device under btrfs. `the_other_sectors_of_a_page_that_is_given_up_are_kept` and `a_sector_that_stays_unreadable_sets_the_store_aside` use the preloaded library, which now refuses a write to a part of a bad page.
 
 **Cost.** None in ordinary use. A crash between the write of a last page and its cut leaves a file too long, which costs a salvage but no row.
+
+**Errors without a name.** The WAL's error had said only "Input/output error". The store and the WAL now reach their files through the crate `fs-err`, which adds the operation and the path. `any_call_of_an_ingestion_may_fail` and `any_call_of_a_salvage_may_fail` demand that a store which stops names the file that has failed.

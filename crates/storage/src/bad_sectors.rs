@@ -22,7 +22,7 @@ const SMALL_FILES: [&str; 5] = ["CURRENT", "IDENTITY", "MANIFEST-", "SYNCED", LO
 /// Writes over the unreadable pages that may have caused the error, and returns whether there were any. The sectors that
 /// neither parity nor the kernel's cache can give back become zeros, which the next start treats like any other damage.
 pub fn overwrite(folder: &Folder, error: &OpenError) -> Result<bool, OpenError> {
-    if !error.is_failure_of_disk() {
+    if !is_bad_sector(error) {
         return Ok(false);
     }
     let (store, complaint) = (folder.store(), error.to_string());

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-use nix::libc::{EIO, O_DIRECT};
+use nix::libc::O_DIRECT;
 
 pub const PAGE_BYTES: usize = 4 << 10;
 /// The least that a disk can lose.
@@ -108,9 +108,9 @@ impl DeviceFile {
     }
 }
 
-/// A disk that is away as a whole gives the same error.
-pub fn is_bad_sector(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(EIO)
+/// A disk that is away as a whole gives the same error. Only its text outlasts RocksDB, or the addition of a file's name.
+pub fn is_bad_sector(error: &impl ToString) -> bool {
+    error.to_string().contains("Input/output error")
 }
 
 /// The file system has no direct I/O, or wants larger blocks for it.

@@ -1,10 +1,10 @@
 //! The rows that damage has destroyed. They are listed in a file from before the store is changed on their account, until
 //! the protocol has durably taken note of them. Another file says likewise that the WAL has lost its end.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use fs_err::{self as fs, File};
 use torc_protocol::store::{LostRows, Table};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -7,10 +7,11 @@
 //! fragment  masked CRC-32C of the rest: u32  length: u16  kind: u8  a record, or a part of one
 //! ```
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use fs_err::os::unix::fs::FileExt;
+use fs_err::{self as fs, File};
 
 use crate::open_error::OpenError;
 use crate::parity::Check;

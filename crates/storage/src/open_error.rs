@@ -6,6 +6,7 @@ use std::path::Path;
 use torc_protocol::formats::DISK as FORMAT;
 use torc_wal::Lsn;
 
+use crate::device_file::is_bad_sector;
 use crate::parity;
 
 #[derive(Debug, thiserror::Error)]
@@ -66,12 +67,8 @@ impl OpenError {
     }
 
     /// As for a bad sector, which a disk replaces once it is written again.
-    pub(crate) fn is_failure_of_disk(&self) -> bool {
-        self.to_string().contains("Input/output error")
-    }
-
     pub(crate) fn is_unreadable_file(&self) -> bool {
-        self.is_failure_of_disk() && parity::names_a_file(&self.to_string())
+        is_bad_sector(self) && parity::names_a_file(&self.to_string())
     }
 
     /// A full or failing disk is not damage: the data may be whole once the cause is gone.

@@ -358,7 +358,8 @@ impl Ballast {
         let grown = file.and_then(|file| {
             let (mut start, end) = (self.length, self.length + bytes);
             while start < end {
-                let next = if self.for_wal.is_on_btrfs { end.min((start + 1).next_multiple_of(STEP)) } else { end };
+                let next =
+                    if self.for_wal.is_on_btrfs { end.min((start + 1).next_multiple_of(STEP)) } else { end };
                 posix_fallocate(&file, start as i64, (next - start) as i64)?;
                 start = next;
             }
@@ -466,7 +467,9 @@ mod tests {
     fn as_root_the_ballast_frees_its_room_at_once_on_btrfs() {
         nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).expect("this test needs root");
         let dir = tempfile::tempdir().unwrap();
-        let run = |script| std::process::Command::new("sh").args(["-c", script]).current_dir(&dir).output().unwrap().status;
+        let run = |script| {
+            std::process::Command::new("sh").args(["-c", script]).current_dir(&dir).output().unwrap().status
+        };
         let mount = "mount --make-rprivate / && mkdir disk && truncate -s 200M image && mkfs.btrfs --quiet image && \
                      mount -o loop image disk";
         assert!(run(mount).success());

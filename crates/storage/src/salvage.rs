@@ -3,9 +3,9 @@
 //! It runs before the WAL is replayed. The note of the damage stays until the end, so after a crash it runs again.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+use fs_err::{self as fs, File};
 use rocksdb::{DBRawIterator, SstFileWriter, WriteBatch};
 use strum::VariantArray;
 use torc_protocol::store::{LostRows, Table};

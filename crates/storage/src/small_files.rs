@@ -1,9 +1,9 @@
 //! Writes the small files of a data folder, and mends those whose text is known.
 
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use fs_err::{self as fs, File};
 pub(crate) fn write_durably(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(contents.as_ref())?;

@@ -1,13 +1,13 @@
 //! The engine with its room, and the work that other threads do on it: checkpoints, compactions and parity.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
+use fs_err::{self as fs, File};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use torc_protocol::store::Table;
 use torc_wal::{Action, GROWTH_BYTES, Lsn, files};

@@ -4,9 +4,10 @@
 //! the note finishes the job, so after a crash there is either the whole store or none of it. Files go by name, and
 //! one that torc did not make is left alone.
 
-use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
+
+use fs_err::{self as fs, File};
 
 use crate::checkpoint::ingest;
 use crate::disk::Syncer;

@@ -1,9 +1,9 @@
 //! What the WAL needs of a file, and a real file that provides it.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 
 /// A power cut may garble any block of this size that is being written, and is assumed to spare all others.
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn the_file_holds_what_was_written_and_then_zeros() {
         let path = tempfile::NamedTempFile::new().unwrap();
-        let mut file = DirectFile::new(path.reopen().unwrap()).unwrap();
+        let mut file = DirectFile::new(File::from_parts(path.reopen().unwrap(), path.path())).unwrap();
         let mut all = Vec::new();
         for size in [0, BLOCK_BYTES, 3 * BLOCK_BYTES, GROWTH_BYTES as usize, LARGEST_WRITE + BLOCK_BYTES] {
             let blocks: Vec<u8> = (0..size).map(|at| (at % 251 + 1) as u8).collect();

@@ -1,10 +1,10 @@
 //! The WAL is a chain of files in one folder, each named for the LSN at which it begins. A file is synced whole
 //! before the next one exists, and none is appended to after a restart.
 
-use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
+use fs_err::{self as fs, File};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 
 use crate::block_file::DirectFile;

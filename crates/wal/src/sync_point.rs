@@ -8,11 +8,11 @@
 //! file start: u64  end: u64  offset: u64  checksum of those: u64
 //! ```
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frame::Lsn;

@@ -3,9 +3,9 @@
 //! That is done only where the engine has no rows, so the files need no deletions, and mostly go straight to its last level.
 //! The overlay hides them from readers until the checkpoint is complete.
 
-use std::fs;
 use std::path::PathBuf;
 
+use fs_err as fs;
 use rocksdb::{Error, Options, SstFileWriter};
 use torc_protocol::keys::Direction;
 use torc_protocol::store::Table;

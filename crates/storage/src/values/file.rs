@@ -5,15 +5,15 @@
 //! ```
 //! The key is that of the row for which the value was written. The value's checksum is in the pointer.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::mem;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use fs_err::os::unix::fs::FileExt;
+use fs_err::{self as fs, File};
 use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress};
 use parking_lot::{Mutex, RwLock};
 use torc_wal::{Lsn, side_by_side};
@@ -144,7 +144,7 @@ impl ValueFiles {
     fn explain(&self, file: Lsn, error: io::Error) -> OpenError {
         match error.kind() {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => self.damage(file),
-            kind => io::Error::new(kind, format!("{}: {error}", self.path(file).display())).into(),
+            _ => error.into(),
         }
     }
 

@@ -30,7 +30,7 @@ static int fails(const char *call, const char *path, int fd) {
     const char *wanted = getenv("FAIL_CALL");
     int number = __atomic_fetch_add(&calls, 1, __ATOMIC_SEQ_CST);
     if (*wanted > '9' ? strcmp(wanted, call) : number != atoi(wanted)) return 0;
-    syscall(SYS_write, 2, line, snprintf(line, sizeof line, "failed %s of %s\n", call, path));
+    syscall(SYS_write, 2, line, snprintf(line, sizeof line, "struck %s\n", path));
     errno = atoi(getenv("FAIL_ERRNO"));
     return 1;
 }

@@ -48,8 +48,12 @@ fn fail_each_call(original: &Path, error: Errno, check: impl Fn(&Path, &str) + S
         child.env("LD_PRELOAD", &library);
         let (has_ended_well, log) =
             run_child(child, copy.path(), &next.fetch_add(1, Relaxed).to_string(), error);
-        let has_failed = log.contains("failed ");
+        let file = log.lines().find_map(|line| line.strip_prefix("struck "));
+        let has_failed = file.is_some();
         assert!(has_failed || has_ended_well, "{log}");
+        // A node restarts by itself for want of room. Any other error is for a person to read, and the node adds the folder.
+        let is_named = file.is_some_and(|file| file.ends_with("/store") || log.matches(file).count() > 1);
+        assert!(has_ended_well || is_named || error != Errno::EIO, "{log}");
         check(copy.path(), &log);
         has_failed
     };

@@ -48,3 +48,5 @@ allocated at once, and the kept files of the WAL are deleted when it has run out
 `nodes_serve_and_open_when_another_program_has_used_their_quotas_up_on_btrfs` failed in a check of the release, and then in at least 8 of 28 runs on crowded cores. A node could not start. To pause the nodes during the first filling did not mend that. The sizes at each kill then showed that about one node in five had less than 1 MiB of its ballast, which we take to have been lent to a checkpoint or a start. A kill between deleting the ballast and allocating its remainder would look the same. The test took the free room before the restart, and so the reserve.
 
 That is the first point of the list above, which is wider than it said: the other program need only write at the wrong moment. It is not fixed. The test now pauses the nodes during the first filling, takes every byte only from a node that had 1 MiB of ballast, and demands that in one round a majority had. Before that last demand was added, it passed 30 runs of 30 on crowded cores. **It is milder than it was, as a second reader confirmed.** `nodes_open_although_the_room_that_they_had_lent_was_taken_on_btrfs` imitates the loan by deleting the ballast, and failed as expected in 12 runs of 12.
+
+That was [fixed after 0.2.0](reserve-on-btrfs.md), and the test is as it was before.

@@ -491,6 +491,78 @@ async fn a_key_that_has_left_its_lease_before_that_ended_is_copied_with_its_new_
     assert_eq!(copied, [("freed".into(), ("old".into(), 0)), ("moved".into(), ("old".into(), 2))]);
 }
 
+/// Returns once the import has been stopped in its copy of the ballast, which comes after that of smaller keys.
+async fn stop_amid_ballast(etcd: &Etcd, fleet: &Fleet, flags: &str) -> Follower {
+    let mut ring = connect(fleet.endpoint()).await;
+    let copy =
+        Follower::spawn(&mut import(etcd, fleet, &format!("--mib-per-second 1 {flags}")), fleet.folder());
+    eventually(async || {
+        let found = ring.get("z0/", Some(GetOptions::new().with_prefix().with_count_only())).await;
+        found.is_ok_and(|it| it.count() > 0).then_some(()).ok_or_else(|| copy.said())
+    })
+    .await;
+    copy.process.signal(Signal::SIGSTOP).unwrap();
+    copy
+}
+
+#[tokio::test]
+async fn keys_that_change_their_leases_in_a_folder_called_read_are_no_lock() {
+    for flags in ["", "--follow"] {
+        let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+        let mut client = connect(etcd.endpoint).await;
+        add_ballast(&mut client, "z").await;
+        for (key, lease) in [("db/read/older", 1), ("db/read/newer", 2)] {
+            grant(&mut client, lease, 3600).await;
+            put(&mut client, key, "", lease).await;
+        }
+        let mut copy = stop_amid_ballast(&etcd, &fleet, flags).await;
+        put(&mut client, "db/read/older", "", 2).await;
+        client.lease_revoke(1).await.unwrap();
+        if flags.is_empty() {
+            copy.end(Signal::SIGCONT).await.unwrap();
+        } else {
+            copy.process.signal(Signal::SIGCONT).unwrap();
+            copy.await_words("Following etcd's changes.").await;
+            copy.end(Signal::SIGINT).await.unwrap();
+        }
+        assert!(entries(fleet.endpoint()).await == entries(etcd.endpoint).await, "the keys differ");
+    }
+}
+
+#[tokio::test]
+async fn a_client_of_the_ring_may_delete_a_key_while_missing_ones_are_added() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    add_ballast(&mut client, "z").await;
+    put(&mut client, "job", "", 0).await;
+    put(&mut ring, "job", "", 0).await;
+    let mut copy = stop_amid_ballast(&etcd, &fleet, "--missing-only").await;
+    ring.delete("job", None).await.unwrap();
+    let said = copy.end(Signal::SIGCONT).await.unwrap();
+    assert!(said.contains("lacks 1 key that its own clients have deleted"), "{said}");
+    assert!(!entries(fleet.endpoint()).await.contains_key("job"));
+}
+
+#[tokio::test]
+async fn a_resumed_import_fails_if_a_key_goes_with_a_lease_that_the_first_run_has_left() {
+    let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);
+    let (mut client, mut ring) = (connect(etcd.endpoint).await, connect(fleet.endpoint()).await);
+    grant(&mut client, 1, 3600).await;
+    put(&mut client, "freed", "", 1).await;
+    let mut first = Follower::start(&mut import(&etcd, &fleet, "--follow"), fleet.folder()).await;
+    first.end(Signal::SIGKILL).await.unwrap_err();
+    put(&mut client, "freed", "", 0).await;
+    add_ballast(&mut client, "z").await;
+    let mut second = stop_amid_ballast(&etcd, &fleet, "--resume").await;
+    // As if the copy had expired.
+    ring.lease_revoke(1).await.unwrap();
+    let said = second.end(Signal::SIGCONT).await.unwrap_err();
+    assert!(said.contains("the ring lacks the key") && said.contains("never with --overwrite"), "{said}");
+
+    said_by(&mut import(&etcd, &fleet, "--resume")).unwrap();
+    assert!(entries(fleet.endpoint()).await == entries(etcd.endpoint).await, "the keys differ");
+}
+
 #[tokio::test]
 async fn it_fails_if_the_ring_is_not_like_etcd_in_the_end() {
     let (etcd, fleet) = (Etcd::start(), Fleet::found(5).await);

@@ -11,7 +11,7 @@ use futures_util::TryStreamExt;
 use torc_bench::Progress;
 use torc_etcd_api::pb;
 
-use super::queues::{Rivals, queue_of};
+use super::queues::{Rivals, may_be_of_a_lock, queue_of};
 use super::{Entries, Import};
 use crate::copy::pager::{glance, pages_at, present_pages};
 use crate::copy::selection::quote;
@@ -34,6 +34,7 @@ struct Findings {
     leased: u64,
     ended: u64,
     foreign: u64,
+    deleted: u64,
     places: Vec<Place>,
 }
 
@@ -43,9 +44,9 @@ pub async fn run(import: &Import<'_>, revision: i64) -> Result<()> {
     let (progress, mut all) = (Progress::new("compare", keys), Findings::default());
     let pages = pages_at(import.etcd, import.wanted.clone(), revision);
     let mut pages = pin!(pages.map_ok(|page| compare(import, page)).try_buffered(PAGES_AT_ONCE));
-    while let Some(Findings { keys, leased, ended, foreign, places }) = pages.try_next().await? {
+    while let Some(Findings { keys, leased, ended, foreign, deleted, places }) = pages.try_next().await? {
         (all.keys, all.leased, all.ended) = (all.keys + keys, all.leased + leased, all.ended + ended);
-        all.foreign += foreign;
+        (all.foreign, all.deleted) = (all.foreign + foreign, all.deleted + deleted);
         all.places.extend(places);
         progress.show(all.keys, String::new());
     }
@@ -65,6 +66,9 @@ pub async fn run(import: &Import<'_>, revision: i64) -> Result<()> {
             "The ring also has {} that its own clients have created meanwhile.",
             count_keys(all.foreign)
         );
+    }
+    if all.deleted > 0 {
+        println!("The ring lacks {} that its own clients have deleted meanwhile.", count_keys(all.deleted));
     }
     Ok(())
 }
@@ -116,17 +120,21 @@ async fn compare(import: &Import<'_>, Page { range, pairs }: Page<pb::KeyValue>)
                 key()
             );
             findings.leased += u64::from(original.lease != 0);
-            findings.places.extend(queue_of(&original).map(|queue| {
-                // A copy, since the key would keep the whole of its page in memory.
-                let key = Bytes::copy_from_slice(&copy.key);
-                let (in_etcd, in_ring) = (original.create_revision, copy.create_revision);
-                Place { queue: key.slice(..queue.len()), key, in_etcd, in_ring }
-            }));
+            findings.places.extend(queue_of(&original).filter(|_| may_be_of_a_lock(&original)).map(
+                |queue| {
+                    // A copy, since the key would keep the whole of its page in memory.
+                    let key = Bytes::copy_from_slice(&copy.key);
+                    let (in_etcd, in_ring) = (original.create_revision, copy.create_revision);
+                    Place { queue: key.slice(..queue.len()), key, in_etcd, in_ring }
+                },
+            ));
         }
     }
-    if let Some(key) = expected.keys().next() {
+    if let Some(key) = expected.keys().find(|key| !import.keeps_own_keys || import.leases.may_have_taken(key))
+    {
         bail!("the ring lacks the key {}", quote(key));
     }
+    findings.deleted = expected.len() as u64;
     Ok(findings)
 }
 

@@ -3,7 +3,7 @@
 //! The holders know nothing of the copies yet, so the command renews those for as long as it runs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::future::pending;
 use std::time::Duration;
 
@@ -45,6 +45,8 @@ pub struct Leases<'a> {
     copied: RefCell<BTreeMap<i64, Lease>>,
     /// Those that had a marker when the ring's leases were listed.
     unfinished: RefCell<BTreeSet<i64>>,
+    /// The keys that were on copies which are left to expire or were revoked. Only `--missing-only` needs to know them.
+    at_risk: Option<RefCell<HashSet<Bytes>>>,
     /// Whether a copy has ended before its original, and so taken keys along that etcd still has.
     pub has_lost: watch::Sender<bool>,
 }
@@ -54,10 +56,11 @@ fn cannot(what: &str, id: i64) -> impl FnOnce(Status) -> anyhow::Error {
 }
 
 impl<'a> Leases<'a> {
-    pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange) -> Self {
+    pub fn new(etcd: &'a Store, ring: &'a Store, wanted: KeyRange, keeps_own_keys: bool) -> Self {
         let markers = Markers::of(&wanted);
         let (copied, unfinished, has_lost) = Default::default();
-        Self { etcd, ring, wanted, markers, copied, unfinished, has_lost }
+        let at_risk = keeps_own_keys.then(RefCell::default);
+        Self { etcd, ring, wanted, markers, copied, unfinished, at_risk, has_lost }
     }
 
     pub fn count(&self) -> usize {
@@ -71,6 +74,11 @@ impl<'a> Leases<'a> {
     /// Whether an import has granted it, and has not left it to its holder.
     pub fn was_left_unfinished(&self, id: i64) -> bool {
         self.unfinished.borrow().contains(&id)
+    }
+
+    /// Whether the key may have gone with the copy of a lease, rather than by a client's doing.
+    pub fn may_have_taken(&self, key: &Bytes) -> bool {
+        self.at_risk.as_ref().is_none_or(|keys| keys.borrow().contains(key))
     }
 
     pub fn ensure_none_is_lost(&self) -> Result<()> {
@@ -95,14 +103,14 @@ impl<'a> Leases<'a> {
         let look = async |entry: pb::KeyValue| {
             for _ in 0..LOOKS_AT_A_KEY {
                 let now = present_entry(self.etcd, &entry.key).await?;
-                let Some(pb::KeyValue { lease, .. }) =
+                let Some(pb::KeyValue { lease, version, .. }) =
                     now.filter(|it| it.create_revision == entry.create_revision)
                 else {
                     return Ok(None);
                 };
                 self.copy([lease]).await?;
                 if lease == 0 || self.has(lease) {
-                    return Ok(Some(pb::KeyValue { lease, ..entry }));
+                    return Ok(Some(pb::KeyValue { lease, version, ..entry }));
                 }
             }
             bail!("etcd has the key {}, but does not know its lease", quote(&entry.key))
@@ -192,9 +200,17 @@ impl<'a> Leases<'a> {
     }
 
     pub async fn without_keys(&self, ids: BTreeSet<i64>) -> Result<BTreeSet<i64>> {
-        let look = async |id| Ok(self.keys_of(id).await?.is_empty().then_some(id));
+        let look = async |id| Ok(self.note_keys_at_risk(id).await?.is_empty().then_some(id));
         let found = stream::iter(ids).map(look).buffer_unordered(AT_ONCE);
         found.try_filter_map(async |id| Ok(id)).try_collect().await
+    }
+
+    async fn note_keys_at_risk(&self, id: i64) -> Result<Vec<Bytes>> {
+        let keys = self.keys_of(id).await?;
+        if let Some(at_risk) = &self.at_risk {
+            at_risk.borrow_mut().extend(keys.iter().cloned());
+        }
+        Ok(keys)
     }
 
     async fn keys_of(&self, id: i64) -> Result<Vec<Bytes>> {
@@ -242,6 +258,9 @@ impl<'a> Leases<'a> {
             let original = self.ttl_in_etcd(id).await?;
             if original == Some(ttl) {
                 return Ok(());
+            }
+            if self.at_risk.is_some() {
+                self.note_keys_at_risk(id).await?;
             }
             self.copied.borrow_mut().remove(&id);
             self.revoke(id).await?;

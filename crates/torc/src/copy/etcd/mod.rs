@@ -43,6 +43,8 @@ const ADVICE: &str = "--overwrite makes it like etcd, and --missing-only adds ju
 const ADVICE_TO_FOLLOWER: &str = "--overwrite makes it like etcd";
 const STOPPED: &str = "the ring is not like etcd, so move no client to it; \
     once the following is mended, run it again with --overwrite";
+const STOPPED_ADDING: &str = "the import is not complete; once the following is mended, run it again, \
+    but never with --overwrite if clients use these keys in the ring";
 
 #[derive(clap::Args)]
 pub struct Moving {
@@ -79,7 +81,7 @@ struct Import<'a> {
     loader: &'a Loader,
     wanted: KeyRange,
     flags: &'a Moving,
-    /// With `--missing-only`, the ring may have further keys, and other values.
+    /// With `--missing-only`, the ring may have further keys and other values, and its clients may delete keys.
     keeps_own_keys: bool,
     leases: Leases<'a>,
     /// The ring's revision before the first write.
@@ -117,7 +119,7 @@ pub async fn run(
         confirm("overwrite", flags.yes)?;
     }
 
-    let leases = Leases::new(etcd, loader.ring(), wanted.clone());
+    let leases = Leases::new(etcd, loader.ring(), wanted.clone(), keeps_own_keys);
     let import = Import {
         etcd,
         loader,
@@ -144,7 +146,7 @@ pub async fn run(
         loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
     };
     let revision = tokio::select! {
-        outcome = work => outcome.context(STOPPED)?,
+        outcome = work => outcome.context(if keeps_own_keys { STOPPED_ADDING } else { STOPPED })?,
         never = import.leases.keep_alive() => never,
     };
     if import.leases.count() > 0 {

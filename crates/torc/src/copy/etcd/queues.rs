@@ -24,6 +24,15 @@ pub fn queue_of(entry: &pb::KeyValue) -> Option<&[u8]> {
         let name = key.rsplitn(3, |&byte| byte == b'/').last()?;
         return Some(&key[..=name.len()]);
     }
+    before_lease_id(entry)
+}
+
+/// A key of a read-write lock is put only once. One that was put again merely lies in a folder with such a name.
+pub fn may_be_of_a_lock(entry: &pb::KeyValue) -> bool {
+    entry.version == 1 || before_lease_id(entry).is_some()
+}
+
+fn before_lease_id(pb::KeyValue { key, lease, .. }: &pb::KeyValue) -> Option<&[u8]> {
     // Go writes a sign where Rust writes the two's complement.
     let signed = format!("{}{:x}", if *lease < 0 { "-" } else { "" }, lease.unsigned_abs());
     [signed, format!("{lease:x}"), lease.to_string()].iter().find_map(|id| key.strip_suffix(id.as_bytes()))

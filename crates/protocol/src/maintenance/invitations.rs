@@ -56,14 +56,15 @@ impl Maintenance {
         let is_in_the_way = invitation.reason == Reason::Balance && self.balancer.hosted.exists();
         // A node that is about to stop displaces no voter. In an empty seat, it is better than nobody.
         let fills_a_gap = matches!(invitation.reason, Reason::Repair { .. }) && !invitation.risks_voter;
-        let is_wanted = !is_in_the_way
-            && (fills_a_gap || !self.is_about_to_stop)
+        let is_put_off = self.is_about_to_stop && !fills_a_gap;
+        let is_suitable = !is_in_the_way
             && (is_thin || !self.has_full_queue(io, server, own_urgency))
             && self.balancer.welcomes(io, &server.replicas, descriptor, replica, &invitation)
             && !descriptor.leaving
             && !is_hopeless
             && !io.disk.hangs(io.now)
             && is_possible(io, replica, &invitation);
+        let is_wanted = is_suitable && !is_put_off;
         // Its turn comes as long as the copies before it get somewhere.
         let is_queued = !is_thin
             && (ahead >= MAX_HANDOFFS || !self.copy_priority.allows(io, &invitation))
@@ -115,7 +116,8 @@ impl Maintenance {
                 let is_copying = self.is_busy_copying(&cx.io, server)
                     && (is_advancing || cx.peers.deliveries.failures.nodes(&cx.io).next().is_none());
                 ring.update_descriptor(&mut cx.io, |descriptor| descriptor.terms.is_copying = is_copying);
-                if is_copying && is_advancing {
+                // A stop claim may outlast a leaver's patience, but ends by itself.
+                if is_copying && is_advancing || is_suitable && is_put_off {
                     keep_leaver_waiting(&mut cx.io, &invitation);
                 }
                 return cx.io.send(from.peer, Message::SeatDeclined(key, ring.descriptor.clone()));

@@ -167,6 +167,17 @@ mod tests {
         assert!(with(9000, 100, &[1, 2]).contains("can take only 300 B"));
     }
 
+    /// An open bug: only the dead successor could say that it had caught up, and so that the leaver was free to go.
+    #[test]
+    #[should_panic(expected = "it waits for a node that has left")]
+    fn a_node_that_has_left_is_not_awaited_after_its_successor_has_died() {
+        let seat = SeatReport { relieved: vec![(2, node(6, []).peer)], ..seat("", "", 1, [1, 2, 3]) };
+        let member = |number| node(number, [seat.clone()]);
+        assert_eq!(load_of(&topology([1, 2, 3].map(member)), &ids(&[6])).0, 0);
+        let (replicas, _) = load_of(&topology([1, 2].map(member)), &ids(&[6]));
+        assert_eq!(replicas, 0, "it waits for a node that has left");
+    }
+
     #[test]
     fn a_round_of_restarts_leaves_each_segment_a_majority() {
         let ring = topology([member(1), member(2), member(3), spare(4, 0)]);

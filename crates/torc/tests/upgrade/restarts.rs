@@ -139,6 +139,35 @@ async fn a_spare_that_may_be_stopped_still_takes_the_seat_of_a_dead_member() {
     .await;
 }
 
+#[tokio::test]
+async fn a_leaver_waits_for_the_claim_on_the_only_spare_to_lapse() {
+    let (mut fleet, spare, _) = with_a_spare_that_may_stop().await;
+    let leaver = if spare == 1 { 2 } else { 1 };
+    fleet[leaver].signal(Signal::SIGTERM);
+    tokio::time::sleep(STOP_CLAIM_LASTS).await;
+    assert!(fleet[leaver].ended().await.success(), "the leaver has given up");
+    assert!(fleet.await_members().await.contains(&spare));
+}
+
+/// An open bug: nothing tells a member that is dead from one that comes back before the stop.
+#[tokio::test]
+#[should_panic(expected = "a node that may be stopped has the seat of one that runs")]
+async fn a_spare_that_may_be_stopped_keeps_no_seat_of_a_member_that_was_only_paused() {
+    let (fleet, spare, _) = with_a_spare_that_may_stop().await;
+    let url = format!("http://{}{STOP_CLAIM}{}", fleet[spare].client, fleet[spare].peer);
+    let paused = if spare == 1 { 2 } else { 1 };
+    fleet[paused].signal(Signal::SIGSTOP);
+    eventually(async || {
+        reqwest::Client::new().post(&url).json(&ClaimOrder::Make(1)).send().await.unwrap();
+        fleet.members().contains(&spare).then_some(()).ok_or("the spare has no seat".into())
+    })
+    .await;
+    fleet[paused].signal(Signal::SIGCONT);
+    fleet.await_meeting().await;
+    let members = fleet.await_members().await;
+    assert!(!members.contains(&spare), "a node that may be stopped has the seat of one that runs");
+}
+
 /// An open bug: nothing tells a claim that was abandoned from one whose stop is late.
 #[tokio::test]
 #[should_panic(expected = "two members may be stopped")]

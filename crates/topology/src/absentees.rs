@@ -23,7 +23,8 @@ impl Topology {
     /// what the others say. Each reason is one or more whole sentences.
     pub fn unreachable(&self) -> Vec<UnreachablePeer> {
         let mut found = BTreeMap::new();
-        for peer in self.nodes.iter().flat_map(|node| &node.vitals.unreachable_peers) {
+        let complaints = self.nodes.iter().flat_map(|node| &node.vitals.unreachable_peers);
+        for peer in complaints.filter(|peer| peer.copy_failure().is_none()) {
             let reason =
                 format!("A peer tried to connect, and {}. The node's own log says more.", peer.reason);
             found.insert(

@@ -8,6 +8,7 @@ mod absentees;
 mod broken_links;
 mod concern;
 mod damage;
+mod failed_copies;
 mod failures;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;

@@ -1,4 +1,5 @@
-//! Logs what the protocol decides: routine transitions at debug level, and those that follow a failure at info level.
+//! Logs what the protocol decides: routine transitions at debug level, and those that follow a failure or concern a
+//! hot segment at info level.
 //!
 //! One failure can set off thousands of the second kind, so only a few in each period are logged at info level.
 //! The rest go to the debug level, and one line says how many they were.
@@ -14,6 +15,7 @@ pub struct TransitionLog {
     views: LineLimit,
     commits: LineLimit,
     health: LineLimit,
+    hot: LineLimit,
 }
 
 impl TransitionLog {
@@ -29,6 +31,9 @@ impl TransitionLog {
             | Transition::OrphanDropped { .. } => return tracing::warn!(kind, "{transition}"),
             Transition::CommitRecovered { .. } | Transition::CommitRetained { .. } => &mut self.commits,
             Transition::BecameSlow { .. } | Transition::NoLongerSlow => &mut self.health,
+            Transition::SeatOffered { .. }
+            | Transition::ViewAdopted { .. }
+            | Transition::SequencerAppointed { .. } => &mut self.hot,
             _ => &mut self.views,
         };
         if !transition.is_routine() && limit.admits(now) {
@@ -40,9 +45,12 @@ impl TransitionLog {
 
     /// Must be called before the transitions of each turn.
     pub fn end_periods(&mut self, now: Instant) {
-        for (limit, subject) in
-            [(&mut self.views, "views"), (&mut self.commits, "commits"), (&mut self.health, "health")]
-        {
+        for (limit, subject) in [
+            (&mut self.views, "views"),
+            (&mut self.commits, "commits"),
+            (&mut self.health, "health"),
+            (&mut self.hot, "hot segments"),
+        ] {
             let left_out = limit.end_period(now);
             if left_out > 0 {
                 tracing::info!(

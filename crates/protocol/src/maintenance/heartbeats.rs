@@ -57,7 +57,7 @@ impl Maintenance {
         let mut by_peer: BTreeMap<Peer, Vec<Heartbeat>> = BTreeMap::new();
         for replica in server.replicas.overlapping(range).filter(|replica| replica.view.mentions(me)) {
             let Some(reconciler) = self.reconcilers.get_mut(&replica.range.start) else { continue };
-            let mut heartbeat = heartbeat_of(&mut cx.io, server, replica, reconciler);
+            let mut heartbeat = heartbeat_of(cx, server, replica, reconciler);
             heartbeat.is_offering = self.balancer.is_moving(&replica.range);
             if heartbeat.voting {
                 heartbeat.settled_at = reconciler.settling.advance(&mut cx.io, server, replica);
@@ -155,8 +155,8 @@ impl Maintenance {
             reconciler.hear(cx, &view, from, heartbeat);
         } else if view.relievers_of(from.peer.id).any(|arc| view.members[arc].peer.id == io.me.peer.id) {
             // This node's predecessor keeps its copy until it hears that this node has caught up.
-            let answer = heartbeat_of(io, server, replica, reconciler);
-            io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Heartbeats(vec![answer]));
+            let answer = heartbeat_of(cx, server, replica, reconciler);
+            cx.io.send_synced_soon(Urgency::Unhurried, from.peer, Message::Heartbeats(vec![answer]));
         }
     }
 
@@ -179,9 +179,9 @@ impl Maintenance {
             }
         } else {
             reconciler.repair.note_short_group(cx.io.now, cx.peers.detector.is_any_site_away());
-            for (member, since) in reconciler.repair.stuck_members(cx.io.now) {
-                self.refusals.stalls.note(&cx.io, member, since);
-            }
+        }
+        for (member, since) in reconciler.repair.stuck_members(cx.io.now) {
+            self.refusals.stalls.note(&cx.io, member, since);
         }
         // Members that are heard but send no heartbeats mostly have slow disks, and lookups would only add to the load.
         let is_heard =
@@ -222,9 +222,15 @@ impl Maintenance {
     }
 }
 
-fn heartbeat_of(io: &mut Io, server: &Server, replica: &Replica, reconciler: &Reconciler) -> Heartbeat {
-    let heartbeat = server.heartbeat(io, replica);
-    let is_stalled = !heartbeat.voting && !reconciler.repair.has_advanced_lately(io.now);
+fn heartbeat_of(cx: &mut Context, server: &Server, replica: &Replica, reconciler: &Reconciler) -> Heartbeat {
+    let heartbeat = server.heartbeat(&mut cx.io, replica);
+    let is_stalled = if heartbeat.voting {
+        // Such a voter is no full copy, and keeps the group from collecting its garbage.
+        let failed = replica.view.peers().filter(|peer| cx.peers.deliveries.failures.of(&cx.io, peer.id) > 0);
+        reconciler.repair.lags && failed.count() > replica.view.slack()
+    } else {
+        !reconciler.repair.has_advanced_lately(cx.io.now)
+    };
     Heartbeat { is_stalled, ..heartbeat }
 }
 

@@ -9,7 +9,8 @@ use crate::io::Io;
 use crate::quorum::Context;
 use crate::replica::{Replica, Replicas};
 use crate::transfer::Handoff;
-use crate::types::{CopyReport, Peer, Timestamp, WitnessVerdict};
+use crate::types::report::CopyFailure;
+use crate::types::{CopyReport, NodeId, Peer, Timestamp, WitnessVerdict};
 
 impl Maintenance {
     pub fn healthy_members(&self, cx: &Context, replica: &Replica) -> usize {
@@ -56,6 +57,12 @@ impl Maintenance {
 
     pub fn witness_verdict(&self, replica: &Replica) -> Option<WitnessVerdict> {
         self.reconcilers.get(&replica.range.start)?.witness_verdict
+    }
+
+    pub fn copy_failures(&self, cx: &Context) -> impl Iterator<Item = (NodeId, CopyFailure)> {
+        let sources =
+            cx.peers.deliveries.failures.nodes(&cx.io).map(|node| (node, CopyFailure::SendsNothing));
+        sources.chain(self.refusals.stalls.nodes(&cx.io).map(|node| (node, CopyFailure::Stalls)))
     }
 
     pub fn copies(&self) -> Vec<CopyReport> {

@@ -75,7 +75,8 @@ impl Maintenance {
         let last = if base.is_some() { &mut reconciler.thin_offer } else { &mut reconciler.return_offer };
         last.take_if(|(earlier, _)| earlier.to != candidate || earlier.arc != arc);
         let (_, wait) = last.get_or_insert_with(|| {
-            cx.io.log(Transition::SeatOffered { view: view_name(&replica.view), member, candidate, cause });
+            let (view, is_hot) = (view_name(&replica.view), replica.stats.is_hot(cx.io.now));
+            cx.io.log(Transition::SeatOffered { view, member, candidate, cause, is_hot });
             (offer, Wait::new(cx.io.now))
         });
         if is_overdue(cx, wait, cause, candidate.id, reconciler.repair.failures_of(candidate.id)) {

@@ -27,5 +27,5 @@ pub(crate) use founding::first_view;
 pub(crate) use newcomer::newcomer;
 pub(crate) use proposal::ViewProposal;
 pub(crate) use rivals::Rivals;
-pub(crate) use spread::{Shortfall, fits};
+pub(crate) use spread::{Shortfall, fits, fits_into};
 pub(crate) use summary::{seat_changes, view_name};

@@ -4,6 +4,7 @@
 //! voted for. An origin that claims too much would let a member vote without an acknowledged write.
 
 use super::proposal::ViewProposal;
+use super::spread::Shortfall;
 use crate::types::{Key, KeyRange, ReplicaId, Sender};
 use crate::wire::{Attendance, Covers, Member, Merging, Origin, Reason, View, ViewPromise};
 
@@ -35,11 +36,17 @@ pub(super) fn next_views(view: &View, promises: &[Promise], proposal: &ViewPropo
         }
         // Without a majority of voters nothing else may change, because that could leave the only copies behind.
         _ if voters(promises).count() < view.majority() => return None,
-        ViewProposal::Replace { arc, newcomer, reason } => {
+        ViewProposal::Replace { arc, newcomer, reason, is_by_choice } => {
             let incumbent = &next.members[*arc];
             // The voters that stay must be a majority by themselves, since the newcomer does not vote yet.
             let staying = voters(promises).filter(|voter| voter.peer.id != incumbent.peer.id);
-            if staying.count() < view.majority() {
+            // A move by choice must not take a second vote from the group.
+            if staying.count() < if *is_by_choice { view.members.len() - 1 } else { view.majority() } {
+                return None;
+            }
+            // A leaver has to go somewhere, and a holder only returns to where it was.
+            let could_stay = *is_by_choice && matches!(reason, Reason::Placement | Reason::Balance);
+            if could_stay && Shortfall::with(view, *arc, &newcomer.location) > Shortfall::of_view(view) {
                 return None;
             }
             // If two seats depended on one disk, a minority of failures could take a majority of the seats.

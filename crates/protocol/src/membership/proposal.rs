@@ -15,8 +15,9 @@ pub(crate) enum ViewProposal {
     Finish,
     /// Seats the current runs of the members that have restarted or are back from a long absence, of which the proposer is one.
     Reseat { proposer: Sender },
-    /// Gives one seat to another node. The rules decide the newcomer's origin.
-    Replace { arc: usize, newcomer: Member, reason: Reason },
+    /// Gives one seat to another node. The rules decide the newcomer's origin. If that `is_by_choice`, the group could as well
+    /// keep the voter that it has there.
+    Replace { arc: usize, newcomer: Member, reason: Reason, is_by_choice: bool },
     /// Changes nothing, so that the proposer's earlier request for a seat can no longer be chosen.
     Withdraw,
     /// Calls the thin member on this arc full, now that it has filled its copy.

@@ -43,7 +43,10 @@ impl Shortfall {
 
 /// Whether a node could have a seat without the group being placed any worse.
 pub(crate) fn fits(replica: &Replica, arc: usize, descriptor: &NodeDescriptor) -> bool {
-    let view = &replica.view;
+    fits_into(&replica.view, arc, descriptor)
+}
+
+pub(crate) fn fits_into(view: &View, arc: usize, descriptor: &NodeDescriptor) -> bool {
     view.arc_of(descriptor.peer.id).is_none()
         && Shortfall::with(view, arc, &descriptor.location) <= Shortfall::of_view(view)
 }

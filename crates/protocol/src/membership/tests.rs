@@ -116,7 +116,7 @@ fn next_one(view: &View, pattern: &str, proposal: &ViewProposal) -> View {
 
 /// Node 9 takes node 0's seat.
 fn replace(reason: Reason) -> ViewProposal {
-    ViewProposal::Replace { arc: 0, newcomer: member(9), reason }
+    ViewProposal::Replace { arc: 0, newcomer: member(9), reason, is_by_choice: reason != REPAIR }
 }
 
 fn reseat(proposer: u64) -> ViewProposal {
@@ -180,7 +180,9 @@ fn each_proposal_needs_its_own_promises() {
         // The member that goes does not count towards the majority that stays.
         ("VVV--", replace(Reason::Balance), false),
         ("VVVll", replace(Reason::Balance), false),
-        ("VVVV-", replace(Reason::Balance), true),
+        ("VVVV-", replace(Reason::Balance), false),
+        ("VVVVl", replace(Reason::Leave), false),
+        ("-VVVV", replace(Reason::Balance), true),
         ("-VVV-", replace(REPAIR), true),
         // Only a promise from the proposer's present run can seat it.
         ("-VVVV", reseat(0), false),

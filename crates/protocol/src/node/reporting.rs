@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::state_machine::Node;
 use crate::quorum::Context;
+use crate::types::report::UnreachablePeer;
 use crate::types::usage::WindowReport;
 use crate::types::{
     ContactReport, CoverReport, FormerCopy, Instant, Location, Peer, RELEASE, Report, SeatReport, Timestamp,
@@ -103,6 +104,13 @@ impl Node {
             ops_per_second: replica.load().work,
         });
         let witnesses = cx.witness_state.lineage.witnesses().iter();
+        let mut vitals = self.vitals.clone();
+        for (node, failure) in maintenance.copy_failures(cx) {
+            let complaint = |it: &Arc<NodeDescriptor>| {
+                UnreachablePeer::for_copies(it.peer.address, it.location.clone(), failure)
+            };
+            vitals.unreachable_peers.extend(ring.contacts.get(node).map(complaint));
+        }
         Report {
             peer: descriptor.peer,
             client_address: descriptor.client_address,
@@ -113,7 +121,7 @@ impl Node {
             release: RELEASE.into(),
             speaks: WIRE,
             strangers: Vec::new(),
-            vitals: self.vitals.clone(),
+            vitals,
             position: descriptor.position.clone().map(|position| (position.arc, position.key)),
             leaving: descriptor.leaving,
             keeps_restarting: descriptor.keeps_restarting,

@@ -318,15 +318,25 @@ impl<'a, 'b> Group<'a, 'b> {
 
     /// Whether `node` may have to stand in for a seat other than `arc`. No view would give it a second one.
     pub(super) fn is_needed_elsewhere(&self, node: NodeId, arc: usize) -> bool {
-        let is_voting = |other: usize| self.reconciler.is_voting(self.cx, self.member(other).peer.id);
-        self.replica.view.relievers_of(node).any(|other| other != arc && !is_voting(other))
+        self.replica.view.relievers_of(node).any(|other| other != arc && !self.votes(other))
     }
 
     /// Whether a majority of voters would stay if the seat changed hands. No view would allow it otherwise.
     pub(super) fn can_spare(&self, arc: usize) -> bool {
-        let is_staying =
-            |&other: &usize| other != arc && self.reconciler.is_voting(self.cx, self.member(other).peer.id);
-        self.arcs().filter(is_staying).count() >= self.replica.view.majority()
+        self.voters_beside(arc) >= self.replica.view.majority()
+    }
+
+    /// Whether all the other members vote. Only then does a view allow a move by choice.
+    pub(super) fn can_move(&self, arc: usize) -> bool {
+        self.voters_beside(arc) + 1 == self.replica.view.members.len()
+    }
+
+    pub(super) fn votes(&self, arc: usize) -> bool {
+        self.reconciler.is_voting(self.cx, self.member(arc).peer.id)
+    }
+
+    fn voters_beside(&self, arc: usize) -> usize {
+        self.arcs().filter(|&other| other != arc && self.votes(other)).count()
     }
 
     pub(super) fn is_being_copied(&self, arc: usize) -> bool {

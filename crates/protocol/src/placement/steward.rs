@@ -128,7 +128,8 @@ impl<'a> Group<'a, '_> {
     fn stuck_for(&self, arc: usize) -> Option<Duration> {
         let member = self.member(arc);
         let overdue = |times| self.reconciler.repair.overdue(self.cx.io.now, member.peer.id, times);
-        let stalled_for = overdue(1).filter(|_| member.thin.is_none())?;
+        let stalled_for =
+            overdue(1).filter(|_| member.thin.is_none() && (!self.votes(arc) || self.can_move(arc)))?;
         let (theirs, present) =
             (self.drawbacks_of(arc, self.candidate_for(arc)?), self.drawbacks_of_member(arc));
         (theirs <= present || theirs.is_reliable() && overdue(2).is_some()).then_some(stalled_for)
@@ -147,7 +148,8 @@ impl<'a> Group<'a, '_> {
     }
 
     fn leave(&self) -> Option<SeatOffer<'a>> {
-        let arc = self.replica.view.peers().position(|peer| self.candidates.leaving.contains(&peer.id))?;
+        let is_leaving = |arc| self.candidates.leaving.contains(&self.member(arc).peer.id);
+        let arc = self.arcs().find(|&arc| is_leaving(arc) && self.can_move(arc))?;
         // The leaver still votes, so there is time to place its seat well.
         let candidate = self
             .candidate_for(arc)
@@ -195,8 +197,7 @@ impl<'a> Group<'a, '_> {
     /// a node that is well, has room, and spreads the group no worse.
     fn sickness(&self) -> Option<SeatOffer<'a>> {
         let is_sick = |peer: Peer| self.candidates.sick.contains(&peer.id);
-        let mut sick =
-            self.arcs().filter(|&arc| is_sick(self.member(arc).peer) && self.are_others_there(arc));
+        let mut sick = self.arcs().filter(|&arc| is_sick(self.member(arc).peer) && self.can_move(arc));
         sick.find_map(|arc| {
             let candidate = self.candidate_for(arc)?;
             let has_begun = self.reconciler.offers.iter().any(|offer| offer.candidate == candidate.peer);
@@ -218,10 +219,10 @@ impl<'a> Group<'a, '_> {
         if let Some(begun) = self.reconciler.offer_because_of(OfferCause::Hosting)
             && let Some(copier) = self.copier(begun.arc)
         {
-            return self.are_others_there(begun.arc).then(|| offer(begun.arc, copier.peer));
+            return self.can_move(begun.arc).then(|| offer(begun.arc, copier.peer));
         }
         // A thin member's seat is for its holder, or for a repair.
-        let arcs = self.arcs().filter(|&arc| self.member(arc).thin.is_none() && self.are_others_there(arc));
+        let arcs = self.arcs().filter(|&arc| self.member(arc).thin.is_none() && self.can_move(arc));
         let mut hosts = Vec::from_iter(arcs.filter_map(|arc| {
             Some((
                 hosting.handicap_of_host(candidates.describe(self.member(arc).peer)?, replica.stats.bytes),
@@ -240,11 +241,6 @@ impl<'a> Group<'a, '_> {
             });
             Some(offer(arc, hosting.relief(cx, handicap, able)?.peer))
         })
-    }
-
-    fn are_others_there(&self, arc: usize) -> bool {
-        self.arcs()
-            .all(|other| other == arc || self.reconciler.is_healthy(self.cx, self.member(other).peer.id))
     }
 
     pub(super) fn offer(&self, arc: usize, to: Peer, reason: Reason, cause: OfferCause) -> SeatOffer<'a> {

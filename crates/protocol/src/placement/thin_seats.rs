@@ -81,7 +81,7 @@ impl<'a, 'b> Group<'a, 'b> {
     fn homecoming(&self, arc: usize) -> Option<ThinOffer> {
         let holder = self.returned_holder(arc)?;
         let is_due = self.is_welcome(arc, holder)
-            && self.can_spare(arc)
+            && if self.votes(arc) { self.can_move(arc) } else { self.can_spare(arc) }
             && self.candidates.is_willing(holder.peer.id)
             && !self.is_needed_elsewhere(holder.peer.id, arc);
         let member = self.member(arc).peer;
@@ -134,7 +134,14 @@ impl<'a, 'b> Group<'a, 'b> {
             }
             // In a new view, votes may only seem to be lacking because their heartbeats have yet to come.
             Some(holder) => {
+                let stays_short = |other| {
+                    let stuck_for = self.reconciler.repair.overdue(io.now, self.member(other).peer.id, 1);
+                    other != arc
+                        && !self.votes(other)
+                        && (self.failure(other).is_some() || stuck_for.is_some())
+                };
                 !self.is_welcome(arc, holder)
+                    || self.votes(arc) && self.arcs().any(stays_short)
                     || !self.can_spare(arc) && io.now - self.reconciler.opened > io.tuning.probe_interval
             }
             // A holder that has taken another seat cannot return to this one.
@@ -253,7 +260,11 @@ impl<'a, 'b> Group<'a, 'b> {
         let member = self.member(arc).peer;
         let is_able = self.reconciler.is_healthy(self.cx, member.id) && self.candidates.is_willing(member.id);
         let own = self.candidates.descriptor_of(member).filter(|_| is_able);
-        let other = self.candidate_for(arc).filter(|_| self.can_spare(arc));
+        // A better place alone is not worth a second seat without a vote.
+        let is_needed = own.is_none_or(|own| self.failures_of(own.peer.id) > 0);
+        let other = self
+            .candidate_for(arc)
+            .filter(|_| if is_needed { self.can_spare(arc) } else { self.can_move(arc) });
         let chosen = own.into_iter().chain(other).min_by_key(|it| (self.standing(arc, it), it.is_sick))?;
         // A group that has all its votes, and lacks only this copy, has time to place it well.
         let can_wait = self.full + 1 == self.replica.view.members.len()

@@ -36,6 +36,8 @@ pub(crate) struct RepairRecord {
     refusals: BTreeMap<NodeId, u32>,
     last_refusal: Instant,
     own_progress: Option<Instant>,
+    /// Whether this node has last tried in vain to fetch the writes that it has missed as a voter.
+    pub lags: bool,
     setbacks: Setbacks,
     stalled_since: BTreeMap<NodeId, Instant>,
     /// When the group was last found short, and for how long it had been so by then.

@@ -143,7 +143,7 @@ impl Handoff {
             *self = Self::new(cx.io.now, invitation.clone());
         }
         self.renewed = cx.io.now;
-        self.invitation.reason = invitation.reason;
+        (self.invitation.reason, self.invitation.risks_voter) = (invitation.reason, invitation.risks_voter);
         self.pull.spare_source = (invitation.reason == Reason::Balance).then_some(invitation.source);
         if self.pull.is_interrupted() || self.pull.is_queueing() {
             self.pull.resume_from(invitation.source);
@@ -266,7 +266,7 @@ impl Handoff {
     }
 
     fn proposal(&self, io: &mut Io, descriptor: &NodeDescriptor) -> ViewProposal {
-        let Invitation { view, arc, reason, base, .. } = &self.invitation;
+        let Invitation { view, arc, reason, base, risks_voter, .. } = &self.invitation;
         let arc = usize::from(*arc);
         let incumbent = &view.members[arc];
         if incumbent.peer.id == descriptor.peer.id {
@@ -274,7 +274,12 @@ impl Handoff {
         }
         let mut newcomer = newcomer(io, descriptor, Origin::Excused);
         newcomer.thin = base.map(|base| incumbent.thin_successor(base, io.timestamp()));
-        ViewProposal::Replace { arc, newcomer, reason: *reason }
+        let is_by_choice = match reason {
+            Reason::Repair { .. } => *risks_voter && view.is_holder(descriptor.peer.id),
+            Reason::Placement => *risks_voter,
+            Reason::Leave | Reason::Balance => true,
+        };
+        ViewProposal::Replace { arc, newcomer, reason: *reason, is_by_choice }
     }
 }
 

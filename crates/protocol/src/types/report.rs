@@ -184,7 +184,7 @@ pub struct Vitals {
     pub has_damaged_store: bool,
     /// Why peers cannot connect to this node, if they cannot.
     pub unreachable: Option<String>,
-    /// The nodes that have lately asked this one to connect to them, in vain.
+    /// The nodes that have lately asked this one to connect to them, in vain, and those with a [`CopyFailure`].
     pub unreachable_peers: Vec<UnreachablePeer>,
     /// One for each [`ClientTraffic::INTERVAL`] of the last minutes, the newest last.
     pub client_traffic: Vec<ClientTraffic>,
@@ -265,6 +265,26 @@ pub struct UnreachablePeer {
     pub address: SocketAddr,
     pub location: Location,
     pub reason: String,
+}
+
+impl UnreachablePeer {
+    pub fn for_copies(address: SocketAddr, location: Location, failure: CopyFailure) -> Self {
+        Self { address, location, reason: <&str>::from(failure).into() }
+    }
+
+    pub fn copy_failure(&self) -> Option<CopyFailure> {
+        CopyFailure::VARIANTS.iter().copied().find(|&failure| self.reason == <&str>::from(failure))
+    }
+}
+
+/// How a peer that answers has lately failed this node. It travels as the reason of an [`UnreachablePeer`], which the last
+/// release passes over for a peer that answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
+pub enum CopyFailure {
+    #[strum(to_string = "got no copy from it")]
+    SendsNothing,
+    #[strum(to_string = "offered it a seat in vain")]
+    Stalls,
 }
 
 /// The client requests that ended at one node in one interval.

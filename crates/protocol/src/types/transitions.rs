@@ -22,6 +22,7 @@ pub enum Transition {
         member: Peer,
         candidate: Peer,
         cause: OfferCause,
+        is_hot: bool,
     },
     /// An offer of this node's has ended in an eviction. Only this node knows what was wrong with the member.
     MemberEvicted {
@@ -40,6 +41,7 @@ pub enum Transition {
     ViewAdopted {
         view: ViewName,
         changes: Vec<SeatChange>,
+        is_hot: bool,
     },
     /// This node was a voter, and has learned that it was replaced without having given its seat away.
     EvictedAlive {
@@ -298,12 +300,11 @@ impl Transition {
             Self::ViewChosen { changes, .. } => {
                 !changes.iter().any(|change| matches!(change, SeatChange::Evicted { .. }))
             }
-            Self::SeatOffered { .. }
-            | Self::ViewAdopted { .. }
-            | Self::CaughtUp { .. }
-            | Self::OutcomeLearned { .. } => true,
-            Self::SequencerAppointed { cause, .. } => *cause != SuccessionCause::Silent,
-            Self::MemberEvicted { .. }
+            // Many clients notice whatever happens to a hot segment, or to the sequencer.
+            Self::SeatOffered { is_hot, .. } | Self::ViewAdopted { is_hot, .. } => !is_hot,
+            Self::CaughtUp { .. } | Self::OutcomeLearned { .. } => true,
+            Self::SequencerAppointed { .. }
+            | Self::MemberEvicted { .. }
             | Self::EvictedAlive { .. }
             | Self::Mended { .. }
             | Self::HistoryLost { .. }
@@ -333,7 +334,7 @@ impl Transition {
 impl fmt::Display for Transition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::SeatOffered { view, member, candidate, cause } => {
+            Self::SeatOffered { view, member, candidate, cause, .. } => {
                 write!(f, "offered {}'s seat in {view} to {}: {cause}", member.address, candidate.address)
             }
             Self::MemberEvicted { view, member, newcomer, absence } => {
@@ -343,7 +344,7 @@ impl fmt::Display for Transition {
                 write!(f, "chose {view} because of {cause}")?;
                 changes.iter().try_for_each(|change| write!(f, "; {change}"))
             }
-            Self::ViewAdopted { view, changes } => {
+            Self::ViewAdopted { view, changes, .. } => {
                 write!(f, "adopted {view}")?;
                 changes.iter().try_for_each(|change| write!(f, "; {change}"))
             }

@@ -29,7 +29,7 @@ pub(crate) struct Heartbeat {
     pub voting: bool,
     /// Whether its disk has caught up with its seat, in this run or an earlier one.
     pub complete: bool,
-    /// It does not vote, and its copy has not advanced lately.
+    /// It does not vote, and its copy has not advanced lately. Or it votes, but can fetch none of the writes that it misses.
     pub is_stalled: bool,
     /// Whether its copy is thin. Its resolved timestamp is then zero.
     pub is_thin: bool,

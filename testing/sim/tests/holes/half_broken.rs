@@ -215,9 +215,46 @@ fn no_kind_of_message_that_a_node_sends_in_vain_keeps_the_ring_short() {
     assert_eq!(sweep(1, false), []);
 }
 
-/// The only spare at the first victim's site takes minutes over the copy.
+/// Clients keep writing. Every 45 s a sound node joins, and then a sound member of a group of `bad` dies.
+fn outlasts_deaths(bad: MachineId, is_lost: impl Fn(&Envelope) -> bool + 'static) -> bool {
+    let mut ring = filled(1, 7, &[0, 1, 2]);
+    lose(&mut ring, is_lost);
+    (0..3).all(|round| {
+        let groups = Topology::of(&ring).groups;
+        let members = groups.iter().find(|it| it.machines().contains(&bad)).unwrap_or(&groups[0]).machines();
+        let victim = *members.iter().filter(|&&it| it != bad).nth(round).expect("there are four others");
+        let site = ring.site(victim);
+        let via = ring.add_machine_at(site);
+        ring.run_for(5 * SECOND);
+        ring.destroy(victim);
+        let mut was_whole = false;
+        for step in 160 * round..160 * (round + 1) {
+            let request =
+                Request::of([put(&format!("k{:04}", step * 17 % 150), format!("step {step:01000}"))]);
+            ring.submit(via, step, request, PROMISE);
+            ring.run_for(SECOND / 4);
+            was_whole |= step % 160 >= 20 && is_whole(&ring);
+        }
+        was_whole
+    })
+}
+
 #[test]
-fn a_slow_copy_holds_up_no_other_seat() {
+fn every_death_is_repaired_before_the_next_whichever_member_sends_no_bulk_data() {
+    for bad in (0..7).map(MachineId) {
+        assert!(outlasts_deaths(bad, move |it| it.from == bad && it.lane.is_bulk()), "{bad:?}");
+    }
+}
+
+#[test]
+fn every_death_is_repaired_before_the_next_whichever_member_gets_no_bulk_data() {
+    for bad in (0..7).map(MachineId) {
+        assert!(outlasts_deaths(bad, move |it| it.to == bad && it.lane.is_bulk()), "{bad:?}");
+    }
+}
+
+/// Five nodes, with one segment of 1.6 MB.
+fn ring_of_one_segment() -> Scenario {
     let tuning = Tuning { min_segment_bytes: 64 << 20, ..Tuning::default() };
     let mut ring = Scenario::calm(1, Layout { sites: &[0, 0, 1, 1, 2], ..Layout::even(5, 5) }, tuning);
     for n in 0..16 {
@@ -227,6 +264,27 @@ fn a_slow_copy_holds_up_no_other_seat() {
     }
     ring.run_for(2 * PROMISE);
     assert_eq!(ring.settle().groups.len(), 1);
+    ring
+}
+
+#[test]
+#[should_panic(expected = "the slow node keeps the repair")]
+fn a_repair_leaves_a_node_that_is_far_slower_than_its_peers() {
+    let mut ring = ring_of_one_segment();
+    ring.retune_later_starts(|tuning| tuning.copy_bandwidth = 10_000);
+    ring.add_machine_at(0);
+    ring.run_for(PROMISE);
+    ring.destroy(MachineId(0));
+    ring.run_for(PROMISE);
+    ring.retune_later_starts(|tuning| tuning.copy_bandwidth = Tuning::default().copy_bandwidth);
+    ring.add_machine_at(0);
+    assert!(becomes_whole(&mut ring, 80), "the slow node keeps the repair");
+}
+
+/// The only spare at the first victim's site takes minutes over the copy.
+#[test]
+fn a_slow_copy_holds_up_no_other_seat() {
+    let mut ring = ring_of_one_segment();
     let sound = ring.add_machine_at(1);
     ring.retune_later_starts(|tuning| tuning.copy_bandwidth = 10_000);
     let slow = ring.add_machine_at(0);
@@ -250,6 +308,24 @@ fn a_group_that_needs_a_very_slow_disk_replaces_its_dead() {
     ring.run_for(PROMISE);
     members[1..3].iter().for_each(|&member| ring.destroy(member));
     assert!(becomes_whole(&mut ring, 120));
+}
+
+#[test]
+fn a_voter_that_cannot_fetch_what_it_has_missed_makes_way() {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let (via, deaf) = (members[0], members[4]);
+    lose(&mut ring, move |it| it.to == deaf);
+    write(&mut ring, via, |attempt| Request::of([put("k", format!("{attempt}"))]));
+    lose(&mut ring, move |it| it.to == deaf && (it.lane.is_bulk() || it.carries(RequestKind::Decide)));
+    ring.run_for(20 * SECOND);
+    let complaints = ring.report(deaf).expect("it runs").vitals.unreachable_peers;
+    assert!(
+        complaints.len() > 1 && complaints.iter().all(|it| it.copy_failure().is_some()),
+        "{complaints:?}"
+    );
+    ring.run_for(70 * SECOND);
+    assert!(is_whole(&ring) && !Topology::of(&ring).group_of("k").machines().contains(&deaf));
 }
 
 /// Every node in turn appends to a log.

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use super::shape::{TINY, is_settled};
-use crate::membership::fits;
+use crate::membership::{fits, fits_into};
 use crate::placement::candidates::Candidates;
 use crate::quorum::Context;
 use crate::reconciler::{Reconciler, SeatOffer};
 use crate::replica::Replica;
 use crate::ring::Ring;
 use crate::types::transitions::OfferCause;
-use crate::wire::{NodeDescriptor, Reason};
+use crate::wire::{NodeDescriptor, Reason, View};
 
 /// The next seat to move. If none of the neighbour's members can take its seat yet, because it holds another one in
 /// this group or would spoil the spread, one seat goes to an outsider to make way.
@@ -57,9 +57,17 @@ pub(crate) fn alignment<'a>(
         return Some(seat_offer(*arc, descriptor.peer));
     }
     let &(arc, _) = cx.io.rng.choice(&wanted)?;
+    // Otherwise the seats would go round for ever, for instance if no move can change the site of any.
+    let makes_way = |outsider: &NodeDescriptor| {
+        let mut view = View::clone(&replica.view);
+        (view.members[arc].peer, view.members[arc].location) = (outsider.peer, outsider.location.clone());
+        wanted.iter().any(|(arc, descriptor)| fits_into(&view, *arc, descriptor))
+    };
     let outsiders: Vec<_> = candidates
         .steady()
-        .filter(|descriptor| fits(replica, arc, descriptor) && !scale.is_saturated(descriptor))
+        .filter(|descriptor| {
+            fits(replica, arc, descriptor) && !scale.is_saturated(descriptor) && makes_way(descriptor)
+        })
         .collect();
     Some(seat_offer(arc, cx.io.rng.choice(outsiders)?.peer))
 }

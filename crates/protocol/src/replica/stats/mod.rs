@@ -22,6 +22,11 @@ impl Stats {
         self.anchors_stamped_writes() && self.contention.heat(now).is_some()
     }
 
+    /// Whether this member has seen any sign that the segment is hot.
+    pub fn is_hot(&self, now: crate::types::Instant) -> bool {
+        self.anchors_stamped_writes() || self.contention.heat(now).is_some()
+    }
+
     /// This also holds at a member of a hot anchor that no reader asks.
     pub fn anchors_stamped_writes(&self) -> bool {
         self.contention.anchors_most_writers()

@@ -1,0 +1,20 @@
+# Moves by choice weakened groups
+
+**Who found it.** Three models at 3df282f5: one reviewing the design, one testing moves and repairs, and one running the tail on 72 machines.
+
+**How it showed.**
+
+- Two leavers, or two returning holders, took a group to three voters with every node running.
+- Balance kept giving seats to a node that had just been evicted as stuck, since that was the emptiest. Some group lacked a voter for nearly all of 30 minutes.
+- A leave gave one site a majority, because the right node had just declined for being busy.
+- An idle ring moved the seats of tiny segments 8 to 29 times a minute, for ever.
+
+**The cause.** Each kind of move had its own test of whether the group could bear it, and the only common rule was that three voters stay. A decline meant the same whatever its reason. Alignment gave a seat to any outsider, whether or not that helped.
+
+**The fix.** `next_views` refuses a move by choice unless all the other members have promised as voters. The steward asks the same before it offers, so that no copy is made in vain. This only narrows what a proposer may propose, so the models of the views still cover it. A node that has stalled gets no seats by choice for a growing time, and declines them while most of a group's members have failed it as sources. A busy node is told from one without room, is waited for, and keeps the leaver waiting while its copies advance. Alignment uses an outsider only if one of the wanted members then fits.
+
+**Tests.** `moves_by_choice.rs` among the simulator's holes, and the table of allowed proposals in `membership/tests.rs`. That table used to allow a move for balance with one other member silent, and now forbids it.
+
+**What it cost.** A leave waits while another member of a group has no vote, and gives up with its disk kept if that lasts. Tiny neighbours that two outsiders in a row could have aligned now stay apart.
+
+**What is left.** The successor still fetches the transaction state only after the voter has made way. So a node that cannot catch up costs its groups a vote for 35 s each time that its failures have been forgotten, which comes to be every eight minutes. We had no time to try a catch-up in advance. `better_host` still moves a tail while another seat is thin.

@@ -17,7 +17,9 @@
 
 No packet has changed its shape. Two values have gained a meaning, which the last release ignores: `SourceCrowded` with a pause of zero, and `Synced` as the answer to a ping whose request waits in the source's queue.
 
-**Tests.** `half_broken.rs` among the simulator's holes has a story for each case. Two sweeps there lose each kind of message that one new node gets or sends, for good, and kill another node.
+**Tests.** `half_broken.rs` among the simulator's holes has a story for each case. Two sweeps there lose each kind of message that one new node gets or sends, for good, and kill another node. Two more give each member in turn a line without bulk data, keep clients writing, and kill a node every 45 s.
+
+**What is left.** The first two sweeps showed that nobody takes over from a steward which votes, but hears no heartbeats or gets no invitation out. They now leave such groups to an expected failure. A second steward would have to know of the first one's copies, or it would make them again. A copier that is slow, but neither stalled nor sick, also keeps its repair.
 
 **What it cost.** A seat may go to a worse site after 10 s, and then has to move again. A source that really stalls for 4 s has its chunk asked for elsewhere. A candidate of the last release does not say that it is waiting behind other copies, so during an upgrade it can lose an offer after 10 s.
 
@@ -25,6 +27,7 @@ No packet has changed its shape. Two values have gained a meaning, which the las
 
 - We first let every short seat have its copy at once. With one source left, three copies shared it, and the first full copy came after 190 s instead of 60. And when the first filled member became the steward, it did not know of an outsider's copy, which was thrown away. Hence the limits on further copies.
 - A holder that had ignored its invitations for 10 s was at first no longer invited. A pause then cost a bulk copy. It now stays invited, and only the wait for it ends.
+- A holder that sends heartbeats but answers no probes was first given up by the age of its suspicion. That also hit every holder that had just come back.
 - The candidate's failed proposals were first counted in its reconciler, which is dropped at every tick if the node has no data there.
 - A failed source cannot be blamed at the steward for all candidates, since a deaf candidate would accuse every member.
 

@@ -92,7 +92,9 @@ mod tests {
     fn a_ring_that_is_stuck_is_not_said_to_be_mending_for_ever() {
         let severity = |voters, stalled_secs, bytes| {
             let seat = |at| SeatReport { voting: at <= voters, stalled_secs, bytes, ..seat_of_five() };
-            topology([1, 2, 3, 4, 5].map(|at| node(at, [seat(at)]))).verdict().severity
+            let mut nodes = [1, 2, 3, 4, 5].map(|at| node(at, [seat(at)]));
+            nodes.iter_mut().flat_map(|node| &mut node.ring_config).for_each(|ring| ring.replicas = 5);
+            topology(nodes).verdict().severity
         };
         assert_eq!([severity(4, 600, 0), severity(4, 1000, 0)], [Mending, NeedsPerson]);
         assert_eq!([severity(4, 1000, 512 << 20), severity(4, 3600, u64::MAX)], [Mending, NeedsPerson]);

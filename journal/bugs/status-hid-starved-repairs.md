@@ -10,4 +10,6 @@
 
 **Tests.** `the_node_that_most_failures_have_in_common_is_named`, `a_weak_range_gets_time_only_for_a_copy_that_is_not_known_to_fail` and `a_voter_that_cannot_fetch_what_it_has_missed_makes_way`. `a_ring_that_is_stuck_is_not_said_to_be_mending_for_ever` allowed two copies of three ten minutes. It now uses groups of five, and allows that only with four copies.
 
+**What is left.** On real processes with a wrong MTU, the deaf voter was named but not replaced, and 580 of 1,000 tombstones stayed for the two minutes of the test. We guess that its main lane breaks too, so that too few of its failures count as strikes for 35 s on end. The expected failure `a_voter_that_cannot_fetch_makes_way_although_its_pings_are_lost_too` stands for that. A better sign would be a resolved timestamp that stands still, but that must not evict voters in an overload.
+
 **What it cost.** A ring in which a range stays at a bare majority asks for a person 14 minutes sooner. The time for copying is still allowed by the size of the data, and not by the bytes that really arrive.

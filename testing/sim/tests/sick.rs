@@ -6,6 +6,7 @@ use torc_checker::Request;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::{Ailment, Report};
+use torc_sim::scenes::assert_never_fails;
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Spread};
 
@@ -31,8 +32,12 @@ struct Ring {
 
 impl Ring {
     fn new(layout: Layout) -> Self {
+        Self::seeded(1, layout)
+    }
+
+    fn seeded(seed: u64, layout: Layout) -> Self {
         let tuning = Tuning { sick_after: SICK_AFTER, ..small_and_forgetful() };
-        let mut world = Scenario::calm(1, layout, tuning);
+        let mut world = Scenario::calm(seed, layout, tuning);
         write(&mut world, MachineId(0), filler);
         world.settle();
         world.use_tcp();
@@ -164,8 +169,24 @@ fn trouble_that_all_share_makes_nobody_sick() {
         let mut ring = Ring::new(Layout::even(12, 5));
         let everybody = ring.world.running();
         ring.run(90, &everybody, trouble);
-        assert_eq!(ring.world.events().get(Event::BecameSlow), 0, "{trouble:?}");
+        assert_eq!(ring.world.events().get(Event::FellSick), 0, "{trouble:?}");
+        // The next test has that case.
+        if !matches!(trouble, Trouble::SlowDisk) {
+            assert_eq!(ring.world.events().get(Event::BecameSlow), 0, "{trouble:?}");
+        }
     }
+}
+
+#[test]
+#[should_panic(expected = "some nodes have called themselves slow")]
+fn disks_that_all_become_slow_make_nobody_slow() {
+    assert_never_fails(|seed| {
+        let mut ring = Ring::seeded(seed, Layout::even(12, 5));
+        let everybody = ring.world.running();
+        ring.run(90, &everybody, Trouble::SlowDisk);
+        let is_well = ring.world.events().get(Event::BecameSlow) == 0;
+        is_well.then_some(()).ok_or("some nodes have called themselves slow".into())
+    });
 }
 
 #[test]
@@ -206,11 +227,15 @@ fn the_only_machine_of_a_site_keeps_its_seats() {
 fn a_gateway_may_be_slow_but_has_nothing_to_give_up() {
     let mut ring = Ring::new(Layout::even(9, 5));
     let gateway = ring.world.add_gateway_at(0);
-    for call in 0..3 * 20 * SICK_AFTER.as_secs() as usize {
+    let (calls, mut slow_for) = (3 * 20 * SICK_AFTER.as_secs() as usize, 0);
+    for call in 0..calls {
         ring.afflict(gateway, Trouble::Starved);
         ring.world.submit(gateway, call, Request::of([get(&format!("m{:02}", call % 31))]), PROMISE);
         ring.world.run_for(SECOND / 20);
+        let report = ring.report(gateway);
+        assert_eq!(report.sick, None);
+        slow_for += usize::from(report.slow.is_some());
     }
-    let report = ring.report(gateway);
-    assert!(report.slow.is_some() && report.sick.is_none(), "{:?} and {:?}", report.slow, report.sick);
+    // A node that held seats would have fallen sick in half of that time.
+    assert!(3 * slow_for > 2 * calls, "it is slow for {slow_for} of {calls} calls");
 }

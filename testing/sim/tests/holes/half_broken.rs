@@ -319,14 +319,35 @@ fn a_slow_copy_holds_up_no_other_seat() {
 }
 
 #[test]
-fn a_group_that_needs_a_very_slow_disk_replaces_its_dead() {
+fn a_steward_keeps_its_offer_up_while_its_majority_needs_a_very_slow_disk() {
     let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
     let members = ring.settle().group_of("k").machines();
     // A sync is three operations, and so takes four seconds.
     ring.cap_disk(members[4], 0.75);
-    ring.run_for(PROMISE);
+    ring.run_for(2 * PROMISE);
     members[1..3].iter().for_each(|&member| ring.destroy(member));
+    let hears_majority = |_: &usize| {
+        ring.run_for(SECOND / 10);
+        ring.report(members[0]).expect("it runs").seats[0].healthy >= 3
+    };
+    assert_eq!((0..80).filter(hears_majority).count(), 80);
     assert!(becomes_whole(&mut ring, 120));
+}
+
+/// A line that loses large packets breaks the main lane's connections too, so that a download may fail without a strike.
+#[test]
+#[should_panic(expected = "the voter keeps its seat")]
+fn a_voter_that_cannot_fetch_makes_way_although_its_pings_are_lost_too() {
+    let mut ring = Scenario::calm(1, Layout::even(8, 5), Tuning::default());
+    let members = ring.settle().group_of("k").machines();
+    let (via, deaf) = (members[0], members[4]);
+    lose(&mut ring, move |it| it.to == deaf);
+    write(&mut ring, via, |attempt| Request::of([put("k", format!("{attempt}"))]));
+    lose(&mut ring, move |it| {
+        it.to == deaf && (it.lane.is_bulk() || it.carries(RequestKind::Decide) || it.carries(ReplyKind::Pong))
+    });
+    ring.run_for(120 * SECOND);
+    assert!(!Topology::of(&ring).group_of("k").machines().contains(&deaf), "the voter keeps its seat");
 }
 
 #[test]

@@ -206,15 +206,21 @@ fn a_lease_that_is_revoked_during_the_search_stays_gone() {
 /// It even has the id of a lost lease, whose key must not bring it back.
 #[test]
 fn a_new_lease_that_ends_during_the_search_is_gone_at_once_and_for_good() {
-    let mut dispute = recovered(600, |it| grant_with_distant_keys(it, &["zz"]));
-    dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
-    dispute.demand(Request::Revoke { lease: LOST });
-    assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
-    assert_eq!(
-        dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: LOST }),
-        Reply::NoLease
-    );
-    assert_eq!(dispute.version_of("zz"), Some(1), "the search is done already");
+    let scene = |seed| {
+        let mut dispute = Dispute::cast(seed, None)?;
+        dispute.demand(Request::Grant { lease: OLD, seconds: 600 });
+        let mut dispute = after_a_loss(dispute, |it| grant_with_distant_keys(it, &["zz"]));
+        dispute.demand(Request::Grant { lease: LOST, seconds: 600 });
+        dispute.demand(Request::Revoke { lease: LOST });
+        assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
+        assert_eq!(
+            dispute.ask(Request::Put { key: "z".into(), value: String::new(), lease: LOST }),
+            Reply::NoLease
+        );
+        // Otherwise the search is done already.
+        (dispute.version_of("zz") == Some(1)).then_some(dispute)
+    };
+    let mut dispute = scenes(1, scene).next().expect("there is one");
     dispute.ring.run_for(9 * PROMISE);
     assert_eq!(dispute.ask(Request::Renew { lease: LOST }), Reply::NoLease);
     assert_eq!(dispute.version_of("zz"), None);

@@ -17,6 +17,6 @@
 
 The gate gives every story new dice, and three had held by luck. `trouble_that_all_share_makes_nobody_sick` failed for slow disks under three of five salts without the gate too, so that case is now an expected failure, and the story demands only that nobody falls sick from it. The story of a slow gateway looked at one instant, and now looks at all. That of a lease which ends during the search now skips the seeds in which the search is over.
 
-**What it cost.** A leave waits while another member of a group has no vote, and gives up with its disk kept if that lasts. Tiny neighbours that two outsiders in a row could have aligned now stay apart.
+**What it cost.** A leave waits while another member of a group has no vote, and gives up with its disk kept if that lasts. Tiny neighbours that two outsiders in a row could have aligned now stay apart. The counts of `torc-count` moved both ways: allocations for a read rose from 45 to 50 and lookups for the tail from 10.0 to 12.8, while allocations in the mix fell from 129 to 115. The gate touches no request, so we take that for another placement of the seats, but did not trace it.
 
 **What is left.** The successor still fetches the transaction state only after the voter has made way. So a node that cannot catch up costs its groups a vote for 35 s each time that its failures have been forgotten, which comes to be every eight minutes. We had no time to try a catch-up in advance. `better_host` still moves a tail while another seat is thin.

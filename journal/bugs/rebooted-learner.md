@@ -13,3 +13,5 @@
 | Have it tell its witnesses, and wait for most of them | A repair would then depend on nodes outside the group just when a site is away. The plan would also need most of those to sign. |
 
 None was built. As it is, the signers' disks are the same as if the learner had voted with the two lost members and had then been put back. `a_rebooted_learner_does_not_make_a_recovery_lossy` is expected to fail.
+
+Seed 20270112780 of release 0.2.0 seemed to be this bug, and was kept as an expected failure. The changes to repairs and to stuck calls gave that seed another course, in which it passes, so the test was removed without a fix. The story above still shows the bug, and the seed can be replayed at 3df282f5.

@@ -18,3 +18,5 @@
 **What is left.** Until the restore has ended, a new ring still answers for revisions from before its founding. Founding it with the origin `Refounder` mends that, but plays all seeds anew, and three stories then exceed their bounds. If the old ring's time was ahead of the new one's, a client's revision can lie after the restore, and its watch then waits for that revision. If a backup is already following the new ring, its hold keeps the last minutes readable, so only watches are cancelled there.
 
 **The tests** are `a_ring_that_was_founded_in_advance_has_none_from_before_it_is_filled`, and `a_ring_has_no_history_from_before_its_founding`, which is expected to fail.
+
+**The first fix harmed rings in use,** as a model testing it showed. It looked only for keys outside the restored range, and did so at the end, so a `--missing-only` compacted a live ring, and an import waited five minutes for an unrelated dead range. The ring must now be empty before the first write, and an import of a file into any other ring ends nothing (`an_import_into_a_ring_that_is_in_use_leaves_its_history_and_its_watches`). A restore that is killed and repeated therefore no longer compacts. A restore still cancels the watches of its whole range even if it has written nothing, and needs the ring's first range to do so.

@@ -81,9 +81,25 @@ impl DeviceFile {
     }
 
     /// A short page is the last. Returns whether the device gives it back, as one without spare sectors does not.
-    ///
-    /// A crash may leave zeros after the end. That counts as damage, which a salvage removes without a loss.
     pub fn replace_page(&self, page: &[u8], offset: u64) -> io::Result<bool> {
+        let write_in_place = || {
+            let file = File::options().write(true).open(&self.path)?;
+            file.write_all_at(page, offset)?;
+            file.sync_data()?;
+            let mut stored = vec![0; page.len()];
+            self.read(&mut stored, offset).map(|()| stored == page)
+        };
+        if page.len() < PAGE_BYTES {
+            match write_in_place() {
+                Err(error) if is_bad_sector(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        self.replace_whole_page(page, offset)
+    }
+
+    /// A crash may leave zeros after a short page, and the table is then lost. So this is only for one that cannot be read.
+    fn replace_whole_page(&self, page: &[u8], offset: u64) -> io::Result<bool> {
         let write = |flags| {
             let file = File::options().write(true).custom_flags(flags).open(&self.path)?;
             with_aligned(PAGE_BYTES, |buffer| {
@@ -125,4 +141,23 @@ fn with_aligned<T>(size: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
     let mut buffer = vec![0; size + PAGE_BYTES];
     let start = buffer.as_ptr().align_offset(PAGE_BYTES);
     work(&mut buffer[start..][..size])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use nix::fcntl::{FcntlArg, SealFlag, fcntl};
+    use nix::sys::memfd::{MFdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn a_readable_last_page_is_replaced_without_ever_lengthening_the_file() {
+        let file = File::from(memfd_create("table", MFdFlags::MFD_ALLOW_SEALING).unwrap());
+        file.set_len(100).unwrap();
+        fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW)).unwrap();
+        let table = DeviceFile::open(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd()))).unwrap();
+        assert!(table.replace_page(&[1; 100], 0).unwrap());
+    }
 }

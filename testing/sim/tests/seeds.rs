@@ -137,10 +137,3 @@ fn a_seed_always_runs_the_same_way() {
     let options = Options::default();
     seeds(64).for_each(|seed| assert_eq!(run(seed, &options), run(seed, &options), "seed {seed}"));
 }
-
-/// An open bug: after a twin, a rollback and crash loops, the recovery that the ring needs warns that it may lose writes.
-#[test]
-#[should_panic(expected = "a recovery would lose writes within the budget")]
-fn a_twin_and_an_old_disk_do_not_make_a_recovery_lossy() {
-    pass([20_270_112_780].into_par_iter(), Options::default());
-}

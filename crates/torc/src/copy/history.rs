@@ -1,6 +1,9 @@
 //! The last step of a restore or an import: clients must not go on from a revision that they had before it.
 
+use std::time::Duration;
+
 use anyhow::{Result, anyhow};
+use tokio::time::timeout;
 use tonic::Status;
 use torc_node::backup_calls::Restored;
 use torc_protocol::keys::KeyRange;
@@ -10,14 +13,18 @@ use super::pager::glance;
 use super::selection::EVERY_KEY;
 use super::store::Store;
 
-/// Cancels the watches of `range`. If the ring has no other keys, and these are not from its own backup, its history so far was
-/// that of no client's data. Then it is compacted too.
-pub async fn end(ring: &Store, range: &KeyRange, origin: Option<u64>) -> Result<()> {
+/// A ring that cannot say so soon has a range without a majority, and is not a new one.
+const EMPTY_WITHIN: Duration = Duration::from_secs(20);
+
+/// To be asked before anything is written. The history of an empty ring is that of no client's data.
+pub async fn is_empty(ring: &Store) -> bool {
+    matches!(timeout(EMPTY_WITHIN, glance(ring, &EVERY_KEY)).await, Ok(Ok(found)) if found.keys == 0)
+}
+
+/// Cancels the watches of `range`. If it `compacts`, no read can go on from an earlier revision either.
+pub async fn end(ring: &Store, range: &KeyRange, compacts: bool) -> Result<()> {
     let caller = ring.caller().expect("it is a ring");
-    let mut call = Restored { range: range.clone(), compacts: origin != Some(ring.ring_id()) };
-    for others in EVERY_KEY.without(range) {
-        call.compacts = call.compacts && glance(ring, &others).await.is_ok_and(|it| it.keys == 0);
-    }
+    let call = Restored { range: range.clone(), compacts };
     let tell = async |node: &str| match caller.end_restore(node, ring.in_era(), &call).await {
         // A node of the last release does not know the call.
         Err(error) if error.is::<Forbidden>() || error.to_string().starts_with("404") => Ok(Err(error)),

@@ -48,9 +48,13 @@ pub async fn run(path: &Path, selected: &KeyRange, part: Part, loader: Option<Lo
         None => on_own_thread(file.pages(&survey, range)).right_stream(),
     });
     println!("Importing {}.", describe(&wanted));
+    let was_empty = history::is_empty(loader.ring()).await;
     let progress = || Progress::new("import", survey.tally.keys / part.of as u64);
     let report = loader.spread_and_load(segments, pages.collect(), progress).await.context(STOPPED)?;
-    history::end(loader.ring(), survey.range.as_ref().unwrap_or(&wanted), None).await?;
+    // In a ring that is in use, these are ordinary writes.
+    if was_empty {
+        history::end(loader.ring(), survey.range.as_ref().unwrap_or(&wanted), true).await?;
+    }
     report.conclude()?;
     if part == Part::WHOLE && report.steps() < survey.tally.keys {
         println!(

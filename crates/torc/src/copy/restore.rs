@@ -193,11 +193,13 @@ pub async fn run(args: Args) -> Result<()> {
         reader = input.reader()?;
     }
     println!("Restoring {}.", describe(&wanted));
+    let is_foreign = origin.map(|origin| origin.ring) != Some(loader.ring().ring_id());
+    let compacts = is_foreign && history::is_empty(loader.ring()).await;
     let segments = loader.segments(&wanted, &sizes.unwrap_or_default(), part);
     let pages = pages_to_load(reader, changes.clone(), &wanted);
     let report = loader.spread_and_load(segments, pages, || progress("restore")).await;
     let report = report.context(STOPPED)?;
-    history::end(loader.ring(), &whole, origin.map(|origin| origin.ring)).await?;
+    history::end(loader.ring(), &whole, compacts).await?;
     report.conclude()
 }
 

@@ -98,3 +98,17 @@ async fn a_watch_from_a_ring_whose_time_was_ahead_is_cancelled() {
     let answer = tokio::time::timeout(std::time::Duration::from_secs(3), watcher.next()).await;
     assert!(answer.is_ok_and(|it| it.canceled), "the watch goes on");
 }
+
+#[tokio::test]
+async fn an_import_into_a_ring_that_is_in_use_leaves_its_history_and_its_watches() {
+    let ring = Ring::start(5);
+    let client = Client::new(ring.endpoints[0]);
+    let revision = write(&client, put("live/key", "")).await;
+    let mut watcher = Watcher::open(ring.endpoints[1], under("live")).await;
+    let lines = "{\"key\":\"a\",\"value\":\"\"}\n{\"key\":\"z\",\"value\":\"\"}";
+    run_with_input(ring.endpoints[0], &["import", "-", "--missing-only"], lines.as_bytes()).await.unwrap();
+    let read = Request::RequestRange(pb::RangeRequest { revision, ..everything() });
+    client.call(Transport::Grpc, &read).await.expect("its history stays readable");
+    write(&client, put("live/later", "")).await;
+    assert_eq!(watcher.next().await.events.len(), 1);
+}

@@ -131,6 +131,7 @@ pub async fn run(
         taken: RefCell::default(),
     };
     let work = async {
+        let was_empty = super::history::is_empty(loader.ring()).await;
         import.inherit_leases().await?;
         if flags.overwrite && import.copies_leases() && import.wanted != EVERY_KEY {
             import.leases.inherit(import.leases_of_keys().await?).await?;
@@ -141,7 +142,7 @@ pub async fn run(
         } else {
             import.finish(revision).await?;
         }
-        super::history::end(loader.ring(), &import.wanted, None).await?;
+        super::history::end(loader.ring(), &import.wanted, was_empty).await?;
         import.leases.ensure_none_is_lost()?;
         loader.ring().ensure_writes_are_kept(&import.wanted).await.map(|()| revision)
     };

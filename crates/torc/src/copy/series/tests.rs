@@ -328,9 +328,26 @@ fn a_clock_that_was_behind_for_a_while_lets_no_later_write_in() {
                 backups.find(&[&format!("--until=1970-01-01 00:{:02}:{:02}", second / 60, second % 60)]);
             let was_read = !(20..=50).contains(&second) && !(60..=60 + second_pause).contains(&second);
             assert!(found.clone().unwrap_or(0) <= second * SECOND, "{found:?} at {second}");
-            assert!(!was_read || found == Ok(second * SECOND), "{found:?} at {second}");
+            let (is_in_doubt, exact) = ((20..100).contains(&second), second * SECOND);
+            let names_it =
+                |refusal: &String| refusal.contains(&format!("was, give --until-revision {exact}."));
+            let is_right = found == Ok(exact) || is_in_doubt && found.as_ref().is_err_and(names_it);
+            assert!(!was_read || is_right, "{found:?} at {second}");
         }
     }
+}
+
+/// The clock is twelve seconds ahead, and is set right. Later the ring's time stands still for as long.
+#[test]
+fn a_corrected_clock_and_a_later_outage_leave_no_write_out() {
+    let backups = Backups::new();
+    let read = |seconds: std::ops::Range<i64>, ahead: i64| Vec::from_iter(seconds.map(|it| (it, it + ahead)));
+    backups.full(10);
+    backups.changes(10, 110, &[read(11..20, 12), read(20..80, 0), read(80..110, 12)].concat());
+    let found = backups.find(&["--until=1970-01-01 00:01:00"]);
+    let names_it =
+        |refusal: &String| refusal.contains(&format!("right, give --until-revision {}.", 60 * SECOND));
+    assert!(found == Ok(60 * SECOND) || found.as_ref().is_err_and(names_it), "{found:?}");
 }
 
 /// These readings are also those of a ring that stood still for 30 seconds.

@@ -83,6 +83,7 @@
 - [A hot value was sent whole to every reader who asked twice](hot-values-sent-whole.md)
 - [A hundred processes that stayed overloaded after a fault](crowded-cores.md)
 - [A hung disk froze its node after 64 MiB of writes](hung-disk-froze-its-node.md)
+- [A kill while a last page was being mended lost the table](killed-while-mending.md)
 - [A killed import left a lease that etcd had revoked](leases-of-a-killed-import.md)
 - [A killed restore left its values in a scratch folder for good](scratch-folder-left-behind.md)
 - [A large delete kept nodes silent for seconds](long-deletes.md)
@@ -104,6 +105,7 @@
 - [A lease with many long keys was seen partly revoked](long-keys-of-a-lease.md)
 - [A leave failed if writes outran the copies](leave-outrun-by-writes.md)
 - [A leave that never ended](endless-leaves.md)
+- [A leaver gave up while the only spare had a stop claim](leaver-gave-up-beside-a-claim.md)
 - [A leaver that was killed during an ingestion kept rows on its disk](wipe-after-ingestion.md)
 - [A live member that was suspended, and a reader that a seal ended](two-seeds-of-b4e72cea.md)
 - [A load without a bound](unbounded-loads.md)
@@ -183,6 +185,7 @@
 - [A recovery tore a transaction of which the survivors had a later attempt](later-attempts.md)
 - [A recovery tore transactions of which the survivors had every part](torn-by-a-recovery.md)
 - [A refused `Lock` left a lease behind](leases-of-refused-locks.md)
+- [A released hold was renewed while the hidden range was down](released-hold-was-renewed.md)
 - [A renewal from a fast clock stopped the ring](renewal-from-a-fast-clock.md)
 - [A renewal that failed over JSON had the status 200](status-of-a-failed-stream.md)
 - [A renewed invitation took a node out of its site](renewal-dropped-the-site.md)
@@ -197,6 +200,7 @@
 - [A restore failed if it lost its link while a client compacted](restore-beside-a-compaction.md)
 - [A restore failed in a range that had just been emptied](loads-into-emptied-ranges.md)
 - [A restore let every user read the changes](readable-changes.md)
+- [A restore or an import never dialled a node again](commands-kept-dead-connections.md)
 - [A restore reported success although a recovery had given up its writes](restore-through-a-loss.md)
 - [A restore that had ended still replaced and deleted keys](writes-of-a-dead-restore.md)
 - [A restore that the hypervisor announces](announced-restores.md)
@@ -204,7 +208,9 @@
 - [A restore to a time of day trusted one segment's clock](readings-of-one-segment.md)
 - [A restore took another zone's time for UTC](times-in-other-zones.md)
 - [A restored member gave up an earlier write](comparing-earlier-writes.md)
+- [A retired node in a container joined again at once](retired-container-joined-again.md)
 - [A returning manager committed half of a transaction](returned-record.md)
+- [A revision outlived the ring that gave it out](revision-of-another-ring.md)
 - [A revision that had expired could be held](expired-holds.md)
 - [A revocation reached nobody, or was not stored](unheard-revocation.md)
 - [A ring of 1,000 processes that never became whole](thousand-nodes-under-faults.md)
@@ -218,12 +224,15 @@
 - [A seed in which every recovery was refused](lost-founding.md)
 - [A seed that never ended, and a leave that hardly did](slow-seeds.md)
 - [A shared page declined its own callers](page-that-declined-its-callers.md)
+- [A slip in the account of readers' memory aborted the node](slip-in-the-account-of-memory.md)
+- [A snapshot of a founder's volume made a second ring](founder-from-a-snapshot.md)
 - [A source that has let go of its copy](sources-that-let-go.md)
 - [A spare left while a recovery was seating it](stand-ins-that-leave.md)
 - [A spare wiped itself although nobody had heard it resign](unheard-resignations.md)
 - [A stale read named a revision at which its value was false](stale-read-of-a-collected-time.md)
 - [A stall in mid-turn lost a mark](lost-mark.md)
 - [A stuck ring that was said to be mending itself](stalled-repairs.md)
+- [A sudden flood on slow disks was not refused](long-syncs-hid-a-flood.md)
 - [A tail that split too often to be repaired](splitting-tail.md)
 - [A tail that stayed down](tail-that-stayed-down.md)
 - [A tail that stayed on a full core](tail-on-a-full-core.md)
@@ -243,6 +252,7 @@
 - [A watch that could not begin held up its stream's other requests](requests-behind-a-stuck-create.md)
 - [A watch that resumes after a fragment repeats events](resumed-fragments.md)
 - [A watch went on from a revision beyond the recovery](revisions-beyond-a-recovery.md)
+- [A weak node fell sick after it had shed enough](sick-while-recovering.md)
 - [A web page could read a plain node's reports](reports-under-a-foreign-name.md)
 - [A witness never forgets a node](witness-rows.md)
 - [A write committed minutes after its coordinator had died](late-combined-writes.md)
@@ -252,6 +262,7 @@
 - [After a drop, a lease of two keys ended in two transactions](lease-in-parts-after-a-drop.md)
 - [After a power cut the newest tables had empty parity](empty-parity.md)
 - [After a recovery from thin copies, replicas differed for good](half-filled-thin-copies.md)
+- [After a recovery, a backup of seconds ago was called years old](ages-after-a-recovery.md)
 - [After a restart, an idle store kept the room of a deleted range](dropped-room-after-a-restart.md)
 - [All commits stopped for 14 seconds](fourteen-seconds.md)
 - [An acceptance of which no witness had heard](unheard-acceptances.md)
@@ -262,6 +273,7 @@
 - [An import failed because its first member hung](import-and-a-hung-member.md)
 - [An import gave a lock to its waiter](import-gave-locks-to-waiters.md)
 - [An import succeeded although its file had shrunk](import-of-a-changing-file.md)
+- [An import took any folder called `read` for a lock](import-took-folders-for-locks.md)
 - [An interrupted `torc recover` left the ring paused](abandoned-recoveries.md)
 - [An open commit stalls members that start on a full disk](open-commit-on-a-full-disk.md)
 - [An orphan's read lock outlasted a restart](read-locks-after-a-restart.md)
@@ -270,9 +282,11 @@
 - [An unreadable block kept a node from starting, or cost its sound neighbours](unreadable-blocks.md)
 - [Anti-entropy in small chunks ignored the limit on copies](unpaced-anti-entropy.md)
 - [Backups gave up where they could have gone on](backups-that-would-not-wait.md)
+- [Behind a gateway for plain clients, commands dialled nodes without TLS](commands-dialled-without-tls.md)
 - [Beside one broken link, a recovery stopped healthy ranges](recovery-beside-a-broken-link.md)
 - [Bursts of readings hurried the ring's time](borrowed-time.md)
 - [Catch-ups that only seemed to advance](catch-ups-that-only-seem-to-advance.md)
+- [Commands aborted when their output went to `head`](panics-on-a-closed-pipe.md)
 - [Commands crawled while a site was down](commands-and-a-dead-site.md)
 - [Comparisons across splits and merges](comparing-across-borders.md)
 - [Connections held more than the budget](unread-answers.md)
@@ -283,12 +297,14 @@
 - [Damage at the end of a timeline](damaged-end.md)
 - [Damage to an index deleted every sound key](lost-timelines.md)
 - [Data that every user could read](readable-data.md)
+- [Dead connections were kept, and full ones were broken](dead-and-full-connections.md)
 - [Different clients' data was compressed together before it was encrypted](compression-before-encryption.md)
 - [Digests that were too short](short-digests.md)
 - [Doomed creations made a healthy listing unreadable](outage-of-the-residues.md)
 - [Each start wrote all transaction records again, and used up the log's reserve](records-written-at-each-start.md)
 - [Eight tests that had been eased](tests-that-were-eased.md)
 - [Every lease seemed to have run out after a leap](time-to-live-after-a-leap.md)
+- [Faults that were found, and for which no fix has been tried](found-and-not-yet-tried.md)
 - [Finishing a lossy recovery said "nothing was lost"](repeat-that-lost-nothing.md)
 - [Five faults of the commands among pipes, signals and encodings](commands-among-pipes-and-signals.md)
 - [Five kinds of input were misread without an error](misread-input.md)
@@ -309,6 +325,7 @@
 - [Holes in the first eras](holes-in-eras.md)
 - [JSON with line breaks in its base64 was refused](line-breaks-in-base64.md)
 - [Kills alone called for an operator](many-restarts.md)
+- [Kubernetes' controllers missed restored objects](restore-hides-objects.md)
 - [Large writes and watches on a slow line](slow-line-requests.md)
 - [Large writes on a narrow link mostly timed out](large-writes-on-a-narrow-link.md)
 - [Large writes timed out below 60 Mbit/s](uploads.md)
@@ -326,6 +343,7 @@
 - [Many stalled watchers stopped a prompt one](stalled-watchers.md)
 - [Members that have forgotten a promise](forgotten-promises.md)
 - [Merges added up range tombstones beyond the largest packet](bounds-at-a-merge.md)
+- [Moves by choice weakened groups](moves-by-choice-weakened-groups.md)
 - [New views kept an expired intent locked](expired-intents-and-new-views.md)
 - [New watches of a lost range kept out those of healthy keys](watches-crowded-out.md)
 - [No lease ended while a ring shed part of its load](shed-scans.md)
@@ -337,6 +355,7 @@
 - [On a disk that root had filled, deletes and then reads stopped](disk-filled-by-root.md)
 - [On a disk without free inodes, nodes exited and could not be started](disk-without-inodes.md)
 - [On a full ring, the search for the keys of lost leases waited for room](search-on-a-full-ring.md)
+- [On btrfs the reserve was gone at a start, or freed nothing](reserve-on-btrfs.md)
 - [On slow disks, a trickle of puts stopped every bulk load](loads-onto-slow-disks.md)
 - [One absence of a spare left a site with a majority](spare-that-was-away-once.md)
 - [One busy key stopped a bulk delete](busy-keys-in-bulk-writes.md)
@@ -383,6 +402,7 @@
 - [Reports that only a minority heard kept a lease for ever](a-minority-kept-a-lease.md)
 - [Requests for progress froze the healthy watches of a stream](progress-beside-a-stuck-watch.md)
 - [Restarts gave another site a majority](site-majority.md)
+- [Restarts used up the WAL's kept files](restarts-on-a-full-disk.md)
 - [Restarts with a wall clock that steps ahead](restarts-and-the-wall-clock.md)
 - [Restores and bulk deletes of keys with leases](restores-and-leased-keys.md)
 - [Restores of folders that are not whole](restores-of-damaged-folders.md)
@@ -398,6 +418,7 @@
 - [Small segments stayed on the first nodes](small-seats.md)
 - [Spares that come and die can outnumber the live witnesses](passing-spares.md)
 - [Status and alerts that were too calm](calm-status.md)
+- [Status hid starved repairs, and a deaf voter](status-hid-starved-repairs.md)
 - [Stories that passed by the luck of their seed](lucky-stories.md)
 - [Streams and connections held memory that no budget counted](uncounted-connections.md)
 - [Stuck seats and fixed timeouts](stuck-seats-and-timeouts.md)
@@ -414,6 +435,7 @@
 - [The last survivor could not be recovered](last-survivor.md)
 - [The libraries failed on healthy rings](libraries-failed-on-healthy-rings.md)
 - [The libraries went on in another ring](libraries-met-another-ring.md)
+- [The manual's list for Prometheus dropped a dead gateway](dead-gateway-was-unlisted.md)
 - [The members of a healthy segment took different outcomes of one commit](two-outcomes-in-one-segment.md)
 - [The nodes did not finish a recovery with `--folders-were-moved`](moved-folders-after-a-power-cut.md)
 - [The parts of a restore left keys out between them](parts-that-did-not-meet.md)
@@ -438,11 +460,13 @@
 - [Transactions that needed a lost range kept a healthy key locked](doomed-transactions.md)
 - [Two groups gave out the same revisions](leap-of-a-year.md)
 - [Two groups that meet](rival-groups.md)
+- [Two Kubernetes objects shared a revision](tied-objects.md)
 - [Two refusals that came with the leap of a year](refusals-after-a-leap.md)
 - [Two reservations of one busy key kept defeating each other](rival-reservations.md)
 - [Two runs of one disk](two-runs-of-one-disk.md)
 - [Two unreadable sectors in one stripe ended the node at every start](two-bad-sectors.md)
 - [Two watches were called a crowd](two-watches-as-a-crowd.md)
+- [Unfinished commits kept their own range from coming back](storm-of-unfinished-commits.md)
 - [Values that a read of the past went by](passed-values.md)
 - [Values that nobody had asked for](unread-values.md)
 - [Values with a lease counted only as compressed](leased-values-uncounted.md)
@@ -454,6 +478,7 @@
 - [Watches with `prev_kv` queued for eight slots](crowd-of-previous-values.md)
 - [What these fixes cost](cost-of-the-fixes.md)
 - [Wide transactions took a node past 2 GiB](wide-requests-memory.md)
+- [Wide transactions took neither a permit nor a place in a window](wide-writes-escaped-admission.md)
 - [Wide watches killed their node](wide-watches.md)
 - [Wipes that never crossed the empty years](wipes-in-lockstep.md)
 - [Wipes that starve each other of the cache](starved-wipes.md)
@@ -467,13 +492,17 @@
 - [`--until` restored a much older moment after a follower had lagged](date-of-a-merged-backup.md)
 - [`--yes` confirmed later rounds, and slow nodes were put out](yes-confirmed-too-much.md)
 - [`Campaign` refused a value of over 64 KiB](large-campaigns.md)
+- [`import --missing-only` failed on a client's delete, and advised `--overwrite`](import-minded-a-clients-delete.md)
 - [`next` failed for good after its counter had lost writes](counter-behind-its-keys.md)
+- [`next` gave out a number twice after a lossy recovery](next-repeats-a-number.md)
+- [`restore --until` included later writes if the backup's clock had been behind](until-after-a-slow-clock.md)
 - [`safe-to-stop` invited a rolling upgrade that could not work](rolling-upgrade-that-cannot-work.md)
 - [`torc join --gateway --link-mbit` wrote settings with which no gateway starts](gateway-with-a-link-limit.md)
 - [`torc join --replace` pointed a node at an empty folder](replaced-data-folder.md)
 - [`torc join --replace` spoiled settings, and misjudged the node](replacing-a-join.md)
 - [`torc recover` saw nothing to recover in a range without a majority](recover-saw-nothing-to-recover.md)
 - [`torc retire` took silence for an answer](retire-passed-over-silent-nodes.md)
+- [`torc retire` waits for a node that has left](retire-waits-for-a-node-that-left.md)
 - [`torc safe-to-stop` agreed to nodes that then became a majority](spares-told-to-stop-together.md)
 - [`torc safe-to-stop` allowed a stop that ended all writes](safe-beside-full-disks.md)
 - [`torc safe-to-stop` asked the machine's gateway](safe-to-stop-asked-the-gateway.md)

@@ -60,3 +60,7 @@ The machine was heavily overloaded.
 ## From the checks before 0.2.0
 
 - In a ring without a spare, a member that sends but hears nothing held up the collection of tombstones for at least 150 s in the simulator.
+
+## Wrong answers beside an unfinished load
+
+On 400 machines the benchmark called 201 answers wrong, and [the unfinished load was blamed](../decisions/whole-site-on-three-cores.md). A model testing 3df282f5 then loaded nine nodes with 2,031,400 keys in bulk files, under 102 kills, wipes, pauses and cuts. Every acknowledged piece was whole and at its revision, and no refused piece appeared. So nothing suggests a loss, but that run itself can no longer be checked.

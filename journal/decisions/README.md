@@ -32,6 +32,7 @@
 - [Backups](backup.md)
 - [Balancing](balancing.md)
 - [Bulk writes take turns](bulk-writes.md)
+- [Calls to a stuck segment stand in queues](queues-for-stuck-calls.md)
 - [Certificates](certificates.md)
 - [Cheaper and fewer copies](cheap-copies.md)
 - [Clients first on a poor disk](poor-disks.md)

@@ -9,7 +9,7 @@ use torc_protocol::RequestKind;
 use torc_protocol::config::Tuning;
 use torc_protocol::events::Event;
 use torc_protocol::report::{CopyReport, Purpose};
-use torc_sim::scenes::first_scene;
+use torc_sim::scenes::{first_scene, scenes};
 use torc_sim::script::*;
 use torc_sim::{Layout, MachineId, Scenario, Topology};
 
@@ -83,17 +83,31 @@ fn copies(ring: &Scenario, node: MachineId) -> Vec<CopyReport> {
     ring.report(node).expect("it runs").copies
 }
 
-#[test]
-fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
-    // The newcomer has room for only two of the leaver's segments at a time, and is offered the lowest two first.
-    let is_offered_first = |copy: &CopyReport| copy.start[..] <= b"k0/2"[..];
-    let (mut ring, newcomer, first) =
-        first_scene(|seed| Some(ring_that_balances_slowly(seed, 2)).filter(|it| is_offered_first(&it.2)));
+fn assert_gives_way((mut ring, newcomer, first): (Scenario, MachineId, CopyReport)) {
     let members = Topology::of(&ring).group_of("k0").machines();
     ring.leave(members[(usize::from(first.arc) + 1) % 5]);
     ring.run_for(3 * SECOND);
     let copy = copies(&ring, newcomer).into_iter().find(|copy| copy.start == first.start);
-    assert_eq!(copy.map(|copy| copy.purpose), Some(Purpose::Leave));
+    assert_eq!(copy.map(|copy| copy.purpose), Some(Purpose::Leave), "the copy for balance goes on");
+}
+
+#[test]
+fn a_copy_for_balance_gives_way_to_a_leave_from_the_same_segment() {
+    assert_gives_way(first_scene(|seed| {
+        Some(ring_that_balances_slowly(seed, 2)).filter(|it| is_offered_first(&it.2))
+    }));
+}
+
+#[test]
+#[should_panic(expected = "the copy for balance goes on")]
+fn a_copy_for_balance_gives_way_although_the_leaver_offers_other_segments_first() {
+    let rings = scenes(|seed| Some(ring_that_balances_slowly(seed, 2)).filter(|it| !is_offered_first(&it.2)));
+    rings.take(20).for_each(assert_gives_way);
+}
+
+/// The newcomer has room for only two of the leaver's segments at a time, and is offered the lowest two first.
+fn is_offered_first(copy: &CopyReport) -> bool {
+    copy.start[..] <= b"k0/2"[..]
 }
 
 /// A chunk for balance is charged for its rows too, and the charge holds up the node's other copies.

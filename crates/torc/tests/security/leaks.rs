@@ -21,17 +21,21 @@ async fn values_that_are_alike_take_no_less_of_an_encrypted_link() {
     let file = |name| Some(fleet.folder().join(name));
     let admin = Flags { cacert: file("ca.crt"), cert: file("admin.crt"), key: file("admin.key") };
     let admin = admin.connector().unwrap();
-    let sent = async |fleet: &Fleet, metric: &str| {
-        let mut sum = 0;
+    let pages = async |fleet: &Fleet| {
+        let mut pages = String::new();
         for node in fleet.running() {
             let page =
                 eventually(async || admin.get(node.client, "/metrics").await.map_err(|it| it.to_string()))
                     .await;
-            let lines = str::from_utf8(&page).unwrap().lines().filter(|line| line.starts_with(metric));
-            sum += lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>();
+            pages += str::from_utf8(&page).unwrap();
         }
-        sum
+        pages
     };
+    let sum = |pages: &str, metric: &str| {
+        let lines = pages.lines().filter(|line| line.starts_with(metric));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let sent = async |fleet: &Fleet, metric: &str| sum(&pages(fleet).await, metric);
 
     for batch in 0..BATCHES {
         let line =
@@ -40,7 +44,9 @@ async fn values_that_are_alike_take_no_less_of_an_encrypted_link() {
         fs::write(fleet.folder().join("lines"), lines).unwrap();
         succeed(torc_as(&fleet, "admin", "import lines")).await;
     }
-    let in_packets = sent(&fleet, "torc_peer_bytes_sent").await - sent(&fleet, "torc_copy_bytes_sent").await;
+    // Anti-entropy is still copying, so both figures must be of one moment.
+    let now = pages(&fleet).await;
+    let in_packets = sum(&now, "torc_peer_bytes_sent") - sum(&now, "torc_copy_bytes_sent");
 
     succeed(torc_as(&fleet, "reader", "backup file")).await;
     let to_backup = sent(&fleet, "torc_client_bytes_sent_total{client=\"reader\"").await;

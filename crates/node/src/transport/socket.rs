@@ -2,9 +2,11 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
+use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::{SockRef, Socket};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -15,10 +17,38 @@ use crate::listener::socket_for;
 /// The kernel waits a second before it repeats a lost SYN; overlapping attempts are quicker.
 const NEXT_ATTEMPT_AFTER: Duration = Duration::from_millis(200);
 const ATTEMPTS: usize = 10;
-/// `silence` gives most dead connections up far sooner. This is for one that is stuck in only one direction.
+/// `silence` gives most dead connections up far sooner. This is for one that is stuck on a full link, or whose peer does not read.
 const LONGEST_STALL_MS: u32 = 20_000;
 /// The kernel would take megabytes, which can neither expire nor be seen to wait. This does not limit the bytes in flight.
 const MOST_UNSENT_BYTES: u32 = 32 << 10;
+
+/// The beginning of Linux's `tcp_info`. That of `libc` can be longer than what an older kernel fills in.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct TcpState {
+    _states: [u8; 2],
+    retransmits: u8,
+    _probes_to_rcv_space: [u8; 97],
+    total_retrans: u32,
+}
+
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpState);
+
+/// What TCP has had to send again. Waiting for a peer that does not read counts for nothing here.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub repeated_packets: u32,
+    /// How often the oldest unacknowledged packet has timed out.
+    pub timeouts_in_a_row: u8,
+}
+
+impl Losses {
+    pub fn of(socket: &impl AsFd) -> Self {
+        getsockopt(socket, TcpInfo)
+            .map(|it| Self { repeated_packets: it.total_retrans, timeouts_in_a_row: it.retransmits })
+            .unwrap_or_default()
+    }
+}
 
 pub async fn dial(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();

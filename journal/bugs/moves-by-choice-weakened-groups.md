@@ -20,3 +20,11 @@ The gate gives every story new dice, and three had held by luck. `trouble_that_a
 **What it cost.** A leave waits while another member of a group has no vote, and gives up with its disk kept if that lasts. Tiny neighbours that two outsiders in a row could have aligned now stay apart. The counts of `torc-count` moved both ways: allocations for a read rose from 45 to 50 and lookups for the tail from 10.0 to 12.8, while allocations in the mix fell from 129 to 115. The gate touches no request, so we take that for another placement of the seats, but did not trace it.
 
 **What is left.** The successor still fetches the transaction state only after the voter has made way. So a node that cannot catch up costs its groups a vote for 35 s each time that its failures have been forgotten, which comes to be every eight minutes. We had no time to try a catch-up in advance. `better_host` still moves a tail while another seat is thin.
+
+## The gate made leavers give up
+
+A model testing the gate restarted a member that had a wrong MTU, and sent SIGTERM to a sound one. That one waited for the other's vote, gave up after 30 s, and left the range with three voters. Release 0.2.0 had handed over in two seconds. A leaver now stays for up to five minutes longer while only the gate holds it up (`a_leaver_stays_until_a_member_that_cannot_catch_up_has_been_replaced`). Such a leave is still slower than it was: beside a member that caught up over 1 Mbit/s, it took 197 s in place of four.
+
+## The story of shared trouble is as it was
+
+Its case of slow disks had been eased above, and has been put back. The nodes that called themselves slow were those of the farthest site, and their ailment was late packets. One burst of those was confirmed three times by waits for the disk, which counted as fresh trouble of any kind. They now confirm only a slow disk.

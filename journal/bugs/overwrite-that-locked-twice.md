@@ -31,3 +31,9 @@ With [other dice](../decisions/crowding.md), that test tore its commit with two 
 - The second attempt does not ask a doubtful member, and a member that was not asked was not waited for, although it may have locked the first.
 
 A member now counts as a locker if the doubt about it began after the first attempt did, or just before. Both failing salts pass. The cost is that the notes of a few more commits stay after a member's death, until later ones push them out.
+
+## An old doubt about a healthy survivor
+
+After the changes to repairs and to stuck calls, the first test tore its commit in 3 of 24 seeds, and in none of them at 3df282f5. The coordinator had no seat, and had doubted a healthy survivor since before the transaction, without hearing from it again. It asked that member to lock all the same, but did not wait for it before it dropped the notes. Why such doubts now last longer was not traced; the coordinator makes fewer lookups.
+
+A member that was asked now counts as a locker unless it is suspected. The test plays 24 seeds in place of six.

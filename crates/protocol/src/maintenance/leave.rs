@@ -16,6 +16,8 @@ use crate::wire::View;
 const LEAVE_TIMEOUT: u32 = 60;
 /// The same, when no node is known that could take any of its seats.
 const HOPELESS_LEAVE_TIMEOUT: u32 = 4;
+/// How much longer it waits for other members to vote again, or to be replaced.
+const LONGEST_HOLD_UP: u32 = 600;
 
 impl Maintenance {
     pub fn begin_leave(&mut self, io: &mut Io, ring: &mut Ring) {
@@ -49,6 +51,19 @@ impl Maintenance {
         self.leave_advanced_at = self.leave_advanced_at.map(|_| io.now);
     }
 
+    /// A leaver's seat moves only while all the other members vote. If it gave up meanwhile, their group would be two short.
+    pub(super) fn note_whether_leave_is_held_up(&mut self, cx: &Context, replicas: &Replicas) {
+        let is_held_up = |(replica, _): (&Replica, _)| {
+            let (view, reconciler) = (&replica.view, self.reconcilers.get(&replica.range.start));
+            let others = view.peers().filter(|peer| peer.id != cx.io.me.peer.id);
+            let voters = others.filter(|peer| reconciler.is_some_and(|it| it.is_voting(cx, peer.id))).count();
+            (view.majority()..view.members.len() - 1).contains(&voters)
+        };
+        if self.leave_advanced_at.is_some() && replicas.seats(&cx.io).any(is_held_up) {
+            self.leave_held_up_at = cx.io.now;
+        }
+    }
+
     /// For a node that is leaving: how the leave has ended, if it has. To give up is always safe, since the disk is kept.
     pub fn departure(&self, cx: &Context, server: &Server, ring: &Ring) -> Option<Stop> {
         let advanced_at = self.leave_advanced_at?;
@@ -66,9 +81,14 @@ impl Maintenance {
             let is_outside = |node| replica.view.arc_of(node).is_none();
             staying.iter().any(|descriptor| is_outside(cx.io.me.peer.id) || is_outside(descriptor.peer.id))
         };
-        let timeout = if needed.iter().any(has_candidate) { LEAVE_TIMEOUT } else { HOPELESS_LEAVE_TIMEOUT };
+        let (since, timeout) = if needed.iter().any(has_candidate) {
+            let latest = advanced_at + cx.io.tuning.probe_interval * LONGEST_HOLD_UP;
+            (self.leave_held_up_at.clamp(advanced_at, latest), LEAVE_TIMEOUT)
+        } else {
+            (advanced_at, HOPELESS_LEAVE_TIMEOUT)
+        };
         let filling = if staying.is_empty() { Duration::ZERO } else { time_to_fill(&cx.io, &needed) };
-        let is_stuck = cx.io.now - advanced_at > cx.io.tuning.probe_interval * timeout + filling;
+        let is_stuck = cx.io.now - since > cx.io.tuning.probe_interval * timeout + filling;
         is_stuck.then_some(Stop::NobodyToTakeOver)
     }
 }

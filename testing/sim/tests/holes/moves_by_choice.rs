@@ -37,6 +37,23 @@ fn a_second_leaver_waits_until_the_first_ones_successor_votes() {
 }
 
 #[test]
+fn a_leaver_stays_until_a_member_that_cannot_catch_up_has_been_replaced() {
+    for seed in 1..=3 {
+        let mut ring = filled(seed, 9, &[0, 1, 2]);
+        let members = Topology::of(&ring).group_of("k0070").machines();
+        let (stuck, leaver) = (members[3], members[4]);
+        lose(&mut ring, move |it| it.to == stuck && it.carries(ReplyKind::TxnStatePage));
+        ring.kill(stuck);
+        ring.start(stuck);
+        ring.run_for(2 * SECOND);
+        ring.leave(leaver);
+        assert!(ring.step_until(400 * SECOND, |ring| !ring.running().contains(&leaver)), "seed {seed}");
+        let has_seat = Topology::of(&ring).groups.iter().any(|group| group.machines().contains(&leaver));
+        assert!(!has_seat, "seed {seed}: the leaver has given up");
+    }
+}
+
+#[test]
 fn a_second_holder_returns_only_once_the_first_one_votes() {
     let mut ring = Scenario::calm(1, Layout::even(9, 5), Tuning::default());
     let holders = ring.settle().group_of("k").machines().split_off(3);

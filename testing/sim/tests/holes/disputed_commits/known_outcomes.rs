@@ -85,7 +85,7 @@ fn a_commit_that_any_signer_has_applied_is_kept_whole() {
 /// With room for no metadata in the votes, every blind overwrite locks twice. The survivors hear only of the first time.
 #[test]
 fn an_overwrite_that_has_locked_twice_is_kept_whole_by_its_first_intents() {
-    for mut dispute in scenes(6, |seed| Dispute::cast(seed, None)) {
+    for mut dispute in scenes(24, |seed| Dispute::cast(seed, None)) {
         let Dispute { ring, survivors, coordinator, .. } = &mut dispute;
         write_both(ring, *coordinator);
         ring.run_for(PROMISE);

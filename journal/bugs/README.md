@@ -447,6 +447,7 @@
 - [The simulator objected to the leap of spares](check-of-the-spares-leap.md)
 - [The simulator waited for a lease of a day to end](simulator-awaited-revived-leases.md)
 - [The syncs of a start used up the time for orphaned commits](syncs-of-a-start.md)
+- [The test of compression under TLS depended on timing](equal-values-in-the-test-of-leaks.md)
 - [The third dead member's seat waits for a full copy](third-empty-seat.md)
 - [The upgrade dropped an old recovery's doubts, and replicas differed](doubts-of-disk-format-10.md)
 - [The WAL's reserve never shrank](wal-reserve-never-shrank.md)

@@ -38,8 +38,9 @@ async fn values_that_are_alike_take_no_less_of_an_encrypted_link() {
     let sent = async |fleet: &Fleet, metric: &str| sum(&pages(fleet).await, metric);
 
     for batch in 0..BATCHES {
-        let line =
-            |key| json!({ "key": format!("{batch}/{key}"), "value": "s".repeat(VALUE_BYTES as usize) });
+        // They must not be equal, since a transaction's message has each of its own strings only once.
+        let value = |key| format!("{key:s>width$}", width = VALUE_BYTES as usize);
+        let line = |key| json!({ "key": format!("{batch}/{key}"), "value": value(key) });
         let lines = String::from_iter((0..KEYS).map(|key| format!("{}\n", line(key))));
         fs::write(fleet.folder().join("lines"), lines).unwrap();
         succeed(torc_as(&fleet, "admin", "import lines")).await;

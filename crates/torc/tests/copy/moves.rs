@@ -361,8 +361,18 @@ async fn a_killed_import_of_a_prefix_leaves_no_lease_that_etcd_has_revoked() {
     assert_eq!(lease.ttl(), -1, "the ring still has the lease");
 }
 
+/// A command that is killed leaves the lease of its own requests for two seconds. Copies and markers last far longer.
 async fn leases(client: &mut Client) -> BTreeSet<i64> {
-    client.leases().await.unwrap().leases().iter().map(|lease| lease.id()).collect()
+    eventually(async || {
+        let ids = BTreeSet::from_iter(client.leases().await.unwrap().leases().iter().map(|lease| lease.id()));
+        for &id in &ids {
+            if client.lease_time_to_live(id, None).await.unwrap().granted_ttl() < 60 {
+                return Err(format!("the lease {id} stays"));
+            }
+        }
+        Ok(ids)
+    })
+    .await
 }
 
 #[tokio::test]

@@ -43,7 +43,5 @@ fn choose_members(cx: &mut Context, ring: &Ring, replicas: usize) -> Option<Vec<
         let best = (0..free.len()).min_by_key(|&index| shortfall(free[index]))?;
         chosen.push(free.swap_remove(best));
     }
-    // An earlier revision is another ring's, whose keys were not absent then.
-    let origin = Origin::Refounder { since: cx.io.timestamp().max(cx.io.wall_clock.read(cx.io.now)) };
-    Some(chosen.into_iter().map(|descriptor| newcomer(&mut cx.io, descriptor, origin.clone())).collect())
+    Some(chosen.into_iter().map(|descriptor| newcomer(&mut cx.io, descriptor, Origin::Founder)).collect())
 }

@@ -111,8 +111,7 @@ pub(crate) struct Predecessor {
 /// How a member came by its seat. That says where the seat's past is to be found until the member has caught up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    /// It has been there from the first view, in one run, so there is no past to catch up on. Only rings that
-    /// were founded by 0.2.0 or earlier have it.
+    /// It has been there from the first view, in one run, so there is no past to catch up on.
     Founder,
     /// It took over from the first of `predecessors`. That one may never have caught up with the second, and so on.
     /// They all keep their data until this member has caught up.
@@ -134,7 +133,7 @@ pub(crate) enum Origin {
     Vacated,
     /// This node has not signed for the era, and there were too few signers to fill its seat.
     Lost { predecessors: Vec<Predecessor> },
-    /// Like a founder, in a range that has no history up to `since`. A ring is founded with these.
+    /// Like a founder, in a range whose past up to `since` was given up. Only views from disk format 10 have it.
     Refounder { since: Timestamp },
     /// It was seated when the era began, and has to merge all the copies that the view names before it votes.
     Heir(Box<Heir>),

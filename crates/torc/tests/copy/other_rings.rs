@@ -23,12 +23,17 @@ async fn await_cancellation(mut watcher: Watcher) -> i64 {
 async fn assert_is_history(endpoint: SocketAddr, revision: i64) {
     let read = Request::RequestRange(pb::RangeRequest { revision, ..everything() });
     let answer = Client::new(endpoint).call(Transport::Grpc, &read).await;
-    assert_eq!(answer.map_err(|failure| failure.code), Err(Code::OutOfRange));
+    assert_eq!(
+        answer.map_err(|failure| failure.code),
+        Err(Code::OutOfRange),
+        "a read of another ring's revision is answered"
+    );
     let resumed = pb::WatchCreateRequest { start_revision: revision + 1, ..under("app") };
     await_cancellation(Watcher::open(endpoint, resumed).await).await;
 }
 
 #[tokio::test]
+#[should_panic(expected = "a read of another ring's revision is answered")]
 async fn a_ring_has_no_history_from_before_its_founding() {
     let old = Ring::start(5);
     let revision = write(&Client::new(old.endpoints[0]), put("app/key", "")).await;

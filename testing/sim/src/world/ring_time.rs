@@ -40,11 +40,10 @@ pub(super) struct RingTime {
 }
 
 impl RingTime {
-    /// The first node to know a ring's id is its founder. The ring has no history from before that.
+    /// The first node to know a ring's id is its founder.
     pub fn note_ring(&mut self, now: Duration, ring: RingId, wall: Timestamp) {
         if self.rings.insert(ring) {
             self.origin = self.origin.max(wall - now);
-            self.given_up.push((KeyRange::ALL, Timestamp::ZERO..wall));
         }
     }
 

@@ -15,7 +15,7 @@
 
 **The cost.** A node with watches has one more feed.
 
-**What is left.** Until the restore has ended, a new ring still answers for revisions from before its founding. Founding it with the origin `Refounder` mends that, but plays all seeds anew, and three stories then exceed their bounds. If the old ring's time was ahead of the new one's, a client's revision can lie after the restore, and its watch then waits for that revision. If a backup is already following the new ring, its hold keeps the last minutes readable, so only watches are cancelled there.
+**What is left.** Until the restore has ended, a new ring still answers for revisions from before its founding. Founding it with the origin `Refounder` mends that, but plays all seeds anew, and three stories then exceed their bounds. It is in b37294e4, which the next commit reverts. They were `a_busy_key_is_written_on_slow_disks_through_gateways`, `a_learner_soon_gives_up_sources_that_vanish` and `a_bulk_load_lies_evenly_and_stays_so_while_machines_are_replaced`, before the changes to repairs and to stuck calls. If the old ring's time was ahead of the new one's, a client's revision can lie after the restore, and its watch then waits for that revision. If a backup is already following the new ring, its hold keeps the last minutes readable, so only watches are cancelled there.
 
 **The tests** are `a_ring_that_was_founded_in_advance_has_none_from_before_it_is_filled`, and `a_ring_has_no_history_from_before_its_founding`, which is expected to fail.
 
